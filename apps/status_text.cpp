@@ -139,6 +139,11 @@ std::string Health(const ClusterStatus& status) {
         "Node {} on {} is shunned: {}.\n", node.id, Escaped(node.host),
         DescribeAilment(node.ailment, node.answer_us * 1us, node.peers_answer_us * 1us));
   }
+  for (const NodeStatus& node : status.nodes) {
+    if (node.folder_trouble.empty()) continue;
+    text += fmt::format("Node {} on {} protects nothing: {}.\n", node.id, Escaped(node.host),
+                        Escaped(node.folder_trouble));
+  }
   std::vector<NodeId> troubled;
   for (const NodeStatus& node : status.nodes) {
     if (node.usage.flash_errors > 0) troubled.emplace_back(node.id);

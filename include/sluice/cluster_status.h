@@ -73,6 +73,8 @@ struct NodeStatus {
   // With an ailment: how long it took to answer a ping when last found sick, and its peers did.
   std::uint64_t answer_us = 0;
   std::uint64_t peers_answer_us = 0;
+  // In words, if its state or flash folder is not where it should be. It then protects nothing.
+  std::string folder_trouble{};
 };
 
 // Lists of ranks in a status stop at this many; the counts beside them are exact.

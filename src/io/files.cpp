@@ -52,6 +52,12 @@ Descriptor OpenOwnFolder(const fs::path& path) {
   return {};
 }
 
+bool IsSameFile(const struct stat& found, const Descriptor& open) {
+  struct stat held {};
+  return fstat(open.get(), &held) == 0 && held.st_dev == found.st_dev &&
+         held.st_ino == found.st_ino;
+}
+
 fs::path WithoutLastSlash(const fs::path& path) {
   return path.has_filename() ? path : path.parent_path();
 }
@@ -156,7 +162,7 @@ class RealDirectory final : public Directory {
 
   Result<std::uint64_t> FreeBytes() override {
     struct statvfs info {};
-    const Descriptor reached = Reach();  // The device may have been mounted anew.
+    const Descriptor reached = Reach();
     const int folder = reached ? reached.get() : folder_.get();
     if (fstatvfs(folder, &info) < 0) return Cannot("measure", path_);
     // A file system with no limit, such as ramfs, reports no blocks.
@@ -186,8 +192,7 @@ class RealDirectory final : public Directory {
 
   // The descriptor keeps its number, since other threads may be using it.
   Status RecreateIfDeleted() {
-    struct stat info {};
-    if (fstat(folder_.get(), &info) < 0 || info.st_nlink > 0) return {};
+    if (!WasDeleted(folder_)) return {};
     // The folder around the ledger's files is the node's own too. That around flash may be
     // anyone's.
     if (caching_ == Caching::kBuffered && IsForeign(path_.parent_path())) {
@@ -200,7 +205,7 @@ class RealDirectory final : public Directory {
   }
 
   [[nodiscard]] Result<std::vector<File>> ListAll() const {
-    if (!OpenOwnFolder(path_)) return Cannot("list", path_);
+    if (!OpenByPath()) return Cannot("list", path_);
     std::vector<File> files;
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
@@ -213,10 +218,19 @@ class RealDirectory final : public Directory {
     return files;
   }
 
-  // The ledger's files follow a folder that is moved under a running node. Flash whose path no
-  // longer leads to it counts as unplugged.
+  // Another folder that has come to have the path is never taken for this one, unless this one was
+  // deleted.
+  [[nodiscard]] Descriptor OpenByPath() const {
+    Descriptor folder = OpenOwnFolder(path_);
+    struct stat info {};
+    if (!folder || fstat(folder.get(), &info) < 0) return {};
+    if (IsSameFile(info, folder_) || WasDeleted(folder_)) return folder;
+    errno = ESTALE;
+    return {};
+  }
+
   [[nodiscard]] Descriptor Reach() const {
-    if (caching_ == Caching::kDirect) return OpenOwnFolder(path_);
+    if (caching_ == Caching::kDirect) return OpenByPath();
     return Descriptor(fcntl(folder_.get(), F_DUPFD_CLOEXEC, 0));
   }
 
@@ -337,6 +351,16 @@ class RealMapping final : public MappedFile {
 };
 
 }  // namespace
+
+bool LeadsTo(const fs::path& path, const Descriptor& open) {
+  struct stat info {};
+  return stat(path.c_str(), &info) == 0 && IsSameFile(info, open);
+}
+
+bool WasDeleted(const Descriptor& open) {
+  struct stat info {};
+  return fstat(open.get(), &info) == 0 && info.st_nlink == 0;
+}
 
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
   Result<Descriptor> folder = OpenFolder(path);

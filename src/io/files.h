@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "io/descriptor.h"
 #include "io/directory.h"
 #include "io/pages.h"
 
@@ -14,8 +15,12 @@ inline constexpr std::string_view kDraftPrefix = ".draft-";
 
 enum class Caching { kBuffered, kDirect };
 
+[[nodiscard]] bool LeadsTo(const std::filesystem::path& path, const Descriptor& open);
+[[nodiscard]] bool WasDeleted(const Descriptor& open);
+
 // Creates the folder, for its owner only, if it is missing. Another user's is refused, then or
-// later.
+// later. A buffered one is followed when it moves. A direct one can be read and written only while
+// `path` leads to it.
 [[nodiscard]] Result<std::unique_ptr<Directory>> OpenDirectory(const std::filesystem::path& path,
                                                                Caching caching);
 

@@ -23,8 +23,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kPrefix = "sluice-";
 constexpr const char* kSignatureName = "owner";
 constexpr const char* kMachineName = "machine";
-// An attribute and no file, so that a folder with no spills is empty.
+// Attributes and no files, so that a folder with no spills is empty.
 constexpr const char* kFlashSignature = "user.sluice.owner";
+constexpr const char* kFlashFounding = "user.sluice.founding";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
 
@@ -88,18 +89,6 @@ std::optional<DataFolder> DataFolder::MovedTo(const fs::path& place) const {
   return moved ? std::optional(there) : std::nullopt;
 }
 
-std::optional<DataFolder> DataFolder::ForerunnerIn(const fs::path& place) const {
-  const std::optional<DataFolder> own = At(path);
-  if (!own || own->kind != DataKind::kFlash) return std::nullopt;
-  for (DataFolder other : FindIn(place)) {
-    const fs::path found = std::exchange(other.path, path);
-    if (other == *own && found.filename() != path.filename() && !DataFolder{found}.IsEmpty()) {
-      return DataFolder{found};
-    }
-  }
-  return std::nullopt;
-}
-
 std::uint64_t DataFolder::BytesUsed() const {
   constexpr std::uint64_t kStatBlockBytes = 512;
   std::uint64_t bytes = 0;
@@ -147,8 +136,23 @@ std::optional<fs::path> DataFolder::Signer() const {
   return signature ? std::optional<fs::path>(*signature) : std::nullopt;
 }
 
+void DataFolder::NoteFounding(FoundingId founding) const {
+  if (Exists()) ::setxattr(path.c_str(), kFlashFounding, &founding, sizeof founding, 0);
+}
+
+FoundingId DataFolder::Founding() const {
+  FoundingId founding = 0;
+  ::getxattr(path.c_str(), kFlashFounding, &founding, sizeof founding);
+  return founding;
+}
+
 bool DataFolder::WasSignedOn(const std::string& machine) const {
   return Exists() && wire::ReadText(path / kMachineName) == machine;
+}
+
+std::uint64_t RandomId() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1)(random);
 }
 
 Status CreatePrivateFolder(const fs::path& path) {

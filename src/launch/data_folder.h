@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "base/era.h"
 #include "base/striping.h"
 
 namespace sluice::launch {
@@ -27,7 +28,7 @@ struct DataFolder {
   [[nodiscard]] static std::string OriginOf(const std::filesystem::path& cluster_folder);
   [[nodiscard]] static std::string NameFor(const std::filesystem::path& cluster_folder,
                                            std::string_view cluster_id, NodeId node, DataKind kind);
-  // The same with letters added that nobody can foresee, for when its name cannot be used again.
+  // The same with letters added that nobody can foresee, so that no other folder has its name.
   [[nodiscard]] static std::filesystem::path Renamed(const std::filesystem::path& path);
   // Empty unless NameFor made the name, so that nothing else is ever removed.
   [[nodiscard]] static std::optional<DataFolder> At(const std::filesystem::path& path);
@@ -40,9 +41,6 @@ struct DataFolder {
   [[nodiscard]] bool IsEmpty() const;
   // If it is missing or emptied, and `place` has it: a folder keeps its name when it is moved.
   [[nodiscard]] std::optional<DataFolder> MovedTo(const std::filesystem::path& place) const;
-  // Spill files in `place` that were missing when this folder was made, under another name,
-  // instead.
-  [[nodiscard]] std::optional<DataFolder> ForerunnerIn(const std::filesystem::path& place) const;
   // What its files take of their file system.
   [[nodiscard]] std::uint64_t BytesUsed() const;
   [[nodiscard]] Status Remove() const;
@@ -50,12 +48,18 @@ struct DataFolder {
   // The path of the node's own folder, as of its last start.
   [[nodiscard]] Status Sign(const std::filesystem::path& node_folder) const;
   [[nodiscard]] std::optional<std::filesystem::path> Signer() const;
+  // Of flash: the founding whose steps it holds. 0 if it does not say.
+  void NoteFounding(FoundingId founding) const;
+  [[nodiscard]] FoundingId Founding() const;
   // Of memory: whether it was signed while its machine had this name. Never if an earlier release
   // signed it.
   [[nodiscard]] bool WasSignedOn(const std::string& machine) const;
 
   bool operator==(const DataFolder&) const = default;
 };
+
+// Never 0.
+[[nodiscard]] std::uint64_t RandomId();
 
 // Creates a folder for its owner only. If it exists, it must belong to this user.
 [[nodiscard]] Status CreatePrivateFolder(const std::filesystem::path& path);

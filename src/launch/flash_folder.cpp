@@ -1,195 +1,95 @@
 #include "launch/flash_folder.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <atomic>
-#include <mutex>
-#include <set>
-#include <thread>
-#include <tuple>
 
 #include "base/text.h"
-#include "core/admission/waits.h"
-#include "io/threads.h"
-#include "launch/data_folder.h"
-#include "launch/safeguard.h"
+#include "launch/mounts.h"
+#include "launch/spill_files.h"
 #include "launch/turn.h"
 #include "node/daemon.h"
-#include "node/holdings.h"
 
 namespace sluice::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
-using StepNames = std::set<std::tuple<std::string, Step, std::uint32_t>>;
-
-bool FlashIsAwaited(const ClusterStatus& status) {
-  const auto awaits = [](const BufferStatus& step) {
-    return core::WaitsForMemory(step) || (step.moving_bytes > 0 && !node::IsOnlyKept(step));
-  };
-  return std::ranges::any_of(status.buffers, awaits) ||
-         std::ranges::count(status.nodes, NodeState::kDraining, &NodeStatus::state) > 0;
+tl::unexpected<Error> FlashIsNotThere(const std::string& folder) {
+  return Fail(Code::kSystem, "{} is not there", Quoted(folder));
 }
 
-// The steps that have puts, or if `among` is given, those of it that are left. Any may be on flash:
-// after a restart, the ledger knows that only of the evicted ones. One that is only kept for
-// observers may never be freed, so it goes on counting only while parity does not cover it, and
-// nothing waits for flash.
-StepNames StepsAtStake(const ClusterStatus& status, const std::optional<StepNames>& among) {
-  const bool awaited = FlashIsAwaited(status);
-  StepNames steps;
-  for (const BufferStatus& step : status.buffers) {
-    if (among && node::IsOnlyKept(step) && (awaited || !step.stranded)) continue;
-    StepNames::value_type name{step.stream, step.step, step.attempt};
-    if (among ? among->contains(name) : HasPuts(step)) steps.insert(std::move(name));
-  }
-  return steps;
-}
-
-class FlashFolder final : public io::Directory {
+class AbsentFlash final : public io::Directory {
  public:
-  using Real = std::shared_ptr<Directory>;
+  explicit AbsentFlash(std::string path) : path_(std::move(path)) {}
 
-  FlashFolder(fs::path path, std::optional<AwaitedFlash> awaited, RenameFlash rename)
-      : path_(std::move(path)), awaited_(std::move(awaited)), rename_(std::move(rename)) {}
-  ~FlashFolder() override { settled_ = true; }
-
-  Result<std::vector<File>> List() override {
-    if (Status watched = StartWatching(); !watched) return Fail(watched.error());
-    return Open().and_then([](const Real& real) { return real->List(); });
+  Result<std::vector<File>> List() override { return Refuse(); }
+  Status Write(const std::string& /*name*/, ByteView /*contents*/) override { return Refuse(); }
+  Status Append(const std::string& /*name*/, ByteView /*more*/) override { return Refuse(); }
+  Status Sync(const std::string& /*name*/) override { return Refuse(); }
+  Status Read(const std::string& /*name*/, std::uint64_t /*offset*/, ByteSpan /*into*/) override {
+    return Refuse();
   }
-  Status Write(const std::string& name, ByteView contents) override {
-    const auto write = [&](const Real& real) { return real->Write(name, contents); };
-    Status written = Open().and_then(write);
-    KeepTurn();
-    if (written || (written.error().code != Code::kDenied && !IsEmptyAndCovered())) return written;
-    return Rename().and_then([&] { return Open(); }).and_then(write);
-  }
-  Status Append(const std::string& name, ByteView more) override {
-    return Open().and_then([&](const Real& real) { return real->Append(name, more); });
-  }
-  Status Sync(const std::string& name) override {
-    return Open().and_then([&](const Real& real) { return real->Sync(name); });
-  }
-  Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
-    return Open().and_then([&](const Real& real) { return real->Read(name, offset, into); });
-  }
-  Status Remove(const std::string& name) override {
-    return Open().and_then([&](const Real& real) { return real->Remove(name); });
-  }
-  Result<std::uint64_t> FreeBytes() override {
-    return Open().and_then([](const Real& real) { return real->FreeBytes(); });
-  }
-
-  Result<Real> Open() {
-    const std::scoped_lock lock(mutex_);
-    if (real_) return real_;
-    if (!DataFolder{path_}.Exists()) {
-      return Fail(Code::kSystem,
-                  "{} is missing, and steps may need it: mount its device, or restart this node "
-                  "with the --flash-dir that it was moved to, or with --discard",
-                  Quoted(path_.native()));
-    }
-    auto turn = TakeTurn(path_, 10s);
-    if (!turn) return Fail(turn.error());
-    return node::Daemon::OpenFlash(path_).map([&](std::unique_ptr<Directory> opened) {
-      turn_ = std::move(*turn);
-      std::error_code gone;
-      opened_at_ = fs::canonical(path_, gone);
-      settled_ = true;
-      return real_ = std::move(opened);
-    });
-  }
+  Status Remove(const std::string& /*name*/) override { return Refuse(); }
+  Result<std::uint64_t> FreeBytes() override { return Refuse(); }
 
  private:
-  // Not before the store's first call, since until then the node writes its record with no lock.
-  Status StartWatching() {
-    const std::scoped_lock lock(mutex_);
-    if (!awaited_) return {};
-    return io::Thread::Start([this, awaited = *awaited_] { Watch(awaited); })
-        .map([&](io::Thread thread) {
-          watcher_ = std::move(thread);
-          awaited_.reset();
-        });
-  }
+  [[nodiscard]] tl::unexpected<Error> Refuse() const { return FlashIsNotThere(path_); }
 
-  void Watch(const AwaitedFlash& awaited) {
-    const auto settled = [this] { return settled_.load(); };
-    const Instant began = std::chrono::steady_clock::now();
-    while (awaited.at_join.wait_for(100ms) != std::future_status::ready) {
-      if (settled()) return;
-    }
-    StepNames needing = StepsAtStake(awaited.at_join.get(), std::nullopt);
-    while (!settled()) {
-      const auto status =
-          AskCluster(awaited.cluster_file, awaited.cluster_id, kAskPatiently, settled);
-      if (status && status->has_quorum) {
-        needing = StepsAtStake(*status, needing);
-        if (needing.empty() && Replace()) return;
-      }
-      const Instant now = std::chrono::steady_clock::now();
-      const Instant next = now + std::clamp<Duration>((now - began) / 10, 500ms, 30s);
-      while (!settled() && std::chrono::steady_clock::now() < next) {
-        std::this_thread::sleep_for(100ms);
-      }
-    }
-  }
-
-  Status Replace() {
-    const std::scoped_lock lock(mutex_);
-    if (settled_ || DataFolder{path_}.Exists()) return {};
-    return rename_(true).map([&](fs::path path) { path_ = std::move(path); });
-  }
-
-  // A write creates a deleted folder again, and the turn was the old one's.
-  void KeepTurn() {
-    const std::scoped_lock lock(mutex_);
-    struct stat info {};
-    if (::fstat(turn_.get(), &info) != 0 || info.st_nlink > 0 || !DataFolder{path_}.Exists())
-      return;
-    if (auto turn = TakeTurn(path_, 1s); turn && *turn) turn_ = std::move(*turn);
-  }
-
-  // By a device that was mounted after the start. An open folder that was moved or unmounted would
-  // have another path by now.
-  bool IsEmptyAndCovered() {
-    const std::scoped_lock lock(mutex_);
-    const fs::path opened = fmt::format("/proc/self/fd/{}", turn_.get());
-    std::error_code unknown;
-    return real_ && !DataFolder{path_}.Exists() &&
-           fs::read_symlink(opened, unknown) == opened_at_ && fs::is_empty(opened, unknown);
-  }
-
-  Status Rename() {
-    const std::scoped_lock lock(mutex_);
-    return rename_(false).map([&](fs::path path) {
-      path_ = std::move(path);
-      real_.reset();
-    });
-  }
-
-  std::mutex mutex_;
-  fs::path path_;
-  fs::path opened_at_;  // With links resolved.
-  std::optional<AwaitedFlash> awaited_;
-  RenameFlash rename_;
-  io::Descriptor turn_;  // Shows `sluice clean` that the folder is in use.
-  Real real_;
-  std::atomic<bool> settled_ = false;  // It has been opened, or the node is ending.
-  io::Thread watcher_;
+  std::string path_;
 };
+
+Status MergeFlash(const DataFolder& from, const DataFolder& into) {
+  const auto turn = TakeTurn(from.path, 10s);
+  if (!turn) return Fail(turn.error());
+  return MoveSpillFiles(from.path, into.path).and_then([&] { return from.Remove(); });
+}
 
 }  // namespace
 
-Result<std::unique_ptr<io::Directory>> OpenFlashFolder(fs::path path,
-                                                       const std::optional<AwaitedFlash>& awaited,
-                                                       RenameFlash rename) {
-  auto folder = std::make_unique<FlashFolder>(std::move(path), awaited, std::move(rename));
-  if (awaited) return folder;
-  if (const auto opened = folder->Open(); !opened) return Fail(opened.error());
-  return folder;
+Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unreleased) {
+  const DataFolder last{record.flash_folder};
+  const bool waits = unreleased == Unreleased::kRefuse;
+  if (waits && last.path.parent_path() == place && !IsMounted(record.flash_mount) &&
+      !last.Exists()) {
+    return {};
+  }
+  const std::vector<DataFolder> found = record.FindFlash(place);
+  std::set<std::string>& missing = record.missing_flash;
+  if (!last.path.empty()) missing.insert(last.path);
+  std::erase_if(missing, [&](const fs::path& path) {
+    const auto is_it = [&](const DataFolder& data) {
+      return data.path.filename() == path.filename();
+    };
+    // Beside the record it cannot be unmounted.
+    return !waits || path.parent_path() == record.home || std::ranges::any_of(found, is_it);
+  });
+
+  // The fewest files move.
+  const auto best = std::ranges::max_element(found, {}, [&](const DataFolder& data) {
+    return std::tuple(data.path.parent_path() == place, CountSpillFiles(data.path),
+                      data.path == last.path);
+  });
+  const bool in_place = best != found.end() && best->path.parent_path() == place;
+  const DataFolder home{in_place ? best->path : record.NameNewFlash(place)};
+  record.flash_folder = home.path;
+  Status gathered = CreateFolders(place).and_then([&] { return CreatePrivateFolder(home.path); });
+  record.flash_mount = MountPointOf(home.path);
+  for (const DataFolder& other : found) {
+    if (gathered && other.path != home.path) gathered = MergeFlash(other, home);
+  }
+  return gathered;
+}
+
+Result<std::unique_ptr<GuardedDirectory>> OpenFlashFolder(const NodeRecord& record) {
+  const DataFolder folder{record.flash_folder};
+  // A write creates a deleted folder again, which must not happen beneath a mount point.
+  const auto guard = [folder, mount = record.flash_mount](const std::string& /*name*/) -> Status {
+    if (folder.Exists() || IsMounted(mount)) return {};
+    return FlashIsNotThere(folder.path);
+  };
+  auto opened = folder.Exists() ? node::Daemon::OpenFlash(folder.path)
+                                : std::make_unique<AbsentFlash>(folder.path);
+  if (!opened) return Fail(opened.error());
+  return std::make_unique<GuardedDirectory>(std::move(*opened), guard);
 }
 
 }  // namespace sluice::launch

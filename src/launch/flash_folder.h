@@ -1,33 +1,25 @@
-// A node's flash, which may be missing at its start, and may lose its name later.
+// A node's flash folder, of which a start finds one, several or none.
+//
+// Each has a random name, so no other can pass for it. A node joins all of its own that it finds
+// into one. It makes a new one only while the device of the last is mounted. One that it does not
+// find is missing, which proves no fragment lost.
 #pragma once
 
 #include <filesystem>
-#include <functional>
-#include <future>
 #include <memory>
-#include <optional>
-#include <string>
 
-#include "io/directory.h"
-#include "sluice/cluster_status.h"
+#include "launch/guarded_directory.h"
+#include "launch/safeguard.h"
 
 namespace sluice::launch {
 
-// Creates a folder under another name, and returns it once that is in the node's record. If the
-// store has yet to list one, it may be an earlier folder of the node's instead, with its files.
-using RenameFlash = std::function<Result<std::filesystem::path>(bool unlisted)>;
+// Brings the spill files of all the node's folders into one in `place`, and has `record` name that.
+// If there is none, it makes one, unless the device is not mounted. kDiscard gives
+// up what is missing, the device too.
+[[nodiscard]] Status GatherFlash(NodeRecord& record, const std::filesystem::path& place,
+                                 Unreleased unreleased);
 
-// Whom to ask whether a missing folder still matters.
-struct AwaitedFlash {
-  std::filesystem::path cluster_file;
-  std::string cluster_id;
-  std::shared_future<ClusterStatus> at_join;  // Later steps cannot be in the missing folder.
-};
-
-// If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the
-// folder is back, or no step from before this start needs it. `rename` is for then, and for when
-// it has been deleted, and another user has taken its name, or a mount has covered it.
-[[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(
-    std::filesystem::path path, const std::optional<AwaitedFlash>& awaited, RenameFlash rename);
+// If the recorded folder is not there, every call fails.
+[[nodiscard]] Result<std::unique_ptr<GuardedDirectory>> OpenFlashFolder(const NodeRecord& record);
 
 }  // namespace sluice::launch

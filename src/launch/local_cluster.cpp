@@ -148,8 +148,10 @@ Status LocalCluster::CheckIsHere() const {
 
 bool LocalCluster::HasDataIn(const fs::path& place) const {
   for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-    for (const fs::path& data : DataDirs(node)) {
-      if (DataFolder{data}.MovedTo(place) || DataFolder{data}.ForerunnerIn(place)) return true;
+    const NodeRecord record = Folder(node).Read().value_or(NodeRecord{});
+    if (record.HasSpillFilesIn(place)) return true;
+    for (const DataFolder& data : record.DataFolders()) {
+      if (data.MovedTo(place)) return true;
     }
   }
   return false;

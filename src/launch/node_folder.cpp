@@ -8,6 +8,7 @@
 #include "io/files.h"
 #include "io/ownership.h"
 #include "launch/machine.h"
+#include "launch/mounts.h"
 #include "node/replication/disk_copy.h"
 #include "wire/cluster_file.h"
 #include "wire/settings_file.h"
@@ -19,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 namespace node {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, step_count, steps,
-                                                newest_stored, doubt, keeps_step)
+                                                newest_stored, doubt)
 
 }  // namespace node
 
@@ -29,7 +30,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, c
                                                 run, founders, cluster_id, cluster_file, memory,
                                                 memory_folder, flash_folder, removed, has_left,
                                                 stopped, discarded, logs_to_file, holdings,
-                                                founding, founded_file, has_moved, signed_on)
+                                                founding, founded_file, has_moved, signed_on,
+                                                home_mount, folder_id, succeeded, ended_empty,
+                                                flash_mount, missing_flash)
 
 namespace {
 
@@ -37,6 +40,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kRecordName = "node.json";
 constexpr const char* kArrivalName = "arrival.json";
+constexpr const char* kForwardingName = "forwarding.json";
 constexpr const char* kLockName = "node.lock";
 constexpr std::string_view kNodePrefix = "node-";
 
@@ -67,6 +71,40 @@ bool IsNodeFolder(const fs::path& path) {
           fs::exists(folder.ledger_folder() / node::DiskCopy::kName, unreadable));
 }
 
+fs::path RecordNoteFor(const fs::path& cluster_file, NodeId node) {
+  return wire::FoundedFileFor(cluster_file).replace_extension(fmt::format(".node-{}", node));
+}
+
+// An earlier release refuses a record that lacks a field which it needs. Release 0.1.0 would
+// misread the node's data, and those up to 0.3.0 would delete spill files whose names have a mark.
+nlohmann::json DocumentOf(const NodeRecord& record) {
+  nlohmann::json document = record;
+  if (!record.removed) document.erase("removed");
+  if (record.folder_id == 0) return document;
+  document["ran_on"] = record.machine;
+  document.erase("machine");
+  return document;
+}
+
+Result<NodeRecord> ReadRecordFile(const fs::path& path) {
+  const auto interpret = [](const nlohmann::json& document) {
+    auto record = document.get<NodeRecord>();
+    // Without either, the file is somebody else's.
+    document.at(document.contains("ran_on") ? "ran_on" : "machine").get_to(record.machine);
+    return Result<NodeRecord>(std::move(record));
+  };
+  return wire::ReadJson(path, interpret, wire::Trust::kOwn);
+}
+
+// Leaves a file alone that says so already. A node that was killed can then start on a full disk.
+Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
+  const nlohmann::json document = DocumentOf(record);
+  const auto same = [&](const nlohmann::json& written) {
+    return Result<bool>(written == document);
+  };
+  return wire::ReadJson(path, same).value_or(false) ? Status() : wire::WriteJson(path, document);
+}
+
 }  // namespace
 
 std::vector<DataFolder> NodeRecord::DataFolders() const {
@@ -74,7 +112,54 @@ std::vector<DataFolder> NodeRecord::DataFolders() const {
   for (const std::string& path : {memory_folder, flash_folder}) {
     if (auto folder = DataFolder::At(path)) folders.push_back(std::move(*folder));
   }
+  for (DataFolder& other : FindFlash({})) {
+    if (other.path != flash_folder) folders.push_back(std::move(other));
+  }
   return folders;
+}
+
+std::vector<DataFolder> NodeRecord::FindFlash(const fs::path& place) const {
+  std::vector<fs::path> places{place, fs::path(flash_folder).parent_path()};
+  for (const fs::path missing : missing_flash) places.push_back(missing.parent_path());
+  std::vector<DataFolder> found;
+  for (const fs::path& parent : places) {
+    for (DataFolder& data : DataFolder::FindIn(parent)) {
+      if (data.kind != DataKind::kFlash || data.cluster_id != cluster_id || data.node != id) {
+        continue;
+      }
+      const FoundingId of = data.path == flash_folder ? 0 : data.Founding();
+      const bool own = of == 0 || founding == 0 || of == founding || succeeded.contains(of);
+      // A place may have several paths.
+      const bool seen = std::ranges::any_of(found, [&](const DataFolder& other) {
+        std::error_code gone;
+        return fs::equivalent(other.path, data.path, gone);
+      });
+      if (own && !seen) found.push_back(std::move(data));
+    }
+  }
+  return found;
+}
+
+bool NodeRecord::HasSpillFilesIn(const fs::path& place) const {
+  return std::ranges::any_of(FindFlash(place), [&](const DataFolder& data) {
+    return data.path.parent_path() == place && !data.IsEmpty() &&
+           data.path.filename() != fs::path(flash_folder).filename();
+  });
+}
+
+fs::path NodeRecord::NameNewFlash(const fs::path& place) const {
+  const fs::path cluster_folder = NodeFolder(home).ClusterFolder(id);
+  return DataFolder::Renamed(place /
+                             DataFolder::NameFor(cluster_folder, cluster_id, id, DataKind::kFlash));
+}
+
+void WriteRecordNote(const NodeRecord& record) {
+  std::ignore = WriteRecordFile(RecordNoteFor(record.cluster_file, record.id), record);
+}
+
+std::optional<NodeRecord> ReadRecordNote(const fs::path& cluster_file, NodeId node) {
+  const auto note = ReadRecordFile(RecordNoteFor(cluster_file, node));
+  return note ? std::optional(*note) : std::nullopt;
 }
 
 NodeFolder NodeFolder::In(const fs::path& cluster_folder, NodeId node) {
@@ -133,28 +218,17 @@ Result<NodeRecord> NodeFolder::Read() const { return ReadRecord(kRecordName); }
 Result<NodeRecord> NodeFolder::ReadArrival() const { return ReadRecord(kArrivalName); }
 
 Result<NodeRecord> NodeFolder::ReadRecord(const char* name) const {
-  const auto interpret = [&](const nlohmann::json& document) {
-    auto record = document.get<NodeRecord>();
-    document.at("machine").get_to(record.machine);  // Without it, the file is somebody else's.
+  return ReadRecordFile(path_ / name).map([&](NodeRecord record) {
     for (std::string* folder : {&record.memory_folder, &record.flash_folder}) {
       const fs::path inside = path_ / fs::path(*folder).filename();
       if (!folder->empty() && io::IsOwn(inside)) *folder = fs::absolute(inside);
     }
-    return Result<NodeRecord>(std::move(record));
-  };
-  return wire::ReadJson(path_ / name, interpret, wire::Trust::kOwn);
+    return record;
+  });
 }
 
 Status NodeFolder::Write(const NodeRecord& record) const {
-  nlohmann::json document = record;
-  // Release 0.1.0 would misread the node's data, and refuses a record that lacks this field.
-  if (!record.removed) document.erase("removed");
-  // A node that was killed can then start again on a full disk.
-  const auto same = [&](const nlohmann::json& written) {
-    return Result<bool>(written == document);
-  };
-  if (wire::ReadJson(path_ / kRecordName, same).value_or(false)) return {};
-  return wire::WriteJson(path_ / kRecordName, document);
+  return WriteRecordFile(path_ / kRecordName, record);
 }
 
 Status NodeFolder::WriteArrival(const NodeRecord& record) const {
@@ -162,6 +236,16 @@ Status NodeFolder::WriteArrival(const NodeRecord& record) const {
 }
 
 void NodeFolder::ForgetArrival() const { wire::RemoveText(path_ / kArrivalName); }
+
+Result<NodeRecord> NodeFolder::ReadForwarding() const {
+  return ReadRecordFile(path_ / kForwardingName);
+}
+
+Status NodeFolder::WriteForwarding(const NodeRecord& record) const {
+  return WriteRecordFile(path_ / kForwardingName, record);
+}
+
+void NodeFolder::ForgetForwarding() const { wire::RemoveText(path_ / kForwardingName); }
 
 bool NodeFolder::WasRemoved() const {
   const auto record = Read();
@@ -197,6 +281,33 @@ std::optional<fs::path> NodeFolder::Original() const {
     return std::nullopt;
   }
   return last;
+}
+
+bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
+  if (last.machine != HostName() || last.home != path_ || IsMounted(last.home_mount)) return false;
+  const auto found = Read();  // An earlier start may have left one beneath the mount point.
+  return !found || found->folder_id != last.folder_id;
+}
+
+Status NodeFolder::CheckFounding(const NodeRecord& own, const NodeRecord& last) const {
+  std::error_code absent;
+  const bool differ = own.founding != 0 && last.founding != 0 && own.founding != last.founding;
+  if (!differ || own.succeeded.contains(last.founding) || last.succeeded.contains(own.founding) ||
+      !fs::exists(ledger_folder() / node::DiskCopy::kName, absent)) {
+    return {};
+  }
+  return Fail(Code::kConflict,
+              "{} has the ledger of founding {:016x}, but node {} has since served founding "
+              "{:016x} from another folder, which a mount may have covered: export that one's "
+              "steps first. --discard then starts the node from this folder",
+              Quoted(path_.native()), own.founding, own.id, last.founding);
+}
+
+void NodeFolder::CatchUp(NodeRecord& own, const NodeRecord& last) const {
+  if (own.founding == last.founding || !last.succeeded.contains(own.founding)) return;
+  if (own.founding == last.ended_empty) RemoveLedger();
+  own.founding = last.founding;
+  own.succeeded.insert(last.succeeded.begin(), last.succeeded.end());
 }
 
 bool NodeFolder::MayBeCopy() const {
@@ -303,13 +414,17 @@ Status NodeFolder::Remove() const {
   return RemoveData().map([&] {
     if (record && !Original()) {
       ::unlink(record->founded_file.c_str());
-      if (!record->cluster_file.empty()) ::unlink(EndedFileOf(*record).c_str());
+      if (!record->cluster_file.empty()) {
+        ::unlink(EndedFileOf(*record).c_str());
+        ::unlink(RecordNoteFor(record->cluster_file, record->id).c_str());
+      }
     }
     if (made) ::unlink(crash_file().c_str());
     for (const char* name : {"node.log", "node.1.log"}) {
       if (made || (record && record->logs_to_file)) ::unlink((path_ / name).c_str());
     }
     ForgetArrival();
+    ForgetForwarding();
     wire::RemoveText(path_ / kRecordName);
     ::unlink((path_ / kLockName).c_str());
     ::rmdir(path_.c_str());

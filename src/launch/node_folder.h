@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,21 +23,27 @@ inline constexpr const char* kLocalFileName = "local.json";  // What `sluice up`
 // A field that the file lacks keeps its default.
 struct NodeRecord {
   NodeId id = 0;
-  std::string machine;  // Where the process ran, whatever its failure domain is called.
-  std::string home;     // The path of the node's folder then.
+  std::string machine;          // Where the process ran, whatever its failure domain is called.
+  std::string home;             // The path of the node's folder then.
+  std::string home_mount;       // As from MountPointOf, of that path.
+  std::uint64_t folder_id = 0;  // Drawn once that folder has had a ledger.
   Address control;
   std::vector<std::string> networks;  // As in Whereabouts.
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
-  std::string cluster_id;    // Empty until the meeting has ended, as is the rest.
-  std::string cluster_file;  // As the node was given it.
-  FoundingId founding = 0;   // Of the last ledger that it had.
+  std::string cluster_id;          // Empty until the meeting has ended, as is the rest.
+  std::string cluster_file;        // As the node was given it.
+  FoundingId founding = 0;         // Of the last ledger that it had.
+  std::set<FoundingId> succeeded;  // The foundings that it knew of when it went on to a later one,
+  FoundingId ended_empty = 0;      // and the last of those that had held no step.
   // The note beside a cluster file that `sluice down` leaves, which goes with this folder.
   std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
   std::string signed_on;  // As in DataFolder::WasSignedOn, of that folder.
   std::string flash_folder;
+  std::string flash_mount;              // As from MountPointOf, of that folder.
+  std::set<std::string> missing_flash;  // Earlier folders, which steps may still need.
   bool removed = false;
   bool has_left = false;   // It was removed once, so its cluster has certainly been founded.
   bool has_moved = false;  // Since its run was founded, to another machine.
@@ -45,12 +52,23 @@ struct NodeRecord {
   bool logs_to_file = false;
   node::Holdings holdings;
 
-  // Those that are recorded, whether they exist or not.
+  // Those that are recorded, whether they exist or not, and the node's flash beside them.
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
+  // The node's flash folders in `place`, and then wherever it has had one.
+  [[nodiscard]] std::vector<DataFolder> FindFlash(const std::filesystem::path& place) const;
+  // Other than those of `flash_folder`, or of a copy of that.
+  [[nodiscard]] bool HasSpillFilesIn(const std::filesystem::path& place) const;
+  [[nodiscard]] std::filesystem::path NameNewFlash(const std::filesystem::path& place) const;
 };
 
 // Beside its cluster file, where a node notes that its cluster held nothing when it stopped.
 [[nodiscard]] std::filesystem::path EndedFileOf(const NodeRecord& record);
+
+// Beside a cluster file from `sluice init`, a node keeps a copy of its record, which tells it what
+// is absent when its own folder is. A cluster file's folder may be read-only, so there may be none.
+void WriteRecordNote(const NodeRecord& record);
+[[nodiscard]] std::optional<NodeRecord> ReadRecordNote(const std::filesystem::path& cluster_file,
+                                                       NodeId node);
 
 class NodeFolder {
  public:
@@ -84,6 +102,11 @@ class NodeFolder {
   [[nodiscard]] Result<NodeRecord> ReadArrival() const;
   [[nodiscard]] Status WriteArrival(const NodeRecord& record) const;
   void ForgetArrival() const;
+  // What a node leaves here when a mount covers this folder: its record in the one that it goes on
+  // in.
+  [[nodiscard]] Result<NodeRecord> ReadForwarding() const;
+  [[nodiscard]] Status WriteForwarding(const NodeRecord& record) const;
+  void ForgetForwarding() const;
   [[nodiscard]] bool WasRemoved() const;
   // Changes that for a node that is not running. Does nothing if it never ran.
   [[nodiscard]] Status SetRemoved(bool removed) const;
@@ -91,6 +114,13 @@ class NodeFolder {
   [[nodiscard]] bool IsHere() const;
   // If this folder is a copy, and not one that was moved: the folder that has the node's data.
   [[nodiscard]] std::optional<std::filesystem::path> Original() const;
+  // Whether the folder that `last` was written in has this path, on a device that is not mounted.
+  [[nodiscard]] bool IsUnmounted(const NodeRecord& last) const;
+  // `own` is this folder's record, and `last` what the node last knew, perhaps in another folder.
+  // Fails if their foundings differ, and the node never went on from one to the other.
+  [[nodiscard]] Status CheckFounding(const NodeRecord& own, const NodeRecord& last) const;
+  // If it went on from that of `own`, has `own` say so, and removes a ledger that held no step.
+  void CatchUp(NodeRecord& own, const NodeRecord& last) const;
   // Release 0.1.0 recorded no path, so a copy of its folder looks the same as one that was moved.
   [[nodiscard]] bool MayBeCopy() const;
 

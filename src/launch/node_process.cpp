@@ -17,6 +17,8 @@
 #include "io/threads.h"
 #include "launch/addresses.h"
 #include "launch/flash_folder.h"
+#include "launch/folder_watch.h"
+#include "launch/guarded_directory.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -28,6 +30,7 @@
 #include "launch/turn.h"
 #include "node/arena_file.h"
 #include "node/daemon.h"
+#include "node/replication/disk_copy.h"
 
 namespace sluice::launch {
 namespace {
@@ -35,50 +38,53 @@ namespace {
 namespace fs = std::filesystem;
 using node::Daemon;
 
-// One node's way from its command line to a running daemon.
+// The node's own folder, which passes from one start to the next within a process.
+struct Tenancy {
+  HeldFolder folder;
+  io::Descriptor lock;
+};
+
+// One node's way from its command line to a running daemon, and to its stop.
 class NodeProcess {
  public:
-  explicit NodeProcess(const NodeOptions& options)
+  NodeProcess(const NodeOptions& options, std::optional<Tenancy>& tenancy)
       : options_(options),
+        tenancy_(tenancy),
         folder_(Meets() ? NodeFolder::In(fs::absolute(options.shared_dir), options.id)
                         : NodeFolder(fs::absolute(options.state_dir))) {}
 
-  Status Run() {
-    if (Status read = ReadCluster(); !read) return read;
-    auto lock = folder_.Claim();
-    if (!lock) return Fail(lock.error());
-    std::move(*lock).KeepOpenUntilExit();  // Others take a free folder for a process that is gone.
-    StartLogging();
-    node::PrepareProcess();
-    Result<bool> again = Live();
-    while (again.value_or(false)) {
-      memory_lock_ = {};
-      NodeProcess next(options_);
-      again = next.ReadCluster().and_then([&] { return next.Live(); });
-    }
-    return again.map([](bool) {});
-  }
-
- private:
-  // From its start to its stop. True if it is then to start again.
+  // True if it is then to start again.
   Result<bool> Live() {
-    const auto ending = Recall()
+    const auto ending = ReadCluster()
+                            .and_then([&] { return Recall(); })
                             .and_then([&] { return Bind(); })
                             .and_then([&] { return Meet(); })
                             .map([&] { ChooseHost(); })
                             .and_then([&] { return record_.has_moved ? ListAddress() : Status(); })
                             .and_then([&] { return OpenMemory(); })
-                            .and_then([&] { return daemon_->OpenDisk(folder_.ledger_folder()); })
+                            .and_then([&] { return OpenDisk(); })
                             .and_then([&] { return OpenFlash(); })
                             .and_then([&] { return Serve(); });
+    if (watch_) watch_->Stop();
     daemon_.reset();
     if (ending && ending->refusal) {
       std::ignore = Leave(*ending);
       return Fail(*ending->refusal);
     }
     return ending.and_then([&](const Daemon::Ending& how) { return Leave(how); }).map([&] {
-      return ending->why == Daemon::Exit::kStoppedToKeep && Rest(record_.memory_folder);
+      return ending->why == Daemon::Exit::kRestarting ||
+             (ending->why == Daemon::Exit::kStoppedToKeep && Rest(record_.memory_folder));
     });
+  }
+
+ private:
+  // False while the path of the node's folder leads elsewhere, where nothing may be written.
+  [[nodiscard]] bool IsAtHome() const { return tenancy_ && tenancy_->folder.IsAtItsPath(); }
+
+  Status Save() {
+    if (Status written = IsAtHome() ? folder_.Write(record_) : Status(); !written) return written;
+    if (!OwnsClusterFile()) WriteRecordNote(record_);
+    return {};
   }
 
   [[nodiscard]] bool Meets() const { return options_.Meets(); }
@@ -104,8 +110,9 @@ class NodeProcess {
 
   void StartLogging() const {
     constexpr std::size_t kOlderFiles = 1;
+    spdlog::drop("node");
     spdlog::set_default_logger(
-        options_.log_to_file
+        options_.log_to_file && tenancy_
             ? spdlog::rotating_logger_mt("node", folder_.log_file(), kMiB, kOlderFiles)
             : spdlog::stderr_logger_mt("node"));
     spdlog::set_pattern(fmt::format("%Y-%m-%d %T.%e node {} %l: %v", options_.id));
@@ -114,15 +121,28 @@ class NodeProcess {
     spdlog::cfg::load_env_levels();
   }
 
-  Status Recall() {
-    return Inherit(options_, folder_, founded_).map([&](Inheritance heir) {
-      record_ = std::move(heir.record);
-      replaces_run_ = heir.replaces_run;
-      awaits_flash_ = heir.awaits_flash;
-      record_.logs_to_file |= options_.log_to_file;
-      if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
-      stopped_before_ = record_.stopped || record_.memory_folder.empty();
+  Status Claim() {
+    if (IsAtHome()) return {};
+    tenancy_.reset();
+    return folder_.Claim().map([&](io::Descriptor lock) {
+      tenancy_ = Tenancy{HeldFolder(folder_.path()), std::move(lock)};
     });
+  }
+
+  Status Recall() {
+    const auto unmounted = InheritIfUnmounted(options_, folder_, founded_);
+    if (unmounted) tenancy_.reset();
+    if (Status claimed = unmounted ? Status() : Claim(); !claimed) return claimed;
+    StartLogging();
+    auto heir = unmounted ? *unmounted : Inherit(options_, folder_, founded_);
+    if (!heir) return Fail(heir.error());
+    if (tenancy_) folder_.ForgetForwarding();
+    record_ = std::move(heir->record);
+    replaces_run_ = heir->replaces_run;
+    record_.logs_to_file |= options_.log_to_file;
+    if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
+    stopped_before_ = record_.stopped || record_.memory_folder.empty();
+    return {};
   }
 
   Status Bind() {
@@ -266,7 +286,7 @@ class NodeProcess {
 
   Status OpenMemoryIn(const fs::path& parent) {
     record_.signed_on = HostName();
-    return Reserve(parent, DataKind::kMemory, record_.memory_folder)
+    return ReserveMemory(parent)
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
@@ -276,31 +296,55 @@ class NodeProcess {
         .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });
   }
 
+  // Records the folder before creating it, so that no crash can hide it from `sluice down`.
+  Status ReserveMemory(const fs::path& parent) {
+    std::string& recorded = record_.memory_folder;
+    if (fs::path(recorded).parent_path() != parent) {
+      recorded = parent / DataFolder::NameFor(folder_.ClusterFolder(record_.id), record_.cluster_id,
+                                              record_.id, DataKind::kMemory);
+    }
+    if (io::IsForeign(recorded)) recorded = DataFolder::Renamed(recorded);
+    return Save().and_then([&] { return CreateFolders(parent); }).and_then([&] {
+      return CreatePrivateFolder(recorded);
+    });
+  }
+
+  // A node without its folder can still make promises that last as long as its memory. But it keeps
+  // no copy of the ledger there, which would count as one on disk.
+  Status OpenDisk() {
+    const auto guard = [this](const std::string& name) -> Status {
+      if (tenancy_ ? IsAtHome() : name != node::DiskCopy::kName) return {};
+      return Fail(Code::kSystem, "{} does not lead to its folder", Quoted(folder_.path().native()));
+    };
+    const fs::path path =
+        tenancy_ ? folder_.ledger_folder() : fs::path(record_.memory_folder) / "pledges";
+    return io::OpenDirectory(path, io::Caching::kBuffered).map([&](auto disk) {
+      daemon_->UseDisk(std::make_unique<GuardedDirectory>(std::move(disk), guard));
+    });
+  }
+
   Status OpenFlash() {
-    std::error_code unreadable;
-    const bool kept = DataFolder{record_.flash_folder}.Exists() &&
-                      !fs::is_empty(record_.flash_folder, unreadable);
-    if (options_.flash == 0 && (kept || awaits_flash_)) {
+    const DataFolder last{record_.flash_folder};
+    const bool kept = last.Exists() && !last.IsEmpty();
+    if (options_.flash == 0 && kept) {
       return Fail(Code::kConflict, "this node holds spilled data: give it its --flash again");
     }
     if (options_.flash == 0) {
-      if (!DataFolder{record_.flash_folder}.Exists()) record_.flash_folder.clear();
+      record_.missing_flash.clear();
+      if (!last.Exists()) record_.flash_folder.clear();
       return {};
     }
-    const fs::path parent =
-        kept ? fs::path(record_.flash_folder).parent_path() : options_.FlashPlace(folder_);
-    const auto replace = [this, parent](bool unlisted) { return ReplaceFlash(parent, unlisted); };
-    std::optional<AwaitedFlash> awaited;
-    if (awaits_flash_) {
-      const auto joined = std::make_shared<std::promise<ClusterStatus>>();
-      awaited = {fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file),
-                 record_.cluster_id, joined->get_future()};
-      on_joined_ = [joined](ClusterStatus view) { joined->set_value(std::move(view)); };
+    const bool stays = kept && options_.flash_dir.empty();
+    flash_place_ = stays ? last.path.parent_path() : options_.FlashPlace(folder_);
+    if (record_.discarded && tenancy_) {
+      record_.missing_flash.clear();
+      if (IsMounted(record_.flash_mount)) record_.flash_folder.clear();
     }
-    return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
-        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, replace); })
-        .map([&](std::unique_ptr<io::Directory> flash) {
+    return (tenancy_ ? GatherFlash(record_, flash_place_, options_.unreleased) : Status())
+        .and_then([&] { return OpenFlashFolder(record_); })
+        .map([&](std::unique_ptr<GuardedDirectory> flash) {
           SignFlash();
+          flash_ = flash.get();
           daemon_->UseFlash(std::move(flash));
         });
   }
@@ -311,44 +355,22 @@ class NodeProcess {
     if (flash.Exists()) std::ignore = flash.Sign(folder_.path());
   }
 
-  // Under its old name, the old folder would pass for this one if it were mounted over it. After a
-  // failure the record still names the old one, which may yet come back into use.
-  Result<fs::path> ReplaceFlash(const fs::path& parent, bool unlisted) {
+  void RenameFlash() {
     const std::scoped_lock lock(record_mutex_);
-    const fs::path missing = parent / fs::path(record_.flash_folder).filename();
-    const auto earlier =
-        unlisted ? DataFolder{record_.flash_folder}.ForerunnerIn(parent) : std::nullopt;
-    const fs::path path = earlier ? earlier->path : DataFolder::Renamed(missing);
-    NodeRecord next = record_;
-    next.flash_folder = path;
-    const Status made =
-        CreateFolders(parent).and_then([&] { return CreatePrivateFolder(path); }).and_then([&] {
-          return folder_.Write(next);
-        });
-    if (!made) ::rmdir(path.c_str());
-    return made.map([&] {
-      record_.flash_folder = path;
-      SignFlash();
-      return fs::path(path);
-    });
-  }
-
-  // Records a data folder before creating it, so that no crash can hide it from `sluice down`.
-  Status Reserve(const fs::path& parent, DataKind kind, std::string& recorded) {
-    if (fs::path(recorded).parent_path() != parent) {
-      recorded = parent / DataFolder::NameFor(folder_.ClusterFolder(record_.id), record_.cluster_id,
-                                              record_.id, kind);
-    }
-    if (io::IsForeign(recorded)) recorded = DataFolder::Renamed(recorded);
-    return folder_.Write(record_).and_then([&] { return CreateFolders(parent); }).and_then([&] {
-      return CreatePrivateFolder(recorded);
-    });
+    const fs::path path = record_.NameNewFlash(flash_place_);
+    auto opened = Daemon::OpenFlash(path);
+    if (!opened) return void(::rmdir(path.c_str()));
+    record_.flash_folder = path;
+    SaveOrWarn();
+    SignFlash();
+    DataFolder{path}.NoteFounding(record_.founding);
+    flash_->Replace(std::move(*opened));
   }
 
   Result<Daemon::Ending> Serve() {
     record_.stopped = record_.discarded = false;
     held_before_ = std::exchange(record_.holdings, {});
-    if (Status written = folder_.Write(record_); !written) return Fail(written.error());
+    if (Status written = Save(); !written) return Fail(written.error());
     node::NodeConfig config{.id = options_.id,
                             .cluster = cluster_,
                             .host = options_.host.empty() ? HostName() : options_.host,
@@ -364,9 +386,21 @@ class NodeProcess {
     config.past = RecallPast();
     config.state_dir = folder_.path();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
+    config.disk_is_absent = !tenancy_;
+    config.flash_mark = RandomId();
+    config.some_flash_is_missing = !record_.missing_flash.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
+    watch_.emplace(
+        FolderWatch::Paths{folder_, tenancy_ ? &tenancy_->folder : nullptr, flash_place_,
+                           ClusterFilePath()},
+        [this] {
+          const std::scoped_lock lock(record_mutex_);
+          return record_;
+        },
+        [this] { RenameFlash(); });
+    if (Status started = watch_->Start(); !started) return Fail(started.error());
     return daemon_->Run(std::move(config),
                         {.data_threads = threads,
                          .data_heaps = node::DataHeapsFor(record_.memory),
@@ -376,7 +410,9 @@ class NodeProcess {
                          .owner = options_.owner,
                          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
                          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
-                         .on_joined = on_joined_});
+                         .on_flash_given_up = [this] { ForgetMissingFlash(); },
+                         .folder_trouble = [this] { return watch_->Trouble(); },
+                         .wants_restart = [this] { return watch_->WantsRestart(); }});
   }
 
   [[nodiscard]] fs::path ClusterFilePath() const {
@@ -417,17 +453,39 @@ class NodeProcess {
   // The cluster file's folder may be read-only.
   void NoteFounding(FoundingId founding) {
     const std::scoped_lock lock(record_mutex_);
+    const node::Past past = RecallPast();
+    record_.succeeded.insert(past.foundings.begin(), past.foundings.end());
+    record_.succeeded.erase(founding);
+    if (record_.succeeded.contains(past.ended_empty)) record_.ended_empty = past.ended_empty;
+    // The cluster has gone on without this node's device, so it makes a new folder.
+    if (!tenancy_ && record_.succeeded.contains(record_.founding)) {
+      if (record_.flash_mount == record_.home_mount) record_.flash_mount.clear();
+      record_.home_mount.clear();
+    }
+    record_.founding = founding;
+    if (record_.folder_id == 0) record_.folder_id = RandomId();
     if (!OwnsClusterFile()) {
       ::unlink(EndedFileOf(record_).c_str());
       record_.founded_file = FoundedFile();
     }
-    if (std::exchange(record_.founding, founding) != founding) {
-      if (Status written = folder_.Write(record_); !written) {
-        spdlog::warn("{}", written.error().message);
-      }
-    }
+    SaveOrWarn();
+    DataFolder{record_.flash_folder}.NoteFounding(founding);
     if (wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
     std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);
+  }
+
+  void ForgetMissingFlash() {
+    const std::scoped_lock lock(record_mutex_);
+    record_.missing_flash.clear();
+    SaveOrWarn();
+  }
+
+  void SaveOrWarn() {
+    if (const Status written = Save(); !written) spdlog::warn("{}", written.error().message);
+  }
+
+  Status Discard() const {
+    return IsAtHome() ? folder_.Discard(record_) : RemoveAll(record_.DataFolders());
   }
 
   Status Leave(const Daemon::Ending& ending) {
@@ -437,12 +495,17 @@ class NodeProcess {
         !ending.holdings.Unreleased()) {
       NoteEndedEmpty();
     }
-    if (ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed)) {
-      folder_.RemoveLedger();
-      return folder_.Discard(record_);
+    const bool is_over =
+        ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed);
+    if (is_over && IsAtHome()) folder_.RemoveLedger();
+    if (is_over || (ending.why == Daemon::Exit::kStopped && options_.discard_on_exit)) {
+      return Discard();
     }
-    if (ending.why == Daemon::Exit::kStopped && options_.discard_on_exit) {
-      return folder_.Discard(record_);
+    if (ending.why == Daemon::Exit::kRestarting) {
+      spdlog::warn("it starts again, to go on from the folders that its paths now lead to");
+    }
+    if (const Status finished = watch_->Finish(); !finished) {
+      spdlog::error("it could not bring its files along: {}", finished.error().message);
     }
     if (record_.removed) {
       spdlog::warn("it was removed while steps still had parts on it, so its files are kept");
@@ -452,11 +515,12 @@ class NodeProcess {
     record_.holdings = ending.holdings;
     if (!ending.holdings.current) record_.holdings.Add(held_before_);
     // The folder may have been deleted or moved. Without the record, `down` is only more careful.
-    const Status written = folder_.Write(record_);
+    const Status written = Save();
     return record_.removed ? written : Status();
   }
 
   const NodeOptions& options_;
+  std::optional<Tenancy>& tenancy_;  // Empty while the folder's device is not mounted.
   NodeFolder folder_;
   NodeRecord record_;
   std::mutex record_mutex_;  // While the daemon's threads run.
@@ -464,12 +528,13 @@ class NodeProcess {
   std::optional<wire::ClusterFile> founded_;  // Before this process started.
   wire::ClusterFile cluster_;
   bool replaces_run_ = false;
-  bool awaits_flash_ = false;
-  std::function<void(ClusterStatus)> on_joined_;  // Only if it does.
-  bool stopped_before_ = false;                   // No earlier process has left anything untold.
+  bool stopped_before_ = false;  // No earlier process has left anything untold.
+  fs::path flash_place_;
+  GuardedDirectory* flash_ = nullptr;  // The daemon's.
   node::Holdings held_before_;
   std::string bind_host_;
   io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.
+  std::optional<FolderWatch> watch_;
   std::optional<Daemon> daemon_;
 };
 
@@ -486,7 +551,13 @@ fs::path NodeOptions::FlashPlace(const NodeFolder& folder) const {
 Status RunNode(const NodeOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);
   std::signal(SIGUSR1, SIG_IGN);  // A job's warning of its time limit may reach all its steps.
-  return NodeProcess(options).Run();
+  node::PrepareProcess();
+  std::optional<Tenancy> tenancy;
+  Result<bool> again = true;
+  while (again.value_or(false)) again = NodeProcess(options, tenancy).Live();
+  // Others take a free folder for a process that is gone.
+  if (tenancy) std::move(tenancy->lock).KeepOpenUntilExit();
+  return again.map([](bool) {});
 }
 
 }  // namespace sluice::launch

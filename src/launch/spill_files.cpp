@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <map>
-
 #include "io/descriptor.h"
 #include "io/files.h"
+#include "launch/data_folder.h"
 #include "store/flash/segment.h"
 #include "wire/settings_file.h"
 
@@ -16,13 +15,13 @@ namespace {
 namespace fs = std::filesystem;
 using store::SegmentName;
 
-std::map<store::SegmentNumber, SegmentName> SegmentsIn(const DataFolder& folder,
-                                                       std::error_code& error) {
-  std::map<store::SegmentNumber, SegmentName> names;
-  for (fs::directory_iterator entry(folder.path, error); !error && entry != end(entry);
+std::vector<SegmentName> SegmentsIn(const fs::path& folder, std::error_code& error) {
+  std::vector<SegmentName> names;
+  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry);
        entry.increment(error)) {
-    const auto name = SegmentName::Parse(entry->path().filename().native());
-    if (name) names.emplace(name->number, *name);
+    if (const auto name = SegmentName::Parse(entry->path().filename().native())) {
+      names.push_back(*name);
+    }
   }
   return names;
 }
@@ -33,38 +32,46 @@ Status Sync(const fs::path& path) {
   return Fail(wire::FileError("sync", path, errno));
 }
 
-// The original stays.
-Status Duplicate(const fs::path& file, const fs::path& as, bool same_device) {
+Status RenameSpillFile(const fs::path& file, const fs::path& as) {
+  if (::rename(file.c_str(), as.c_str()) == 0) return {};
+  return Fail(wire::FileError("create", as, errno));
+}
+
+Status CopySpillFile(const fs::path& file, const fs::path& as) {
   std::error_code error;
-  const fs::path draft = as.parent_path() / fmt::format("{}moved", io::kDraftPrefix);
-  fs::remove(draft, error);
-  same_device ? fs::create_hard_link(file, draft, error) : void(fs::copy_file(file, draft, error));
+  const fs::path draft = as.parent_path() / fmt::format("{}copied", io::kDraftPrefix);
+  fs::copy_file(file, draft, fs::copy_options::overwrite_existing, error);
   if (error) return Fail(wire::FileError("create", draft, error.value()));
-  return Sync(draft).and_then([&]() -> Status {
-    if (::rename(draft.c_str(), as.c_str()) == 0) return Sync(as.parent_path());
-    return Fail(wire::FileError("create", as, errno));
-  });
+  return Sync(draft).and_then([&] { return RenameSpillFile(draft, as); });
+}
+
+// A file whose name is taken comes under another, since either may be the sound one.
+Status BringSpillFiles(const fs::path& from, const fs::path& into, decltype(CopySpillFile) bring) {
+  std::error_code error;
+  for (SegmentName name : SegmentsIn(from, error)) {
+    const fs::path file = from / name.ToString();
+    std::error_code absent;
+    if (fs::exists(into / name.ToString(), absent)) name.mark = RandomId();
+    if (Status brought = bring(file, into / name.ToString()); !brought) return brought;
+  }
+  if (error) return Fail(wire::FileError("list", from, error.value()));
+  return Sync(into);
 }
 
 }  // namespace
 
-// Both folders count their files from 1, and a node keeps only one of each number.
-Status MoveSpillFiles(const DataFolder& from, const DataFolder& into) {
-  if (!from.Exists()) return {};
-  std::error_code error;
-  const auto there = SegmentsIn(into, error);
-  if (error) return Fail(wire::FileError("list", into.path, error.value()));
-  const auto moving = SegmentsIn(from, error);
-  if (error) return Fail(wire::FileError("list", from.path, error.value()));
-  store::SegmentNumber last = there.empty() ? 0 : there.rbegin()->first;
-  for (auto [number, name] : moving) {
-    const fs::path file = from.path / name.ToString();
-    name.number = ++last;
-    const bool beside = from.path.parent_path() == into.path.parent_path();
-    if (Status moved = Duplicate(file, into.path / name.ToString(), beside); !moved) return moved;
-    ::unlink(file.c_str());
-  }
-  return {};
+Status MoveSpillFiles(const fs::path& from, const fs::path& into) {
+  const bool beside = from.parent_path() == into.parent_path();
+  return BringSpillFiles(from, into, beside ? RenameSpillFile : CopySpillFile);
+}
+
+Status CopySpillFiles(const fs::path& from, const fs::path& into) {
+  return BringSpillFiles(from, into, CopySpillFile);
+}
+
+std::size_t CountSpillFiles(const fs::path& folder) {
+  std::error_code unreadable;
+  return SegmentsIn(folder, unreadable).size();
 }
 
 }  // namespace sluice::launch

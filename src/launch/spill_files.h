@@ -1,11 +1,20 @@
-// Joins two folders of one node's spill files, while the node has neither open.
+// Joins two folders of one node's spill files, while the node has neither open. No file is
+// replaced, and both calls may be interrupted and repeated.
 #pragma once
 
-#include "launch/data_folder.h"
+#include <filesystem>
+
+#include "base/basics.h"
 
 namespace sluice::launch {
 
-// It may be interrupted and repeated.
-[[nodiscard]] Status MoveSpillFiles(const DataFolder& from, const DataFolder& into);
+// The caller then removes `from`, which may still have them.
+[[nodiscard]] Status MoveSpillFiles(const std::filesystem::path& from,
+                                    const std::filesystem::path& into);
+[[nodiscard]] Status CopySpillFiles(const std::filesystem::path& from,
+                                    const std::filesystem::path& into);
+
+// 0 if the folder cannot be listed.
+[[nodiscard]] std::size_t CountSpillFiles(const std::filesystem::path& folder);
 
 }  // namespace sluice::launch

@@ -5,7 +5,7 @@
 #include "base/text.h"
 #include "launch/addresses.h"
 #include "launch/machine.h"
-#include "launch/spill_files.h"
+#include "launch/mounts.h"
 #include "node/arena_file.h"
 
 namespace sluice::launch {
@@ -18,6 +18,12 @@ Status CheckMayStartWithout(const Stake& stake, std::string_view cause, std::str
   if (!at_risk.Unreleased()) return {};
   return Fail(Code::kConflict, "{}, and its cluster holds {}: {}. --discard starts it regardless",
               cause, at_risk.Describe(), or_else);
+}
+
+std::optional<NodeRecord> NoteOf(const NodeOptions& options, const wire::ClusterFile& cluster) {
+  if (options.Meets()) return std::nullopt;
+  const auto note = ReadRecordNote(options.cluster_file, options.id);
+  return note && note->cluster_id == cluster.credentials.cluster_id ? note : std::nullopt;
 }
 
 class Succession {
@@ -34,13 +40,24 @@ class Succession {
         .and_then([&] { return record_.memory_folder.empty() ? FindUnrecorded() : FindRecorded(); })
         .and_then(
             [&] { return CheckIsIn("--memory-dir", options_.memory_dir, record_.memory_folder); })
-        .and_then(
-            [&] { return CheckIsIn("--flash-dir", options_.flash_dir, record_.flash_folder); })
+        .and_then([&] { return CheckFlashIsInItsPlace(); })
+        .and_then([&] { return resumes && !options_.Meets() ? CheckAgainstNotes() : Status(); })
         .map([&] {
+          // Beside the record, it has moved with it.
+          if (fs::path(record_.flash_folder).parent_path() == record_.home) {
+            record_.flash_folder = folder_.path() / fs::path(record_.flash_folder).filename();
+            record_.flash_mount.clear();
+          }
           record_.machine = HostName();
           record_.home = folder_.path();
+          record_.home_mount = MountPointOf(folder_.path());
           return heir_;
         });
+  }
+
+  Result<Inheritance> GoOnFrom(NodeRecord note) {
+    record_ = std::move(note);
+    return CheckIdIsFree(1s).map([&] { return heir_; });
   }
 
  private:
@@ -85,6 +102,15 @@ class Succession {
       // Where the id gives the folder, its lock has settled this.
       const bool alone = options_.Meets() || IsLocalCluster(folder_.ClusterFolder(options_.id));
       return alone ? Status() : CheckIdIsFree(1s);
+    });
+  }
+
+  // The node may have run from another folder since this record was written.
+  Status CheckAgainstNotes() {
+    NodeRecord last = NoteOf(options_, *cluster_).value_or(NodeRecord{});
+    last.founding = wire::ReadFounding(record_.founded_file, record_.cluster_id);
+    return (Careful() ? folder_.CheckFounding(record_, last) : Status()).map([&] {
+      folder_.CatchUp(record_, last);
     });
   }
 
@@ -184,6 +210,7 @@ class Succession {
     Stake stake = OwnStake();
     if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
     if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
+    if (!flash) RecallUnmountedFlash();
     if (stake.data.empty()) return CheckIdIsFree(kAskPatiently);
     if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
@@ -199,6 +226,14 @@ class Succession {
         fmt::format("node {} has data in {} but no record in {}", options_.id,
                     Quoted(stake.data.back().path.native()), Quoted(folder_.path().native())),
         "start it with the folder that it had before");
+  }
+
+  void RecallUnmountedFlash() {
+    const auto note = cluster_ ? NoteOf(options_, *cluster_) : std::nullopt;
+    if (!note || note->machine != HostName() || IsMounted(note->flash_mount)) return;
+    if (fs::path(note->flash_folder).parent_path() != options_.FlashPlace(folder_)) return;
+    record_.flash_folder = note->flash_folder;
+    record_.flash_mount = note->flash_mount;
   }
 
   // All founders may be starting, with nobody to answer, so one asks only if its address is taken.
@@ -218,11 +253,9 @@ class Succession {
                 options_.id, Escaped(twin->address));
   }
 
-  // False if it is in neither place.
-  static bool Follow(std::string& recorded, const fs::path& place) {
-    if (recorded.empty()) return true;
+  static void Follow(std::string& recorded, const fs::path& place) {
+    if (recorded.empty()) return;
     if (const auto moved = DataFolder{recorded}.MovedTo(place)) recorded = moved->path;
-    return DataFolder{recorded}.Exists();
   }
 
   // It would go on in the old place, which its operator may then clear. Nor can it take a copy in
@@ -246,47 +279,26 @@ class Succession {
     return stake;
   }
 
+  [[nodiscard]] Status CheckFlashIsInItsPlace() const {
+    const DataFolder last{record_.flash_folder};
+    const bool missing = !record_.missing_flash.empty() || (!last.path.empty() && !last.Exists());
+    if (options_.flash == 0 && missing && Careful() && !record_.discarded) {
+      return CheckMayStartWithout(FolderStake(), "this node's flash is missing",
+                                  "give it its --flash again");
+    }
+    if (record_.HasSpillFilesIn(options_.FlashPlace(folder_))) return {};
+    return CheckIsIn("--flash-dir", options_.flash_dir, record_.flash_folder);
+  }
+
   Status FindRecorded() {
     Follow(record_.memory_folder, options_.MemoryPlace());
-    if (!Careful() || record_.discarded || !node::MayHideArena(record_.memory_folder)) {
-      return FindRecordedFlash();
-    }
+    Follow(record_.flash_folder, options_.FlashPlace(folder_));
+    if (!Careful() || record_.discarded || !node::MayHideArena(record_.memory_folder)) return {};
     return CheckMayStartWithout(
-               FolderStake(),
-               fmt::format("node {} has its memory in {}, which is another user's or out of reach",
-                           options_.id, Quoted(record_.memory_folder)),
-               "give that folder to this user with `chown -R`")
-        .and_then([&] { return FindRecordedFlash(); });
-  }
-
-  Status FindRecordedFlash() {
-    const fs::path place = options_.FlashPlace(folder_);
-    if (record_.discarded) return {};
-    if (Follow(record_.flash_folder, place)) return TakeBackFlash(place);
-    // Beside the record it was deleted, or moved out. Anywhere else it may only be unmounted.
-    const bool beside = fs::path(record_.flash_folder).parent_path() == record_.home;
-    if (beside && DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
-    const node::Holdings at_risk =
-        !beside && Careful() ? Examine(FolderStake()).at_risk : node::Holdings();
-    heir_.awaits_flash = at_risk.Unreleased();
-    if (heir_.awaits_flash) return {};
-    // A late mount has covered its stand-in. The device may have steps that are kept for observers.
-    if (DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
-    heir_.awaits_flash = at_risk.keeps_step && options_.flash != 0;
-    if (heir_.awaits_flash) return {};
-    // Under its old name, the old folder would pass for this one if it were mounted over it.
-    record_.flash_folder = DataFolder::Renamed(place / fs::path(record_.flash_folder).filename());
-    return {};
-  }
-
-  Status TakeBackFlash(const fs::path& place) {
-    const DataFolder present{record_.flash_folder};
-    const std::optional<DataFolder> earlier = present.ForerunnerIn(place);
-    if (!earlier) return {};
-    record_.flash_folder = earlier->path;
-    return MoveSpillFiles(present, *earlier)
-        .and_then([&] { return folder_.Write(record_); })
-        .and_then([&] { return present.Remove(); });
+        FolderStake(),
+        fmt::format("node {} has its memory in {}, which is another user's or out of reach",
+                    options_.id, Quoted(record_.memory_folder)),
+        "give that folder to this user with `chown -R`");
   }
 
   const NodeOptions& options_;
@@ -302,6 +314,17 @@ class Succession {
 Result<Inheritance> Inherit(const NodeOptions& options, const NodeFolder& folder,
                             const std::optional<wire::ClusterFile>& cluster) {
   return Succession(options, folder, cluster).Run();
+}
+
+std::optional<Result<Inheritance>> InheritIfUnmounted(
+    const NodeOptions& options, const NodeFolder& folder,
+    const std::optional<wire::ClusterFile>& cluster) {
+  if (options.Meets() || options.unreleased == Unreleased::kDiscard) return std::nullopt;
+  const NodeRecord last =
+      NoteOf(options, *cluster).value_or(folder.ReadForwarding().value_or(NodeRecord{}));
+  const bool own = last.cluster_id == cluster->credentials.cluster_id && last.id == options.id;
+  if (!own || !folder.IsUnmounted(last)) return std::nullopt;
+  return Succession(options, folder, cluster).GoOnFrom(last);
 }
 
 Status CheckMayMoveHere(const NodeFolder& folder) {

@@ -73,14 +73,16 @@ bool BypassesPageCache(const std::filesystem::path& folder) {
   return !refused;
 }
 
-Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed, pid_t owner) {
+Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed,
+                       const Daemon::RunOptions& options) {
   constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 250'000'000};
   while (true) {
     const int signal = ::sigtimedwait(&signals, nullptr, &kPeriod);
     if (removed) return Daemon::Exit::kRemoved;
-    if (owner != 0 && ::getppid() != owner) return Daemon::Exit::kOrphaned;
+    if (options.owner != 0 && ::getppid() != options.owner) return Daemon::Exit::kOrphaned;
     if (signal == kStopAndKeepSignal) return Daemon::Exit::kStoppedToKeep;
     if (signal > 0) return Daemon::Exit::kStopped;
+    if (options.wants_restart()) return Daemon::Exit::kRestarting;
   }
 }
 
@@ -153,12 +155,6 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t are
   return {};
 }
 
-Status Daemon::OpenDisk(const std::filesystem::path& folder) {
-  return io::OpenDirectory(folder, io::Caching::kBuffered).map([&](auto disk) {
-    disk_ = std::move(disk);
-  });
-}
-
 Result<std::unique_ptr<io::Directory>> Daemon::OpenFlash(const std::filesystem::path& folder) {
   auto flash = io::OpenDirectory(folder, io::Caching::kDirect);
   if (!flash) return Fail(flash.error());
@@ -197,7 +193,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_founded = options.on_founded;
-  node_io.on_joined = options.on_joined;
+  node_io.on_flash_given_up = options.on_flash_given_up;
+  node_io.folder_trouble = options.folder_trouble;
   std::optional<Error> refusal;
   node_io.on_removed = [&](const std::optional<Error>& why) {
     refusal = why;
@@ -216,7 +213,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
   const LoopThreads threads(loops_);
   std::future<Exit> exit = std::async(std::launch::async, [&] {
-    const Exit why = AwaitExit(signals, removed, options.owner);
+    const Exit why = AwaitExit(signals, removed, options);
     loops_[kControl]->Stop();
     return why;
   });

@@ -26,7 +26,7 @@ sigset_t BlockStopSignals();
 // must have met them to know its share of the machine. Call them in order, on the main thread.
 class Daemon {
  public:
-  enum class Exit { kStopped, kStoppedToKeep, kRemoved, kOrphaned };
+  enum class Exit { kStopped, kStoppedToKeep, kRemoved, kOrphaned, kRestarting };
   struct Ending {
     Exit why = Exit::kStopped;
     bool needed = true;  // The ledger may still place fragments on this node.
@@ -46,8 +46,11 @@ class Daemon {
     Address metrics_bind;        // Port 0: no metrics.
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
-    std::function<void(FoundingId)> on_founded;    // See NodeIo.
-    std::function<void(ClusterStatus)> on_joined;  // Likewise.
+    // See NodeIo for these three.
+    std::function<void(FoundingId)> on_founded;
+    std::function<void()> on_flash_given_up;
+    std::function<std::string()> folder_trouble;
+    std::function<bool()> wants_restart;  // Ends the run, with kRestarting.
   };
 
   // Binds the control port. Port 0 takes a free one.
@@ -56,9 +59,9 @@ class Daemon {
 
   // Each takes back what an earlier process left in `folder`.
   [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
-  [[nodiscard]] Status OpenDisk(const std::filesystem::path& folder);  // See DiskCopy.
   [[nodiscard]] static Result<std::unique_ptr<io::Directory>> OpenFlash(
       const std::filesystem::path& folder);
+  void UseDisk(std::unique_ptr<io::Directory> disk) { disk_ = std::move(disk); }  // See DiskCopy.
   void UseFlash(std::unique_ptr<io::Directory> flash) { flash_ = std::move(flash); }
 
   // Serves until a signal stops it, the node's removal, or its owner's death. The caller's thread

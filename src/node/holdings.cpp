@@ -111,8 +111,8 @@ Holdings Holdings::Of(const ClusterStatus& status) {
   Holdings holdings;
   for (const BufferStatus& buffer : status.buffers) {
     if (!HasPuts(buffer)) continue;
-    holdings.keeps_step |= IsOnlyKept(buffer);
-    if (IsOnlyKept(buffer) || ++holdings.step_count > kMaxNamedSteps) continue;
+    const bool only_kept = buffer.missing_count == 0 && buffer.lagging.empty();  // For observers.
+    if (only_kept || ++holdings.step_count > kMaxNamedSteps) continue;
     holdings.steps.push_back(fmt::format("step {} of {}", buffer.step, Quoted(buffer.stream)));
   }
   return holdings;
@@ -121,8 +121,6 @@ Holdings Holdings::Of(const ClusterStatus& status) {
 Holdings Holdings::Of(const core::State& state) {
   Holdings holdings = Of(core::StatusOf(state));
   holdings.index = state.index;
-  holdings.keeps_step &=
-      std::ranges::any_of(state.buffers, [](const auto& entry) { return entry.second.lasting(); });
   const auto oldest = std::ranges::find_if(state.buffers, [](const auto& entry) {
     return !entry.second.complete() || !core::AllReleased(entry.second);
   });

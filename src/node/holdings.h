@@ -27,8 +27,6 @@ struct Holdings {
   std::string doubt{};         // Why something could not be looked at.
   // One of the copies was kept up until its node ended, which one on disk need not have been.
   bool current = false;
-  // By the newest copy, flash may have a released step that is kept for observers.
-  bool keeps_step = false;
 
   [[nodiscard]] static Holdings Of(const ClusterStatus& status);
   [[nodiscard]] static Holdings Of(const core::State& state);
@@ -40,17 +38,12 @@ struct Holdings {
   void Add(Holdings other);
   // Without what the fragments and the doubts say.
   [[nodiscard]] Holdings LedgerOnly() const {
-    return {index, oldest_live, step_count, steps, {}, {}, current, keeps_step};
+    return {index, oldest_live, step_count, steps, {}, {}, current};
   }
 
   [[nodiscard]] bool Unreleased() const;
   // To follow "holds".
   [[nodiscard]] std::string Describe() const;
 };
-
-// Whether it is released, and is only there for observers.
-[[nodiscard]] inline bool IsOnlyKept(const BufferStatus& step) {
-  return step.missing_count == 0 && step.lagging.empty();
-}
 
 }  // namespace sluice::node

@@ -15,6 +15,7 @@
 #include "node/replication/enrolment.h"
 #include "node/replication/replica.h"
 #include "node/replication/replica_checker.h"
+#include "node/upkeep/missing_flash.h"
 #include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
@@ -86,6 +87,8 @@ class StagingNode final : public Node {
   }
 
   Status Open(const NodeConfig& config) {
+    if (config.some_flash_is_missing)
+      missing_flash_.emplace(self_, state(), *store_, proposer_, keeper_);
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past.last_served);
@@ -276,6 +279,7 @@ class StagingNode final : public Node {
     report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
     report.as_of = state().index;
     report.missing = Lacking().Nodes();
+    report.folder_trouble = io_.folder_trouble();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;
@@ -338,6 +342,19 @@ class StagingNode final : public Node {
     }
   }
 
+  void TendFolders(Instant now) {
+    if (const std::string trouble = io_.folder_trouble(); trouble.empty()) {
+      folder_warnings_.Reset();
+    } else if (folder_warnings_.Due(now, kWarningPeriod)) {
+      spdlog::error("{}", trouble);
+    }
+    if (!missing_flash_ || replica_checker_.differs()) return;
+    if (missing_flash_->MayBeNeeded()) return missing_flash_->GiveRoomBack();
+    missing_flash_.reset();
+    store_->GiveUpMissingFlash();
+    io_.disk_loop->Post(io_.on_flash_given_up);
+  }
+
   void Tick() {
     const Instant now = self_.loop.Now();
     const Timeouts timeouts(state());
@@ -369,9 +386,7 @@ class StagingNode final : public Node {
     }
     replica_checker_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (!replica_checker_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
-    if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
-      std::exchange(io_.on_joined, {})(View());
-    }
+    TendFolders(now);
     enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
@@ -405,6 +420,7 @@ class StagingNode final : public Node {
                                   std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
+  std::optional<MissingFlash> missing_flash_;
   Gateway gateway_;
   Surveyor surveyor_;
   Lookout lookout_;
@@ -422,6 +438,7 @@ class StagingNode final : public Node {
   Pace audits_;
   Pace heartbeats_;
   Pace warnings_;
+  Pace folder_warnings_;
   io::Lifetime lifetime_;
 };
 
@@ -441,7 +458,9 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .flash_bytes_per_s = config.flash_bytes_per_s,
                                    .least_index_bytes = LeastIndexBytes(config.ledger_bytes),
                                    .servers_with_scratch = config.threads_with_scratch,
-                                   .arena_pages = io.arena_pages});
+                                   .arena_pages = io.arena_pages,
+                                   .flash_mark = config.flash_mark,
+                                   .some_flash_is_missing = config.some_flash_is_missing});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
   if (Status opened = node->Open(config); !opened) return Fail(opened.error());

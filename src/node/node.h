@@ -45,6 +45,9 @@ struct NodeConfig {
   Past past{};
   std::string state_dir{};      // The path of NodeIo::disk, for messages.
   bool disk_is_absent = false;  // That folder is not mounted, so NodeIo::disk keeps nothing.
+  // See StoreOptions for these two.
+  std::uint64_t flash_mark = 0;
+  bool some_flash_is_missing = false;
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -66,8 +69,10 @@ struct NodeIo {
   // Called on the disk's loop, once the node has caught up with a leader, and again if the founding
   // changes: to record what Past is to say.
   std::function<void(FoundingId)> on_founded;
-  // Called on the control loop with its View, once the ledger first lists this process.
-  std::function<void(ClusterStatus)> on_joined;
+  // Called on the disk's loop, once no step needs the flash that was missing at the start.
+  std::function<void()> on_flash_given_up;
+  // Why its paths do not lead to its folders, so that it protects nothing. Empty if they do.
+  std::function<std::string()> folder_trouble = [] { return std::string(); };
 };
 
 class Node {

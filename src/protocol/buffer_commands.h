@@ -75,9 +75,15 @@ struct WriteOff {
   std::uint64_t left_bytes = 0;   // becomes this.
 };
 
+// The node's memory has none of its share, which may be in a flash folder that is missing.
+struct NoneInMemory {
+  Receipt node;
+};
+
 struct BufferCommand {
-  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead,
-                              WriteOff, AskAfterPut, VouchForPut, Unspilled, Shed, Searched>;
+  using Action =
+      std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff,
+                   AskAfterPut, VouchForPut, Unspilled, Shed, Searched, NoneInMemory>;
   Generation generation{};
   Action action;
 };

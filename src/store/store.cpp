@@ -68,6 +68,9 @@ class TieredStore final : public Store {
   void HurrySpills(bool hurry) override {
     if (flash_) flash_->HurrySpills(hurry);
   }
+  void GiveUpMissingFlash() override {
+    if (flash_) flash_->GiveUpMissing();
+  }
   void LeaveDiskRoom(std::uint64_t bytes) override {
     if (flash_) flash_->LeaveDiskRoom(bytes);
   }

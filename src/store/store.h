@@ -40,6 +40,9 @@ struct StoreOptions {
   std::size_t servers_with_scratch = 1;  // The first so many get kLocalScratchBytes each.
   io::Pages* arena_pages = nullptr;      // Null: a loan stays in memory.
   Duration scrub_period = 10s;           // From the end of one check of all flash to the next.
+  std::uint64_t flash_mark = 0;          // See SegmentName.
+  // Spill files lie in a folder that is out of reach, so no fragment is proven absent.
+  bool some_flash_is_missing = false;
 };
 
 struct HeldFragment {
@@ -114,6 +117,8 @@ class Store {
   virtual void SetSpillOrder(std::vector<Generation> generations) = 0;
   // Spills take the device only when no read wants it. While they are hurried they get a quarter.
   virtual void HurrySpills(bool hurry) = 0;
+  // Ends StoreOptions::some_flash_is_missing.
+  virtual void GiveUpMissingFlash() = 0;
   // Spills leave this much of the file system free, and count it as full otherwise.
   virtual void LeaveDiskRoom(std::uint64_t bytes) = 0;
   // Gives up memory, of fragments that are synced on flash only, until the generation has at most

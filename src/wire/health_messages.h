@@ -78,7 +78,8 @@ struct Report {
   std::vector<NodeId> foreigners{};  // Nodes of another founding that it has lately heard.
   bool whole = false;                // It holds all that it should, and has no doubt of its flash.
   LogIndex as_of = 0;
-  std::set<NodeId> missing{};  // It would go on without them, given Consent.
+  std::set<NodeId> missing{};    // It would go on without them, given Consent.
+  std::string folder_trouble{};  // As in NodeStatus.
 };
 
 }  // namespace sluice::wire

@@ -40,6 +40,7 @@ Json NodeJson(const NodeStatus& node) {
           {"voter", node.voter},
           {"times_declared_dead", node.times_declared_dead},
           {"data_dirs", node.data_dirs},
+          {"folder_trouble", node.folder_trouble},
           {"memory_used", node.usage.memory_used},
           {"memory_capacity", node.usage.memory_capacity},
           {"flash_used", node.usage.flash_used},

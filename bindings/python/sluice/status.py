@@ -42,6 +42,7 @@ class NodeStatus:
     ailment: Literal["none", "silent", "starved", "slow_link", "mending"]
     answer_us: int
     peers_answer_us: int
+    folder_trouble: str
 
 
 @dataclass(frozen=True)

@@ -72,6 +72,21 @@ void Apply(State& state, Buffer& buffer, const Unspilled& report) {
   state.changes->buffers.insert(buffer.generation);
 }
 
+// The share then counts as evicted, though no more of it than before counts as on flash.
+void Apply(State& state, Buffer& buffer, const NoneInMemory& report) {
+  const NodeId node = report.node.node;
+  const Share share = buffer.ShareOf(node);
+  if (state.FindNode(report.node) == nullptr || share.resident() == 0) return;
+  if (buffer.spill_order == 0 || !buffer.MayLeaveMemory()) return;
+  const std::uint64_t unsynced = share.bytes - OnFlash(buffer, node);
+  state.SetShare(buffer, node, {share.bytes, share.bytes, share.bytes});
+  buffer.unsynced.try_emplace(node, Unsynced{state.index}).first->second.bytes = unsynced;
+  buffer.stays_in_memory = false;
+  state.Reckon(buffer);
+  state.changes->room = true;
+  state.changes->buffers.insert(buffer.generation);
+}
+
 void Apply(State& state, Buffer& buffer, const Shed& shed) {
   if (state.FindNode(shed.node) == nullptr || shed.how == SheddingOf(buffer, shed.node.node))
     return;

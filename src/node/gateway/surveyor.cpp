@@ -124,8 +124,8 @@ std::vector<bool> Surveyor::Serving(const Reports& reports) const {
   for (const auto& [id, report] : reports) {
     const core::Node* node = state_.FindNode({id, report.incarnation});
     if (node == nullptr) continue;
-    serving[id] = report.whole && !node->dead && !node->removed && !node->recovering &&
-                  !feed_.shunning().Silent(id);
+    serving[id] = report.whole && report.folder_trouble.empty() && !node->dead && !node->removed &&
+                  !node->recovering && !feed_.shunning().Silent(id);
   }
   return serving;
 }
@@ -162,7 +162,10 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   for (NodeStatus& node : status.nodes) {
     const auto report = reports.find(node.id);
     node.up = report != reports.end();
-    if (node.up) node.usage = report->second.usage;
+    if (node.up) {
+      node.usage = report->second.usage;
+      node.folder_trouble = report->second.folder_trouble;
+    }
     if (leader == reports.end()) continue;
     node.leader = node.id == leader->first;
     const auto& voters = leader->second.voters;

@@ -52,6 +52,10 @@ void FlashTier::ExpectReads(std::vector<FragmentId> fragments) {
   }));
 }
 
+void FlashTier::GiveUpMissing() {
+  loop_.Post(lifetime_.Guard([this] { files_.GiveUpMissing(); }));
+}
+
 void FlashTier::TrimOnceChecked(Generation generation, std::uint64_t resident_bytes) {
   {
     const std::scoped_lock lock(mutex_);

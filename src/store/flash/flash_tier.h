@@ -31,6 +31,7 @@ class FlashTier {
   void Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader);
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
+  void GiveUpMissing();
   void HurrySpills(bool hurry) { hurried_ = hurry; }
   // A reader has asked for a fragment that may be in a segment that has yet to be taken back.
   void RecoverSoon(Generation generation) { files_.RecoverSoon(generation); }

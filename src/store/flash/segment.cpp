@@ -13,24 +13,28 @@ constexpr std::uint64_t kFirstRecord = RoundUp(kRecordHeaderBytes + kMarkBytes, 
 static_assert(kFirstRecord + 2 * StoredBytes(kMaxFragmentBytes) <= kMaxSegmentBytes);
 static_assert(kFirstRecord < io::kDirectAlignment);
 
+// Takes it, and the dash after it, off the front of `text`. 0 if there is none.
 template <class Number>
-Number LeadingNumber(std::string_view text) {
+Number TakeNumber(std::string_view& text, int base) {
   Number number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number);
+  const char* const end = std::from_chars(text.begin(), text.end(), number, base).ptr;
+  text.remove_prefix(std::min<std::size_t>(end - text.begin() + 1, text.size()));
   return number;
 }
 
 }  // namespace
 
 std::string SegmentName::ToString() const {
-  return fmt::format("{}{}-{}", kNamePrefix, number, static_cast<std::uint64_t>(newest));
+  return fmt::format("{}{}-{}{}", kNamePrefix, number, static_cast<std::uint64_t>(newest),
+                     mark == 0 ? "" : fmt::format("-{:016x}", mark));
 }
 
 std::optional<SegmentName> SegmentName::Parse(std::string_view name) {
   if (!name.starts_with(kNamePrefix)) return std::nullopt;
-  const SegmentName parsed{
-      LeadingNumber<SegmentNumber>(name.substr(kNamePrefix.size())),
-      Generation{LeadingNumber<std::uint64_t>(name.substr(name.rfind('-') + 1))}};
+  std::string_view rest = name.substr(kNamePrefix.size());
+  const SegmentName parsed{TakeNumber<SegmentNumber>(rest, 10),
+                           Generation{TakeNumber<std::uint64_t>(rest, 10)},
+                           TakeNumber<std::uint64_t>(rest, 16)};
   if (parsed.number == 0 || parsed.ToString() != name) return std::nullopt;
   return parsed;
 }

@@ -19,6 +19,9 @@ using SegmentNumber = std::uint32_t;  // From 1.
 struct SegmentName {
   SegmentNumber number = 0;
   Generation newest{};  // Bounds what may be inside, should the file be unreadable.
+  // Drawn at each start of a node, so that no file of another start or folder has the same name.
+  // 0 up to release 0.3.0.
+  std::uint64_t mark = 0;
 
   [[nodiscard]] std::string ToString() const;
   [[nodiscard]] static std::optional<SegmentName> Parse(std::string_view name);

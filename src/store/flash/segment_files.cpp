@@ -28,8 +28,10 @@ SegmentFiles::SegmentFiles(const StoreOptions& options, FragmentIndex& index)
       index_(index),
       owner_(options.owner),
       capacity_(options.flash_bytes),
+      mark_(options.flash_mark),
       reading_(options.flash_bytes_per_s),
-      writing_(options.flash_bytes_per_s) {}
+      writing_(options.flash_bytes_per_s),
+      some_are_missing_(options.some_flash_is_missing) {}
 
 Status SegmentFiles::Recover() {
   const Result<bool> progressed = List() && !unread_.empty() ? LoadNext() : Result<bool>(listed_);
@@ -64,16 +66,22 @@ Result<bool> SegmentFiles::LoadNext() {
 bool SegmentFiles::List() {
   const Result<std::vector<File>> listing = directory_.List();
   if (!Succeeded(listing)) return false;
+  std::vector<std::pair<SegmentName, File>> found;
   for (const File& file : *listing) {
     if (!SegmentName::Resembles(file.name)) continue;
     used_ += file.bytes;
-    const std::optional<SegmentName> name = SegmentName::Parse(file.name);
-    if (name && files_.emplace(name->number, file).second) {
-      unread_.push_back(*name);
+    if (const std::optional<SegmentName> name = SegmentName::Parse(file.name)) {
+      found.emplace_back(*name, file);
       last_number_ = std::max(last_number_, name->number);
     } else {
       garbage_.push_back({file});
     }
+  }
+  for (auto& [name, file] : found) {
+    // Folders that were joined have each counted from 1. Only this process knows the new number.
+    if (files_.contains(name.number)) name.number = ++last_number_;
+    files_.emplace(name.number, std::move(file));
+    unread_.push_back(name);
   }
   // The last written is the one that would show a later release's format.
   std::ranges::sort(unread_, std::greater(), &SegmentName::number);
@@ -117,9 +125,15 @@ std::optional<int> SegmentFiles::ReadPageByPage(const File& file, ByteSpan conte
 
 void SegmentFiles::PublishUnread(bool progressing) {
   std::optional<Generation> newest;
-  if (!listed_) newest = Generation{std::numeric_limits<std::uint64_t>::max()};
+  if (!listed_ || some_are_missing_) newest = Generation{std::numeric_limits<std::uint64_t>::max()};
   for (const SegmentName& name : unread_) newest = std::max(newest, std::optional(name.newest));
-  index_.SetUnreadThrough(newest, progressing);
+  progressing_ = progressing && !Recovered();
+  index_.SetUnreadThrough(newest, progressing_);
+}
+
+void SegmentFiles::GiveUpMissing() {
+  some_are_missing_ = false;
+  PublishUnread(progressing_);
 }
 
 std::optional<SegmentBuilder> SegmentFiles::NewSegment() {
@@ -163,7 +177,7 @@ bool SegmentFiles::Rewrite(SegmentNumber segment) {
 
 std::optional<SegmentNumber> SegmentFiles::Create(SegmentBuilder& segment, bool leave_room) {
   const ByteView contents = segment.Finish();
-  SegmentName name{++last_number_};
+  SegmentName name{.number = ++last_number_, .mark = mark_};
   for (const SegmentRecord& record : segment.records()) {
     name.newest = std::max(name.newest, record.id.generation);
   }

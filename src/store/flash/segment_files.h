@@ -32,6 +32,8 @@ class SegmentFiles {
   [[nodiscard]] bool RecoverMore();
   // From any thread. The segments that are likeliest to hold the generation are taken back next.
   void RecoverSoon(Generation generation) { wanted_ = generation; }
+  // As in Store::GiveUpMissingFlash.
+  void GiveUpMissing();
 
   // Nothing if flash is full.
   [[nodiscard]] std::optional<SegmentBuilder> NewSegment();
@@ -122,6 +124,7 @@ class SegmentFiles {
   FragmentIndex& index_;
   const std::uint64_t owner_;
   const std::uint64_t capacity_;
+  const std::uint64_t mark_;
   io::AlignedBuffer buffer_{kMaxSegmentBytes};
   PageCache cache_{kCacheBytes};
 
@@ -129,6 +132,8 @@ class SegmentFiles {
   Speedometer writing_;
 
   bool listed_ = false;
+  bool some_are_missing_;
+  bool progressing_ = false;  // In taking them back.
   SegmentNumber last_number_ = 0;
   std::map<SegmentNumber, File> files_;
   std::deque<SegmentName> unread_;

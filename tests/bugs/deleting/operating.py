@@ -31,14 +31,21 @@ def give_away(folder: Path) -> None:
         pytest.skip("only root can make another user's files")
 
 
+def mounted(device: Path) -> Path:
+    """Makes it the mount point of a device."""
+    for folder in (device, device.with_suffix(".disk")):
+        folder.mkdir(exist_ok=True)
+    run("mount", "--bind", device.with_suffix(".disk"), device).must()
+    return device
+
+
 @contextmanager
 def unmounted(device: Path) -> Iterator[None]:
-    """Leaves only an empty mount point."""
-    hidden = device.rename(device.with_suffix(".hidden"))
-    device.mkdir()
+    """Leaves only the empty mount point of one that was `mounted`."""
+    run("umount", "--lazy", device).must()
     yield
-    device.rmdir()  # Fails if anything was created there.
-    hidden.rename(device)
+    assert not list(device.iterdir()), "something was created beneath the mount point"
+    mounted(device)
 
 
 def spill(cluster: Cluster) -> dict[int, bytes]:

@@ -7,7 +7,7 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import pytest
-from operating import gives_all, log_in, spill, unmounted
+from operating import gives_all, log_in, mounted, spill, unmounted
 
 from lab import Lab, LocalCluster, expect, run
 
@@ -126,7 +126,7 @@ def without_node_folders(_: Lab, cluster: LocalCluster) -> Iterator[Path]:
 @pytest.mark.parametrize("name", STATES)
 def test_no_command_loses_a_step_without_discard(lab: Lab, name: str) -> None:
     log_in(lab, "own")
-    cluster = lab.up("--flash", "256MiB", "--flash-dir", lab.folder / "nvme")
+    cluster = lab.up("--flash", "256MiB", "--flash-dir", mounted(lab.folder / "nvme"))
     steps = spill(cluster)
     with STATES[name](lab, cluster) as folder:
         for command in COMMANDS:

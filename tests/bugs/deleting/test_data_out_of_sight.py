@@ -7,7 +7,7 @@ from pathlib import Path
 
 from operating import Process, SharedFolder, give_away, gives_all, refuses, spill, stop
 
-from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
+from lab import MIB, SLUICE, Lab, expect, run, wait_until
 
 
 def test_changed_owner_starts_empty(lab: Lab) -> None:
@@ -50,17 +50,20 @@ def test_purged_flash_never_used_again(lab: Lab) -> None:
         expect(put.code == 0, put)
 
 
-def test_purged_flash_is_replaced_once_its_steps_are_released(lab: Lab) -> None:
+def test_purged_flash_is_awaited_until_its_steps_are_released(lab: Lab) -> None:
+    """It may only have been moved."""
     scratch = lab.folder / "scratch"
     cluster = lab.up("--flash", "200MiB", "--flash-dir", scratch)
-    spill(cluster)
+    steps = spill(cluster)
     cluster.kill(how=signal.SIGTERM)
     shutil.rmtree(scratch)
     cluster.up()
-    expect(not eventually(scratch.exists, 3), "it was given up while steps needed it")
+    expect(cluster.get(min(steps), wait=3).code == 75, "it was given up while steps needed it")
+    expect(all("is missing" in node["folder_trouble"] for node in cluster.nodes()), "no cause")
     for step in cluster.steps():
         cluster.release(step).must()
-    expect(eventually(lambda: len(list(scratch.glob("*"))) == 3), "it is awaited for ever")
+    expect(cluster.reaches(lambda status: status["protected"]), "it is awaited for ever")
+    expect(len(list(scratch.glob("*"))) == 3, "the nodes have no flash")
 
 
 def test_flash_moved_out_called_lost(lab: Lab) -> None:

@@ -21,7 +21,6 @@ from lab import (
     eventually,
     expect,
     filled,
-    open_bug,
     run,
 )
 from lab.cluster import Status
@@ -176,7 +175,6 @@ def test_queue_limit_ends_wait_for_mount(lab: Lab) -> None:
     expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
 
 
-@open_bug("pressure_ends_wait_for_mount")
 def test_pressure_ends_wait_for_mount(lab: Lab) -> None:
     """A kept step is not called lost because puts needed flash before the mount."""
     cluster = start_without_kept_step(lab)
@@ -184,9 +182,11 @@ def test_pressure_ends_wait_for_mount(lab: Lab) -> None:
     for step in range(12):
         writer.put(step, filled(SIZE), declaration(SIZE), timeout=PATIENCE)
     expect(observe(cluster).code != DATA_LOST, "the step is called lost")
+    mount(lab)
+    expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
+    expect(cluster.reaches(lambda now: now["protected"]), "what was spilled meanwhile is not whole")
 
 
-@open_bug("late_mount_covers_rebuilt_kept_step")
 def test_late_mount_covers_rebuilt_kept_step(lab: Lab) -> None:
     """Once the device is mounted, the node spills to it, and puts go on."""
     place, disk = lab.folder / "scratch", lab.folder / "disk"

@@ -9,7 +9,17 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from operating import Process, SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
+from operating import (
+    Process,
+    SharedFolder,
+    gives_all,
+    log_in,
+    mounted,
+    refuses,
+    spill,
+    stop,
+    unmounted,
+)
 
 import sluice
 from lab import (
@@ -70,7 +80,7 @@ def test_moved_flash_dir_loses_steps(lab: Lab) -> None:
 
 def test_unmounted_flash_called_lost(lab: Lab) -> None:
     """Also unmounted_flash_at_start_is_data_lost."""
-    device = lab.folder / "nvme"
+    device = mounted(lab.folder / "nvme")
     cluster = lab.up(*FLASH, "--flash-dir", device)
     steps = spill(cluster)
     cluster.kill()
@@ -99,7 +109,7 @@ def test_flash_that_is_gone_for_good_is_replaced(lab: Lab) -> None:
 
 
 def test_moved_flash_leaks_spill_files(lab: Lab) -> None:
-    device = lab.folder / "nvme"
+    device = mounted(lab.folder / "nvme")
     cluster = lab.up(*FLASH, "--flash-dir", device)
     spill(cluster)
     with unmounted(device):

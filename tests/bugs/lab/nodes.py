@@ -48,7 +48,7 @@ class Nodes(Cluster):
     def log_file(self, node: int) -> Path:
         return self.state_folder(node).with_suffix(".log")
 
-    def start(self, node: int, *options: object) -> None:
+    def start(self, node: int, *options: object, flags: Sequence[str] = ()) -> None:
         """Does not wait. The options are pairs, which replace the common ones and are kept."""
         if options:
             self._own_options[node] = options
@@ -66,7 +66,7 @@ class Nodes(Cluster):
         with self.log_file(node).open("ab") as log:
             # In the test's session, a busy test would starve it of the processor.
             self.processes[node] = subprocess.Popen(
-                [str(word) for word in words], stdout=log, stderr=log, start_new_session=True
+                [*map(str, words), *flags], stdout=log, stderr=log, start_new_session=True
             )
 
     def start_all(self) -> None:

@@ -68,6 +68,7 @@ TEST_F(FilesTest, AFileIsLostOnlyIfItIsProvenGone) {
   EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kSystem);
   fs::create_directory(root_ / "a");  // As an unmounted disk leaves.
   EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kSystem);
+  EXPECT_FALSE(folder->Write("one", read) || folder->List()) << "that is another folder";
   fs::rename(root_ / "moved", root_ / "a");
 
   fs::remove(root_ / "a/one");

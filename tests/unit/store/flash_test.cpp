@@ -60,6 +60,24 @@ TEST_F(FlashTest, WritesOnlyWhatIsOrderedAndNothingTwice) {
   EXPECT_LT(disk().counts().written_bytes, 23 * kUsualBytes);
 }
 
+TEST_F(FlashTest, FilesThatShareANumberAreAllKept) {
+  StartWithEvicted(20);
+  const auto files = std::exchange(disk().files(), {});
+  ASSERT_GT(files.size(), 1);
+  for (const auto& [name, contents] : files) {
+    const SegmentName own = SegmentName::Parse(name).value();
+    disk().files()[SegmentName{1, own.newest, own.number}.ToString()] = contents;
+  }
+  arena_.assign(arena_.size(), {});
+  Start();
+  world_.RunFor(3s);
+  EXPECT_EQ(disk().files().size(), files.size());
+  ExpectReadable(1, 20);
+  store_->Drop(kFirst);
+  world_.RunFor(3s);
+  EXPECT_THAT(disk().files(), IsEmpty());
+}
+
 TEST_F(FlashTest, SpillsInTheOrderGiven) {
   Fill(1, 16);
   Fill(2, 16);

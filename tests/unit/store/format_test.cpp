@@ -97,8 +97,11 @@ TEST(SegmentTest, NamesParseOnlyInTheirExactForm) {
   const auto name = SegmentName::Parse(SegmentName{12, Generation{34}}.ToString());
   EXPECT_EQ(name->number, 12);
   EXPECT_EQ(name->newest, Generation{34});
-  for (const char* other : {"", "segment-", "segment-1", "segment-0-1", "segment-01-1",
-                            "segment-1-2.part", "segment-99999999999-1"}) {
+  EXPECT_EQ(name->ToString(), "segment-12-34");
+  EXPECT_EQ(SegmentName::Parse("segment-12-34-00000000000000ab")->mark, 0xab);
+  for (const char* other :
+       {"segment-1-2-ab", "segment-1-2-0000000000000000", "", "segment-", "segment-1",
+        "segment-0-1", "segment-01-1", "segment-1-2.part", "segment-99999999999-1"}) {
     EXPECT_FALSE(SegmentName::Parse(other)) << other;
   }
 }

@@ -1,0 +1,96 @@
+// Watches whether the paths of a running node still lead to its folders.
+//
+// While one does not, the node protects nothing. Once it leads to a folder of the node's own, or to
+// a device that was mounted late or replaced, the node starts again in its process, and so goes on
+// from what any start would find there.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "io/threads.h"
+#include "launch/mounts.h"
+#include "launch/node_folder.h"
+
+namespace sluice::launch {
+
+class FolderWatch {
+ public:
+  struct Paths {
+    NodeFolder state;
+    const HeldFolder* held_state = nullptr;  // Null if the node has started without it.
+    std::filesystem::path flash_place;       // Empty if it has no flash.
+    std::filesystem::path cluster_file;
+  };
+
+  // `record` gives the node's as it is now. `rename_flash` gives the node another flash folder, in
+  // place of one that was deleted, and whose name another user has taken.
+  FolderWatch(Paths paths, std::function<NodeRecord()> record, std::function<void()> rename_flash)
+      : paths_(std::move(paths)),
+        record_(std::move(record)),
+        rename_flash_(std::move(rename_flash)) {}
+  ~FolderWatch() { Stop(); }
+
+  [[nodiscard]] Status Start();
+  // These two are for any thread. The first is empty while all is well.
+  [[nodiscard]] std::string Trouble() const;
+  [[nodiscard]] bool WantsRestart() const;
+  void Stop();
+  // After Stop, if the node is to keep its data. Copies spill files that only this process can
+  // still reach to where the next start finds them.
+  [[nodiscard]] Status Finish();
+
+ private:
+  enum class Way : std::uint8_t {
+    kStay,    // Nothing can be done, or need be.
+    kReturn,  // A folder of the node's own is there.
+    kMoveIn,  // A new one is to be made.
+  };
+  struct Finding {
+    std::string trouble{};
+    Way way = Way::kStay;
+    bool operator==(const Finding&) const = default;
+  };
+  struct Sight {
+    Finding state;
+    Finding flash;
+    // Of the folders to return to, which somebody may still be filling.
+    std::vector<std::filesystem::file_time_type> changed_at{};
+
+    [[nodiscard]] bool CallsForRestart() const {
+      return state.way != Way::kStay || flash.way != Way::kStay;
+    }
+    bool operator==(const Sight&) const = default;
+  };
+
+  void Run();
+  void FollowDeletedFlash();
+  [[nodiscard]] Sight Look(const NodeRecord& record) const;
+  [[nodiscard]] Finding LookAtState(const NodeRecord& record) const;
+  [[nodiscard]] Finding LookAtFlash(const NodeRecord& record) const;
+  [[nodiscard]] Status HoldFlash(const NodeRecord& record);
+  // Makes the folders that the next start is to find.
+  [[nodiscard]] Status Prepare(const Sight& sight, const NodeRecord& record) const;
+  [[nodiscard]] Status PrepareState(Way way, const NodeRecord& record) const;
+  [[nodiscard]] Status LeaveForwarding() const;
+
+  const Paths paths_;
+  const std::function<NodeRecord()> record_;
+  const std::function<void()> rename_flash_;
+  std::optional<HeldFolder> flash_;  // Empty if the node has started without it.
+  io::Descriptor flash_turn_;        // Shows `sluice clean` that the folder is in use.
+  bool missed_flash_ = false;        // At its start.
+
+  mutable std::mutex mutex_;
+  std::condition_variable woken_;
+  bool stopping_ = false;
+  std::string trouble_;
+  std::optional<Sight> prepared_;
+  io::Thread thread_;
+};
+
+}  // namespace sluice::launch

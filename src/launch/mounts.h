@@ -1,0 +1,34 @@
+// Telling a folder whose device is not mounted from one that is gone, and noticing that a path has
+// come to lead elsewhere.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "io/descriptor.h"
+
+namespace sluice::launch {
+
+// Where the file system is mounted on which `path` lies, or would be created.
+[[nodiscard]] std::string MountPointOf(const std::filesystem::path& path);
+// Any device will do, since a new one may have replaced a broken one. True of "", for unknown.
+[[nodiscard]] bool IsMounted(const std::string& mount_point);
+
+// A folder that stays within reach when its path is covered, moved or unmounted.
+class HeldFolder {
+ public:
+  explicit HeldFolder(std::filesystem::path path);
+
+  [[nodiscard]] bool IsAtItsPath() const;
+  [[nodiscard]] bool WasDeleted() const;
+  // Whether the path now has another mount point, or this one's device has been unmounted.
+  [[nodiscard]] bool PathHasChangedMounts() const;
+  // Leads to it wherever it is, within this process.
+  [[nodiscard]] std::filesystem::path Reach() const;
+
+ private:
+  std::filesystem::path path_;
+  io::Descriptor folder_;
+};
+
+}  // namespace sluice::launch

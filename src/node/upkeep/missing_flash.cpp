@@ -1,0 +1,44 @@
+#include "node/upkeep/missing_flash.h"
+
+#include <algorithm>
+
+#include "core/steps/buffers.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kGiveBackPeriod = 1s;
+
+bool IsOnlyKept(const core::Buffer& buffer) {
+  return buffer.complete() && core::AllReleased(buffer);
+}
+
+}  // namespace
+
+bool MissingFlash::MayBeNeeded() {
+  if (state_.FindNode(self_.receipt()) == nullptr) return true;
+  if (!newest_) newest_ = state_.last_generation;
+  const bool rebuilt = keeper_.Whole() && keeper_.Sound();
+  // A drain could not end if it waited for a step that is never freed.
+  const bool drains =
+      std::ranges::count(state_.nodes, NodeState::kDraining, &core::Node::state) > 0;
+  return std::ranges::any_of(state_.buffers, [&](const auto& entry) {
+    const core::Buffer& buffer = entry.second;
+    if (buffer.generation > *newest_) return false;
+    if (drains && IsOnlyKept(buffer)) return false;
+    if (buffer.needs_left_copies && buffer.copies_left_on.contains(self_.id())) return true;
+    return !rebuilt && buffer.ShareOf(self_.id()).bytes > 0;
+  });
+}
+
+void MissingFlash::GiveRoomBack() {
+  if (!newest_ || !reports_.Due(self_.loop.Now(), kGiveBackPeriod)) return;
+  for (const auto& [generation, buffer] : state_.buffers) {
+    if (generation > *newest_ || !IsOnlyKept(buffer) || buffer.spill_order == 0) continue;
+    if (buffer.ShareOf(self_.id()).resident() > 0 && store_.Count(generation) == 0) {
+      proposer_.Propose(core::BufferCommand{generation, core::NoneInMemory{self_.receipt()}});
+    }
+  }
+}
+
+}  // namespace sluice::node
