@@ -132,6 +132,23 @@ TEST_P(MissingDisksTest, WhereTooFewLiveEveryDiskOfTheDeadCounts) {
   ExpectKept(evicted);
 }
 
+// Otherwise node 1's own folder could later go on with that disk, as if nothing had happened.
+TEST_P(MissingDisksTest, ADeadNodesDiskThatWasCountedOnMustLearnOfTheSalvage) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  CutPower({2});
+  world().RunFor(30s);
+  CutPower(All());
+  SwapFolders({1});
+  for (const NodeId node : All()) cluster().Start(machine(node));
+  const Era before = StateOf(0).era;
+  ASSERT_TRUE(world().RunUntil([&] { return StateOf(0).era != before; }, 20s));
+  CutPower({2});
+  world().RunFor(30s);
+  EXPECT_TRUE(FailsWith(Read(*evicted.begin()), Code::kUnavailable, "disk"));
+  PowerUp();
+  ExpectKept(evicted);
+}
+
 TEST_P(MissingDisksTest, AnAbsentFolderIsNotReplacedButIsMissing) {
   const Steps evicted = StartWithBacklogOnDisk(3);
   const auto set_absent = [&](const Nodes& nodes, bool absent) {
