@@ -1,5 +1,7 @@
 # Steps that only the mislaid disks know
 
+**Superseded.** This was the design of release 0.3.0. Its code and tests are gone, since a salvage now [waits for missing disks](missing-disks.md).
+
 **Problem.** A salvage [withholds](withheld-steps.md) the steps that its copy has on flash. If every recent copy was in a mislaid folder, the
 ledger had no record to withhold. The survivors deleted their spill files at once, and the other nodes deleted theirs when they returned.
 

@@ -16,7 +16,7 @@ Only the chosen ones were built, apart from the last row.
 | Use the era | It changes at each salvage, and two replicas of a migrated cluster may be in different ones |
 | Only wait longer before founding | It narrows the race, and slows every start. The wait is kept, but only where a note or its absence gives cause |
 | List every joiner in the cluster file | Joiners would race to rewrite a file that may be a copy or read-only, and a founding anew would wait for machines that are gone |
-| Refuse to found after a note | Nothing is left to protect, and running clients are promised `data_lost`, not a hang |
+| Refuse to found after a note | Nothing is left to protect, and running clients are promised `data_lost`, not a hang. [Chosen later](missing-disks.md), since the folders may only be unmounted |
 | Let one founding take over the other's nodes | Both may hold acknowledged steps, and with no note nothing says which came first |
 | Put every unknown stream in doubt from the first call | Built first. A reader that came before its writers got `data_lost` for a stream that was new. Six of the first 400 or so simulator seeds failed on that, rightly |
 

@@ -1,5 +1,7 @@
 # Two histories with no disk in common
 
+**Superseded.** This was the design of release 0.3.0. Its code and tests are gone, since a salvage now [waits for missing disks](missing-disks.md).
+
 **Problem.** A node that has missed a salvage can make another with wrong folders. Both histories then have acknowledged calls, and their indices say nothing of which came later.
 The next salvage took the longer one, and [ended steps came back](bugs/true_folders_undo_what_ended_meanwhile.md).
 

@@ -1,5 +1,7 @@
 # Steps that a salvage cannot vouch for
 
+**Superseded.** This was the design of release 0.3.0. Its code and tests are gone, since a salvage now [waits for missing disks](missing-disks.md).
+
 **Problem.** With more disks lost than the parity covers, a salvage dropped every step, and the keepers deleted the spill files. But a
 [mistyped or unmounted folder](bugs/wrong_state_dir_destroys_steps.md) looks the same as a destroyed disk.
 Serving the steps would be wrong, since the lost entries may have

@@ -15,3 +15,5 @@ Room that is taken by the remains of failed writes does not make it full.
 **Tests.** `WithheldTest.TheyStayWhileFlashFailsOrNothingWaitsForIt`, and `index_full` in `ArenaTest`. The second sign was not seen to delete a file.
 
 **Cost.** A put that needs that room waits up to 2 s longer, once.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -11,3 +11,5 @@
 **Test.** `RivalsTest.ItStaysEndedIfThatSideStopsRightAfterAnotherSalvage`.
 
 **Cost.** None.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -11,3 +11,5 @@
 **Test.** `test_old_release_frees_brought_step`.
 
 **Cost.** A consumer whose reading of the new attempt reached no disk gets that step again.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

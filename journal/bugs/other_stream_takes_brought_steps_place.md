@@ -11,3 +11,5 @@
 **Test.** `test_other_stream_takes_brought_steps_place`.
 
 **Cost.** None.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

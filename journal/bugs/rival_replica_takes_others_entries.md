@@ -12,3 +12,5 @@ until the next comparison. If it was ahead, it took itself for current and showe
 **Test.** `RivalsTest.ANodeThatComesLateSaysWhatEndedAndAppliesNoEntryOfTheOtherSalvage`.
 
 **Cost.** Up to 10 bytes in each pulse.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -12,3 +12,5 @@ at the next reboot, and the new steps on flash were lost.
 **Test.** `RivalsTest.TheLongerHistoryDoesNotWinOnceItsFolderHasJoinedTheOther`.
 
 **Cost.** The node that salvages holds both ledgers for a moment.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -12,3 +12,5 @@ The right start then deleted every spill file.
 **Tests.** `test_wrong_state_dirs_after_a_reboot_with_flash_inside_them`, the second half of `WithheldTest`, and `Brought` in the ledger's tests.
 
 **Cost.** After a real loss of disks, files of steps that no ledger knows stay until their room is needed, or `sluice forget`.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

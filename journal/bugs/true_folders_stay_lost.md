@@ -12,3 +12,5 @@ A node with a new disk also no longer counts for what its old one had reported.
 **Tests.** `WithheldTest.TheTrueFoldersAreEnoughWhicheverStoodInMeanwhile`, and the two after it.
 
 **Cost.** As in any cluster that is put back, a step is there again if only the folders that were taken away recorded its end. Its stream is in doubt.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -14,3 +14,5 @@ withheld. One was released, or the stream was rewound. All were then started wit
 **Cost.** One more fetch in a salvage for each other era that some node's copy is in.
 
 Steps that node 0's side never knew are [another matter](rewind_beside_true_folders_is_undone.md).
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

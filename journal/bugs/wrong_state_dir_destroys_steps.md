@@ -18,3 +18,5 @@ host.
 After a reboot, with flash inside the state folder, nothing on the host tells the slip from a destroyed disk. So the salvage now
 [withholds the steps](../withheld-steps.md) until the disks return: see `WithheldTest` and
 `test_wrong_state_dirs_after_a_reboot_with_flash_inside_them`.
+
+**Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.

@@ -162,6 +162,7 @@ void DiskCopy::OnApplied(ByteView entry) {
 }
 
 void DiskCopy::OnGoneBack() {
+  file_is_given_up_ = true;
   has_file_ = false;
   written_ = reported_ = 0;
   writing_in_vain_ = writing_;
@@ -206,7 +207,8 @@ void DiskCopy::Write() {
     bytes = whole ? WholeFile() : TakeEntries();
     unwritten_ = BegunRecord();
   }
-  const bool keeps = copies && state_.kept_files && file_through_ < state_.kept_files->since;
+  const bool keeps = copies && state_.kept_files &&
+                     (file_is_given_up_ || file_through_ < state_.kept_files->since);
   const LogIndex kept_through = keeps ? file_through_ : 0;
   auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
   disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note, kept_through,
@@ -247,6 +249,7 @@ void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   note_ = note;
   if (!copied || in_vain) return;
   written_ = file_through_ = note.through;
+  file_is_given_up_ = false;
   has_file_ = true;
   // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
   if (Owes()) Report();

@@ -82,8 +82,9 @@ class DiskCopy {
   Note note_;                 // The last that was synced.
   std::uint64_t ballot_ = 0;  // For the next one.
   bool has_file_ = false;
-  LogIndex file_through_ = 0;  // How far the file goes, whichever process wrote it.
-  bool keeping_up_ = false;    // It votes, or has stepped in for voters whose disks hang.
+  LogIndex file_through_ = 0;      // How far the file goes, whichever process wrote it.
+  bool file_is_given_up_ = false;  // It is of a history that the ledger has left.
+  bool keeping_up_ = false;        // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.

@@ -20,6 +20,7 @@ def test_library_drain_blocks_founding(lab: Lab) -> None:
     cluster.wipe(0, 1, 2)
     for node in range(3):
         cluster.start(node)
+    cluster.accept_loss(0, 1, 2)
     expect(
         cluster.reaches(lambda status: status["quorum"], PATIENCE), "it waits for the drained node"
     )

@@ -18,6 +18,7 @@ def test_down_asks_other_founding(lab: Lab) -> None:
     cluster.kill(0, 1, 2, how=signal.SIGTERM)
     for node in range(3):
         cluster.start(node, "--state-dir", f"trial-{node}", "--memory-dir", "/dev/shm/trial")
+    cluster.accept_loss(0, 1, 2)
     cluster.await_protected(3)
     down = cluster.sluice("down", "--dir", cluster.state_folder(0))
     expect(down.code == 1, "step 0 was deleted without --discard")

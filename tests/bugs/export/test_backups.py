@@ -58,7 +58,7 @@ def test_export_empties_backup(lab: Lab) -> None:
     first.power_off()
     for node in nodes:
         shutil.rmtree(first.folder / f"node-{node}")
-    first.up()
+    first.up("--accept-loss-after", 0)
     save(first)
 
     second = lab.up(name="second")

@@ -18,7 +18,7 @@ def test_restore_of_closed_stream_hides_loss(lab: Lab, restore: list[str]) -> No
     for step in (3, 4):
         cluster.put(step, b"lost")
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
 
     if load(cluster, *restore).code == DATA_LOST:
         return

@@ -52,7 +52,7 @@ def test_restore_hides_later_loss(lab: Lab, restored: bool) -> None:
     for step in (3, 4):
         cluster.put(step, b"lost")
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     assert cluster.status()["may_lack_streams"]
 
     if restored and load(cluster).code == DATA_LOST:
@@ -70,7 +70,7 @@ def test_a_restore_that_lacks_nothing_reports_no_loss(lab: Lab) -> None:
         cluster.put(step, b"saved")
     save(cluster).must()
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     load(cluster).must()
     cluster.put(3, b"later")
     cluster.sluice("close", "s").must()
@@ -105,7 +105,7 @@ def test_export_forgets_lost_groups(lab: Lab, rewound: str) -> None:
     cluster.put(0, b"first attempt")
     cluster.release(0).must()
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must()
     save(cluster, "s").must()
 

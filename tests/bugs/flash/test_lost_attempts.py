@@ -14,7 +14,7 @@ def test_lost_attempt_called_a_mistake(lab: Lab) -> None:
     expect(mistaken.code == 1, mistaken)
 
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     for words in (["close", "s"], ["put", "s", "0", "--participant=0", "--offset=0", "-"]):
         told = cluster.sluice(*words, "--attempt", 1, stdin=b"old")
         expect(told.code == DATA_LOST, told)

@@ -76,6 +76,14 @@ class Nodes(Cluster):
                 self.start(node)
         self.await_protected(len(self.running()))
 
+    def found_anew(self, *nodes: int) -> None:
+        """Starts these nodes, or the founders, which are all empty, and accepts the loss."""
+        listed = nodes or tuple(range(self.founders))
+        for node in listed:
+            self.start(node)
+        self.accept_loss(*listed)
+        self.await_protected(len(listed))
+
     def running(self) -> list[int]:
         return [node for node, process in self.processes.items() if process.poll() is None]
 

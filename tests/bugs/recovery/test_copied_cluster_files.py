@@ -22,9 +22,7 @@ def expect_news_of_a_loss_after_the_first_has_stopped(cluster: Nodes) -> None:
     cluster.put(0, b"acknowledged")
 
     cluster.wipe(0, 1, 2)
-    for node in range(3):
-        cluster.start(node)
-    cluster.accept_loss(0, 1, 2)
+    cluster.found_anew()
     for step in (1, 2):
         cluster.put(step, b"later")
     first = cluster.sluice("next", "s", "--consumer", 0)

@@ -8,13 +8,6 @@ import pytest
 from lab import SLUICE, Lab, Nodes, expect, run
 
 
-def found_anew(cluster: Nodes, *nodes: int) -> None:
-    for node in nodes:
-        cluster.start(node)
-    cluster.accept_loss(*nodes)
-    cluster.await_protected(len(nodes))
-
-
 def used_cluster(lab: Lab) -> Nodes:
     cluster = lab.nodes(3)
     cluster.start_all()
@@ -36,7 +29,7 @@ def test_k01_wiped_nodes_silent(lab: Lab, note: str) -> None:
             shutil.rmtree(cluster.state_folder(node) / "ledger")
     else:
         cluster.wipe(0, 1, 2)
-    found_anew(cluster, 0, 1, 2)
+    cluster.found_anew()
     cluster.put(2, b"the producer goes on")
 
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
@@ -65,7 +58,7 @@ def test_first_node_takes_founding_note(lab: Lab, drained: bool) -> None:
     cluster.sluice("down", "--dir", cluster.state_folder(0)).must()
     cluster.put(0, b"acknowledged")
     cluster.wipe(1, 2, 3)
-    found_anew(cluster, *range(1 if drained else 0, 4))
+    cluster.found_anew(*range(1 if drained else 0, 4))
     cluster.put(2, b"later")
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
 
@@ -83,6 +76,6 @@ def test_stale_end_notes_hide_loss(lab: Lab) -> None:
     cluster.start_all()
     cluster.put(0, b"acknowledged")
     cluster.wipe(0, 1, 2)
-    found_anew(cluster, 0, 1, 2)
+    cluster.found_anew()
     cluster.put(2, b"later")
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")

@@ -42,7 +42,7 @@ def test_release_after_wipe_frees_unread(lab: Lab, first: int) -> None:
         cluster.put(step, b"old")
     assert cluster.gives(2, b"old")
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     attempt = ["--attempt", cluster.sluice("rewind", "s", first).must().text.strip()]
     for step in range(first, 3):
         shape = ["--bytes", 3, "--participants", 1, "--consumers", 1]
@@ -73,7 +73,7 @@ def test_release_after_restore_frees_unread(lab: Lab) -> None:
     cluster.put(2, b"old")
     assert cluster.gives(2, b"old")
     cluster.wipe(0, 1, 2)
-    cluster.start_all()
+    cluster.found_anew()
     cluster.sluice("import", "--from", lab.folder / "backup").must()
     attempt = ["--attempt", cluster.sluice("rewind", "s", 2).must().text.strip()]
     shape = ["--bytes", 3, "--participants", 1, "--consumers", 1]

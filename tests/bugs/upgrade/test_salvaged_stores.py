@@ -44,7 +44,7 @@ def test_a_rebooted_store_keeps_its_steps_and_its_doubt(lab: Lab) -> None:
 
 
 STORES = [("withheld", 3), ("rivals", 3), ("unknown", 5), ("brought", 5)]
-SPILL_FILES = "*-flash*/*"
+SPILL_FILES = "*-flash*/segment-*"
 
 
 @pytest.mark.parametrize(("store", "nodes"), STORES)
@@ -85,7 +85,7 @@ def test_no_file_goes_until_forget(lab: Lab, store: str, nodes: int) -> None:
     assert spilled.items() <= files_of(SPILL_FILES).items()
     assert set(copies.values()) <= set(files_of("ledger.copy*").values())
     cluster.sluice("forget").must()
-    assert eventually(lambda: len(files_of(SPILL_FILES)) < len(spilled) / 2)
+    assert eventually(lambda: len(list(HOME.glob(f"**/{SPILL_FILES}"))) < len(spilled) / 2)
 
 
 def test_withheld_steps_are_not_served_without_their_disks(lab: Lab) -> None:
