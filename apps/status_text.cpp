@@ -174,13 +174,14 @@ std::string Health(const ClusterStatus& status) {
 std::string BufferTable(const std::vector<BufferStatus>& buffers) {
   constexpr std::size_t kMaxRows = 24;
   if (buffers.empty()) return "";
-  std::vector<Row> rows{{"STREAM", "STEP", "STATE", "SEALED", "WRITTEN", "MEMORY", "FLASH"}};
+  std::vector<Row> rows{
+      {"STREAM", "STEP", "STATE", "SEALED", "WRITTEN", "MEMORY", "FLASH", "DURABLE"}};
   for (const BufferStatus& buffer : std::span(buffers).first(std::min(buffers.size(), kMaxRows))) {
     rows.push_back(
         {Escaped(buffer.stream), std::to_string(buffer.step), std::string(StateName(buffer.state)),
          fmt::format("{}/{}", buffer.participants - buffer.missing_count, buffer.participants),
          FormatSize(buffer.written_bytes), FormatSize(buffer.memory_bytes),
-         FormatSize(buffer.flash_bytes)});
+         FormatSize(buffer.flash_bytes), buffer.durable ? "yes" : "no"});
   }
   if (buffers.size() <= kMaxRows) return Table(rows) + "\n";
   return Table(rows) +

@@ -109,6 +109,8 @@ struct BufferStatus {
   std::uint32_t attempt = 0;  // The stream's, when the step was declared.
   // The part of `memory_bytes` that a repair or a drain has taken from flash, and sends back there.
   std::uint64_t moving_bytes = 0;
+  // All of it is synced on flash, with its parity, so it would outlast a reboot of every host.
+  bool durable = false;
 };
 
 // Whether any put of it has been acknowledged.

@@ -61,6 +61,7 @@ void Apply(State& state, Buffer& buffer, const AskAfterPut& question);
 void Apply(State& state, Buffer& buffer, const VouchForPut& answer);
 void Apply(State& state, Buffer& buffer, const Unspilled& report);
 void Apply(State& state, Buffer& buffer, const NoneInMemory& report);
+void Apply(State& state, Buffer& buffer, const CopyGone& report);
 void Apply(State& state, Buffer& buffer, const Shed& shed);
 void Apply(State& state, Buffer& buffer, const Searched& searched);
 

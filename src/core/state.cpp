@@ -120,13 +120,15 @@ void State::PromiseMetadata(Buffer& buffer, std::uint64_t bytes) {
 
 void State::Reckon(Buffer& buffer) {
   ReckonPromise(buffer);
+  if (buffer.lasting() && !buffer.lost && buffer.flash.all_synced()) buffer.flash.NoteWhole();
   const std::uint64_t before = std::exchange(buffer.metadata_bytes, MetadataOf(buffer));
   metadata_bytes += buffer.metadata_bytes - before;
   if (buffer.complete()) {
     streams.at(buffer.stream).unfinished.erase(buffer.step);
     buffer.short_of.reset();
   }
-  if (buffer.lasting() && buffer.lasting_from == 0) buffer.lasting_from = disk_due = index;
+  if (buffer.lasting() && buffer.flash.lasting_from == 0)
+    buffer.flash.lasting_from = disk_due = index;
   ListIf(buffer.short_of.has_value(), short_of_metadata, buffer.generation);
 }
 
@@ -134,18 +136,21 @@ void State::GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes) {
   ShareFor(buffer, node).bytes += bytes;
   nodes[node].stored_bytes += bytes;
   nodes[node].resident_bytes += bytes;
-  if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value += bytes;
+  if (!buffer.flash.sent()) return;
+  nodes[node].flash_bytes_due.value += bytes;
+  buffer.flash.NoteUnwritten(node);
 }
 
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {
   const Share held = buffer.ShareOf(node);
   nodes[node].stored_bytes += share.bytes - held.bytes;
   nodes[node].resident_bytes += share.resident() - held.resident();
-  if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value += share.bytes - held.bytes;
+  if (buffer.flash.sent()) nodes[node].flash_bytes_due.value += share.bytes - held.bytes;
   if (share.bytes > 0) {
     ShareFor(buffer, node) = share;
   } else if (buffer.shares.erase(node) > 0) {
     buffer.shares.shrink_to_fit();
+    buffer.flash.ClearUnwritten(node);
   }
 }
 
@@ -153,15 +158,14 @@ void State::DropShares(Buffer& buffer) {
   for (const auto& [node, share] : std::exchange(buffer.shares, {})) {
     nodes[node].stored_bytes -= share.bytes;
     nodes[node].resident_bytes -= share.resident();
-    if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value -= share.bytes;
+    if (buffer.flash.sent()) nodes[node].flash_bytes_due.value -= share.bytes;
   }
-  buffer.unsynced = {};
+  buffer.flash.ForgetNodes();
   buffer.shedding = {};
-  buffer.copies_left_on = {};
 }
 
 void State::CountFlashDue(const Buffer& buffer) {
-  if (buffer.spill_order == 0) return;
+  if (!buffer.flash.sent()) return;
   for (const auto& [node, share] : buffer.shares) nodes[node].flash_bytes_due.value += share.bytes;
 }
 

@@ -100,7 +100,7 @@ struct State : Overview, Records {
   void GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes);
   void SetShare(Buffer& buffer, NodeId node, const Share& share);
   void DropShares(Buffer& buffer);
-  // Once for each buffer: when it gets its `spill_order`, or is read from a snapshot.
+  // Once for each buffer: when it is sent to flash, or is read from a snapshot.
   void CountFlashDue(const Buffer& buffer);
 };
 

@@ -164,9 +164,8 @@ struct Tags<core::Buffer> {
     field(9, buffer.promised_bytes);
     field(10, buffer.expired);
     field(11, buffer.progress);
-    field(12, buffer.spill_order);
-    field(13, buffer.stays_in_memory);
-    field(14, buffer.lasting_from);
+    field(12, buffer.flash.order);
+    field(14, buffer.flash.lasting_from);
     field(15, buffer.puts);
     field(16, buffer.placements);
     field(17, buffer.written_bytes);
@@ -193,13 +192,14 @@ struct Tags<core::Buffer> {
     field(42, buffer.freed_as);
     field(50, buffer.added_metadata);
     field(51, buffer.promised_metadata);
-    field(60, buffer.reached_flash);
-    field(61, buffer.unsynced);
+    field(61, buffer.flash.owed);
     field(62, buffer.shedding);
-    field(63, buffer.copies_left_on);
-    field(64, buffer.needs_left_copies);
+    field(63, buffer.flash.copies_left_on);
     field(80, buffer.fingerprint);
     field(81, buffer.origin);
+    field(170, buffer.flash.stage);
+    field(171, buffer.flash.unwritten);
+    field(172, buffer.flash.left_copies);
   }
 };
 

@@ -22,6 +22,8 @@ void LoseWithheldSteps(const old::core::State& was, core::State& state);
 
 inline const std::initializer_list<StreamRule> kStreamRules{};
 
-inline const std::initializer_list<StateRule> kStateRules{LoseWithheldSteps};
+void NameFlashStages(const old::core::State& was, core::State& state);
+
+inline const std::initializer_list<StateRule> kStateRules{NameFlashStages, LoseWithheldSteps};
 
 }  // namespace sluice::migration

@@ -53,6 +53,7 @@ void Steps::NoteAbsences(ClusterStatus& status, const std::vector<bool>& present
     for (const auto& [node, share] : buffer.shares) {
       if (share.bytes > 0 && !present[node]) step.absent_nodes.push_back(node);
     }
+    step.durable = step.durable && step.absent_nodes.empty();
     // A lost step's parity is spent. The test of the count spares a walk over every stripe.
     const std::size_t absent = step.absent_nodes.size();
     step.stranded = buffer.lost ? absent > 0

@@ -50,6 +50,10 @@ struct Unspilled {
   Receipt node;
   std::uint64_t on_flash_bytes = 0;
 };
+// Part of a share that was synced is no longer on the node's flash, and is to be written again.
+struct CopyGone {
+  Receipt node;
+};
 enum class Shedding : std::uint8_t {
   kNo,
   kOnFlash,   // As from a node that drains.
@@ -83,7 +87,7 @@ struct NoneInMemory {
 struct BufferCommand {
   using Action =
       std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff,
-                   AskAfterPut, VouchForPut, Unspilled, Shed, Searched, NoneInMemory>;
+                   AskAfterPut, VouchForPut, Unspilled, Shed, Searched, NoneInMemory, CopyGone>;
   Generation generation{};
   Action action;
 };

@@ -76,6 +76,7 @@ Json BufferJson(const BufferStatus& buffer) {
           {"memory_bytes", buffer.memory_bytes},
           {"flash_bytes", buffer.flash_bytes},
           {"moving_bytes", buffer.moving_bytes},
+          {"durable", buffer.durable},
           {"participants", buffer.participants},
           {"missing_count", buffer.missing_count},
           {"missing", Each(buffer.missing, RankJson)},

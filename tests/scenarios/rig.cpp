@@ -128,7 +128,7 @@ void Rig::Advance(Duration time) {
 void Rig::CopyToFlash() {
   std::vector<core::Command> reports;
   for (const auto& [generation, buffer] : state().buffers) {
-    if (buffer.spill_order == 0 || !buffer.MayLeaveMemory()) continue;
+    if (!buffer.flash.sent() || !buffer.MayLeaveMemory()) continue;
     for (const auto& [node, share] : buffer.shares) {
       if (share.spilled == share.bytes || silent.contains(node) || slow_to_spill.contains(node))
         continue;

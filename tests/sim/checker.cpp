@@ -116,7 +116,7 @@ void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
   // Until its holder has synced a fragment, the copy of an earlier holder stands in for it.
   const auto kept = [&](const core::Buffer& buffer, NodeId holder, const FragmentId& id) {
     if (sightings_[holder].on_flash.contains(id)) return on_flash(holder, id);
-    return buffer.unsynced.contains(holder) &&
+    return buffer.flash.owed.contains(holder) &&
            std::ranges::any_of(cluster_.machines(),
                                [&](const Machine& one) { return on_flash(one.id, id); });
   };
@@ -142,7 +142,8 @@ void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
   for (const auto& [name, buffer] : buffers_) {
     const auto said = [&, &held = buffer](const BufferStatus& step) {
       return step.stream == held.stream && step.step == held.step &&
-             step.attempt == core::AttemptOf(held.epoch) && step.flash_bytes == held.stored_bytes &&
+             step.attempt == core::AttemptOf(held.epoch) &&
+             (step.durable || step.flash_bytes == held.stored_bytes) &&
              (step.state == BufferState::kReady || step.state == BufferState::kReading);
     };
     if (buffer.stored_bytes == 0 || std::ranges::none_of(status.buffers, said)) continue;
@@ -193,7 +194,7 @@ void Checker::Advance(const core::State& state) {
   for (const auto& [generation, buffer] : state.buffers) {
     const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
-    if (buffer.needs_left_copies) rescued_.insert(generation);
+    if (buffer.flash.needs_left_copies()) rescued_.insert(generation);
     for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
     // A salvaged state follows from some copy on disk, and not from the one that was seen last.
     if (const auto before = earlier.find(name);
@@ -288,8 +289,22 @@ void Checker::CheckFragments() {
   for (const auto& [name, buffer] : buffers_) {
     for (const core::PlacementView placement : buffer.placements) {
       CheckStripes(buffer, placement);
-      if (buffer.reached_flash && !flash_harmed_) CheckStaysOnFlash(buffer, placement);
+      if (flash_harmed_) continue;
+      CheckSynced(buffer, placement);
+      if (buffer.flash.was_whole()) CheckStaysOnFlash(buffer, placement);
     }
+  }
+}
+
+void Checker::CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement) {
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    const NodeId node = placement.nodes[fragment];
+    if (node == kNoNode || buffer.flash.PartOf(node) != core::PartOnFlash::kSynced ||
+        sightings_[node].on_flash.contains({buffer.generation, placement.put, fragment})) {
+      continue;
+    }
+    report_.Require(false, "n{}'s part of {} is recorded as synced, but is not all on its flash",
+                    node, buffer.Name());
   }
 }
 
@@ -449,7 +464,7 @@ void Checker::LogState() const {
     }
     spdlog::info("= {} is {}, reserved {}, spill order {}; stored/spilled/evicted:{}",
                  buffer.Name(), StateName(buffer.state()), buffer.reservation.value_or(0),
-                 buffer.spill_order, shares);
+                 buffer.flash.order, shares);
   }
 }
 

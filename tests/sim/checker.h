@@ -51,6 +51,7 @@ class Checker {
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
   void EnterEra(const core::State& state);
+  void CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);

@@ -64,7 +64,10 @@ class LaggingGroup:
 
 @dataclass(frozen=True)
 class BufferStatus:
-    """A step that is not yet freed. `memory_bytes` and `flash_bytes` include parity."""
+    """A step that is not yet freed. `memory_bytes` and `flash_bytes` include parity.
+
+    A `durable` step is wholly synced on flash, and would outlast a reboot of every host.
+    """
 
     stream: str
     step: int
@@ -81,6 +84,7 @@ class BufferStatus:
     stranded: bool
     attempt: int
     moving_bytes: int
+    durable: bool
 
 
 @dataclass(frozen=True)

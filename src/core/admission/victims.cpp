@@ -14,17 +14,14 @@ bool HasEvictable(const Buffer& buffer) {
 std::vector<Buffer*> Search(State& state, Need need) {
   std::vector<std::tuple<bool, bool, Generation, Buffer*>> by_merit;
   for (auto& [generation, buffer] : state.buffers) {
-    const bool offered =
-        need == Need::kVital ? buffer.spill_order != 0 : buffer.OfferedForEviction();
-    if (!offered || !buffer.MayLeaveMemory() || buffer.lasting_from > state.on_disk ||
+    const bool offered = need == Need::kVital ? buffer.flash.sent() : buffer.OfferedForEviction();
+    if (!offered || !buffer.MayLeaveMemory() || buffer.flash.lasting_from > state.on_disk ||
         !HasEvictable(buffer)) {
       continue;
     }
     // Stripes need room on nearly every node, so half a buffer is of little use. One that some
     // nodes have evicted is slow to read anyway.
-    const auto copied = [](const Share& share) { return share.spilled == share.bytes; };
-    by_merit.emplace_back(std::ranges::all_of(std::views::values(buffer.shares), copied),
-                          buffer.evicted(), generation, &buffer);
+    by_merit.emplace_back(buffer.flash.unwritten.empty(), buffer.evicted(), generation, &buffer);
   }
   std::ranges::sort(by_merit);
   const auto buffers = std::views::elements<3>(by_merit);
@@ -42,7 +39,7 @@ bool Victims::EvictOne() {
   for (const auto& [node, share] : victim.shares) {
     state_.SetShare(victim, node, {share.bytes, share.spilled, share.spilled});
   }
-  victim.stays_in_memory = false;
+  victim.flash.Offer();
   state_.changes->evicted.insert(victim.generation);
   return true;
 }

@@ -12,6 +12,7 @@
 namespace sluice::core {
 namespace {
 
+constexpr std::uint64_t kNodeInList = 8;
 constexpr std::uint64_t Cost(std::uint64_t heap_bytes, std::uint64_t encoded_bytes) {
   return heap_bytes + kSnapshotCopies * encoded_bytes;
 }
@@ -174,10 +175,10 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
   return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
          buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
          CostOf(buffer.shared) +
-         (buffer.shares.size() + buffer.unsynced.size() + buffer.shedding.size() +
-          buffer.copies_left_on.size()) *
+         (buffer.shares.size() + buffer.flash.owed.size() + buffer.shedding.size() +
+          buffer.flash.copies_left_on.size()) *
              kShare +
-         buffer.fenced.size() * kNote +
+         buffer.flash.unwritten.size() * kNodeInList + buffer.fenced.size() * kNote +
          (buffer.pins.size() + buffer.unpinned_at.size() + buffer.told_incomplete.size()) * pin;
 }
 

@@ -132,9 +132,12 @@ Status Apply(State& state, const Join& join) {
   for (auto& [generation, buffer] : state.buffers) {
     const Share share = buffer.ShareOf(id);
     state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
-    if (before.info.disk == state.nodes[id].info.disk || share.evicted == 0) continue;
+    if (share.bytes == 0 || !buffer.flash.sent()) continue;
+    if (share.resident() > 0) buffer.flash.NoteUnwritten(id);
     // What it had evicted was on the old disk. It is rebuilt in memory, and passed on to flash.
-    buffer.unsynced.try_emplace(id, Unsynced{state.index}).first->second.bytes = share.evicted;
+    if (before.info.disk != state.nodes[id].info.disk && share.evicted > 0) {
+      buffer.flash.NoteOwed(id, state.index).bytes = share.evicted;
+    }
     state.Reckon(buffer);
   }
   return {};

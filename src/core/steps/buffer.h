@@ -9,10 +9,10 @@
 #include <vector>
 
 #include <boost/container/flat_map.hpp>
-#include <boost/container/flat_set.hpp>
 
 #include "base/codec.h"
 #include "core/sets.h"
+#include "core/steps/flash_record.h"
 #include "core/steps/placements.h"
 #include "core/steps/tiling.h"
 #include "core/tags.h"
@@ -27,7 +27,8 @@ struct Put {
   std::uint64_t contents = 0;  // Half of their digest.
 };
 
-// One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes.
+// One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes. These count room.
+// Whether the part is synced is in the FlashRecord.
 struct Share {
   std::uint64_t bytes = 0;
   std::uint64_t spilled = 0;
@@ -35,13 +36,6 @@ struct Share {
   [[nodiscard]] std::uint64_t resident() const { return bytes - evicted; }
   // Some of it is both in memory and on flash.
   [[nodiscard]] bool evictable() const { return spilled > evicted; }
-};
-
-// A node has adopted or rebuilt fragments in memory, and has yet to say that all of its share is on
-// flash.
-struct Unsynced {
-  LogIndex since = 0;
-  std::uint64_t bytes = 0;  // Of those, what its share counts as evicted already.
 };
 
 struct GroupProgress {
@@ -98,10 +92,7 @@ struct Buffer {
   std::optional<std::uint64_t> reservation;  // Set while it is admitted.
   std::uint64_t promised_bytes = 0;          // What it has yet to fill: see admission/promise.h.
   bool expired = false;
-  std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
-  std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
-  bool stays_in_memory = false;   // Though it is copied: see CopyAhead.
-  LogIndex lasting_from = 0;      // The entry since which it has been `lasting`.
+  std::uint64_t progress = 0;  // Counts the events that restart the fill timeout.
 
   std::vector<Put> puts;
   Placements placements;  // None once it is freed.
@@ -115,12 +106,8 @@ struct Buffer {
   LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
   LogIndex moved_at = 0;       // When a fragment was last adopted, or turned up again.
   bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
-  bool reached_flash = false;  // It was complete, and every node had its share there, at some time.
-  boost::container::flat_map<NodeId, Unsynced> unsynced;  // See core/steps/moves.h.
+  FlashRecord flash;
   boost::container::flat_map<NodeId, Shedding> shedding;  // Of every node that ever has.
-  // Nodes that may have the only copy on flash of a fragment that an unsynced one has adopted.
-  boost::container::flat_set<NodeId> copies_left_on;
-  bool needs_left_copies = false;  // Without them it would have been written off.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.
@@ -147,13 +134,13 @@ struct Buffer {
   [[nodiscard]] bool complete() const { return sealed.full(); }
   [[nodiscard]] bool has_room() const { return reservation && !short_of; }
   // It is to outlive a reboot of every node. See core/membership/disk_copies.h.
-  [[nodiscard]] bool lasting() const { return spill_order != 0 && complete(); }
+  [[nodiscard]] bool lasting() const { return flash.sent() && complete(); }
   [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is unfinished, or being read, never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
   // To make room for a backlog, once it is on flash.
-  [[nodiscard]] bool OfferedForEviction() const { return spill_order != 0 && !stays_in_memory; }
+  [[nodiscard]] bool OfferedForEviction() const { return flash.offered(); }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
   // For each of `puts` in turn, so that PutAt finds it.

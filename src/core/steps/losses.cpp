@@ -24,7 +24,7 @@ bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>
 }
 
 Status CheckNoCopiesLeft(const Overview& state, const Buffer& buffer) {
-  for (const NodeId node : buffer.copies_left_on) {
+  for (const NodeId node : buffer.flash.copies_left_on) {
     if (buffer.lost || state.nodes[node].removed) continue;
     return Fail(Code::kUnavailable,
                 "part of {0} may be only on the flash of node {1}; start that node with its flash, "

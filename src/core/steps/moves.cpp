@@ -31,10 +31,10 @@ bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& pla
 void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, std::uint64_t bytes) {
   const NodeId to = adopt.node.node;
   const Share left = buffer.ShareOf(from);
-  if (!adopt.on_flash && KeptOnFlash(buffer, from)) buffer.copies_left_on.insert(from);
+  if (!adopt.on_flash && KeptOnFlash(buffer, from)) buffer.flash.copies_left_on.insert(from);
   const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
   state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
-  if (rest == 0 && !buffer.lost) buffer.unsynced.erase(from);
+  if (rest == 0 && !buffer.lost) buffer.flash.ClearDebt(from);
   // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
   const bool passes_on = adopt.on_flash || HasFlashFor(state.nodes[to], bytes);
   const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
@@ -42,8 +42,8 @@ void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, st
   const Share taken = buffer.ShareOf(to);
   state.SetShare(buffer, to,
                  {taken.bytes + bytes, taken.spilled + spilled, taken.evicted + evicted});
-  if (!adopt.on_flash && buffer.spill_order != 0) {
-    buffer.unsynced.try_emplace(to, Unsynced{state.index}).first->second.bytes += evicted;
+  if (!adopt.on_flash && buffer.flash.sent()) {
+    buffer.flash.NoteOwed(to, state.index).bytes += evicted;
   }
   ForgetLeftCopiesIfSynced(buffer);
 }
@@ -90,13 +90,13 @@ void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
 
 // Whether the node may have the only synced copy of a fragment that another has adopted.
 bool MayHaveOnlyCopy(const Buffer& buffer, const Node& node) {
-  return buffer.copies_left_on.contains(node.info.id) ||
-         ((node.dead || node.recovering) && !buffer.unsynced.empty());
+  return buffer.flash.copies_left_on.contains(node.info.id) ||
+         ((node.dead || node.recovering) && !buffer.flash.owed.empty());
 }
 
 // The drain of such a node waits for this buffer's fragments to reach flash: see Drained.
 Status CheckCanSync(const State& state, const Buffer& buffer, const Node& leaving) {
-  for (const NodeId holder : std::views::keys(buffer.unsynced)) {
+  for (const NodeId holder : std::views::keys(buffer.flash.owed)) {
     const Node& node = state.nodes[holder];
     const bool fits = node.flash_bytes_due.value <= node.info.flash_bytes;
     if (!buffer.lost && (fits || node.dead || node.removed)) continue;
@@ -116,9 +116,9 @@ Status CheckCanSync(const State& state, const Buffer& buffer, const Node& leavin
 
 std::uint64_t OnFlash(const Buffer& buffer, NodeId node) {
   const Share share = buffer.ShareOf(node);
-  const auto unsynced = buffer.unsynced.find(node);
-  if (unsynced == buffer.unsynced.end()) return share.spilled;
-  return share.spilled - std::min(unsynced->second.bytes, share.evicted);
+  const auto debt = buffer.flash.owed.find(node);
+  if (debt == buffer.flash.owed.end()) return share.spilled;
+  return share.spilled - std::min(debt->second.bytes, share.evicted);
 }
 
 Shedding SheddingOf(const Buffer& buffer, NodeId node) {
@@ -176,7 +176,7 @@ NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementVie
 }
 
 bool KeptOnFlash(const Buffer& buffer, NodeId node) {
-  return buffer.reached_flash || buffer.ShareOf(node).spilled > 0;
+  return buffer.flash.was_whole() || buffer.ShareOf(node).spilled > 0;
 }
 
 bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder) {
@@ -188,13 +188,14 @@ bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder) {
 bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementView& placement,
                  std::uint32_t fragment, NodeId node) {
   const Node& taker = state.nodes[node];
-  const auto holder = buffer.unsynced.find(placement.nodes[fragment]);
-  if (holder == buffer.unsynced.end() || holder->first == node || taker.dead || taker.removed) {
+  const auto holder = buffer.flash.owed.find(placement.nodes[fragment]);
+  if (holder == buffer.flash.owed.end() || holder->first == node || taker.dead || taker.removed) {
     return false;
   }
   // Its return may be older than the fragment's last move.
   const bool has_returned = taker.listed_at > holder->second.since ||
-                            buffer.shedding.contains(node) || buffer.copies_left_on.contains(node);
+                            buffer.shedding.contains(node) ||
+                            buffer.flash.copies_left_on.contains(node);
   return has_returned && !Sheds(buffer, node) &&
          !IsCrowdedOut(state, buffer, placement, fragment, node);
 }
@@ -202,7 +203,7 @@ bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementVie
 // Two fragments in one domain are misplaced, which is better than lost.
 bool IsCrowdedOut(const Overview& state, const Buffer& buffer, const PlacementView& placement,
                   std::uint32_t fragment, NodeId node) {
-  if (buffer.needs_left_copies || !buffer.unsynced.contains(placement.nodes[fragment]))
+  if (buffer.flash.needs_left_copies() || !buffer.flash.owed.contains(placement.nodes[fragment]))
     return false;
   Stripe others = placement.StripeAt(fragment / placement.striping.width());
   others[fragment % others.size()] = kNoNode;
@@ -210,8 +211,8 @@ bool IsCrowdedOut(const Overview& state, const Buffer& buffer, const PlacementVi
 }
 
 bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder) {
-  return buffer.spill_order != 0 &&
-         (buffer.unsynced.contains(holder) || state.on_disk < buffer.moved_at);
+  return buffer.flash.sent() &&
+         (buffer.flash.owed.contains(holder) || state.on_disk < buffer.moved_at);
 }
 
 void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
@@ -230,7 +231,7 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   MoveShare(state, buffer, from, adopt, StoredBytes(placement.striping.Length(adopt.fragment)));
   if (takes_back) NoteRegained(buffer);
   ReviewLoss(state, buffer);
-  if (buffer.spill_order != 0) state.disk_due = state.rearranged_at = state.index;
+  if (buffer.flash.sent()) state.disk_due = state.rearranged_at = state.index;
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
   state.changes->room = true;
@@ -252,7 +253,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     if (other.domain == own_domain) at_home.room += room;
   }
   for (const Buffer& buffer : std::views::values(state.buffers)) {
-    if (state.nodes[node].dead || buffer.copies_left_on.contains(node)) {
+    if (state.nodes[node].dead || buffer.flash.copies_left_on.contains(node)) {
       Status possible = CheckCanSync(state, buffer, state.nodes[node]);
       if (!possible) return possible;
     }
@@ -293,9 +294,9 @@ bool Drained(const State& state, const Node& node) {
 }
 
 void ForgetLeftCopiesIfSynced(Buffer& buffer) {
-  if (!buffer.unsynced.empty()) return;
-  buffer.copies_left_on = {};
-  buffer.needs_left_copies = false;
+  if (!buffer.flash.owed.empty()) return;
+  buffer.flash.copies_left_on = {};
+  buffer.flash.left_copies = LeftCopies::kSpare;
 }
 
 // A node that still has proof of a loss will write it off again.

@@ -29,35 +29,41 @@ void Apply(State& state, Buffer& buffer, const EndPins& end) {
 
 void Apply(State& state, Buffer& buffer, const StartSpill& /*start*/) {
   Apply(state, buffer, CopyAhead{});
-  buffer.stays_in_memory = false;
+  buffer.flash.Offer();
   state.changes->room = true;
 }
 
 void Apply(State& state, Buffer& buffer, const CopyAhead& /*copy*/) {
-  if (buffer.spill_order != 0) return;
-  buffer.stays_in_memory = true;
-  buffer.spill_order = ++state.last_spill_order;
+  if (buffer.flash.sent()) return;
+  buffer.flash.stage = FlashStage::kCopying;
+  buffer.flash.order = ++state.last_spill_order;
+  for (const NodeId node : std::views::keys(buffer.shares)) buffer.flash.NoteUnwritten(node);
   state.CountFlashDue(buffer);
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
 }
 
 void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
-  const Share share = buffer.ShareOf(spilled.node.node);
+  const NodeId node = spilled.node.node;
+  const Share share = buffer.ShareOf(node);
   if (state.FindNode(spilled.node) == nullptr || share.bytes != spilled.bytes) return;
-  state.SetShare(buffer, spilled.node.node, {share.bytes, share.bytes, share.evicted});
+  state.SetShare(buffer, node, {share.bytes, share.bytes, share.evicted});
   state.changes->room = true;
+  buffer.flash.ClearUnwritten(node);
   // What was written off is on no flash, unless on its old holder's.
-  if (spilled.as_of >= buffer.moved_at && !buffer.lost &&
-      buffer.unsynced.erase(spilled.node.node) > 0) {
-    buffer.unsynced.shrink_to_fit();
+  if (buffer.flash.owed.contains(node) && spilled.as_of >= buffer.moved_at && !buffer.lost) {
+    buffer.flash.ClearDebt(node);
     ForgetLeftCopiesIfSynced(buffer);
     state.changes->buffers.insert(buffer.generation);  // It may have come after an Unspilled.
-    state.Reckon(buffer);
   }
-  const auto copied = [](const Share& one) { return one.spilled == one.bytes; };
-  buffer.reached_flash |=
-      buffer.complete() && std::ranges::all_of(std::views::values(buffer.shares), copied);
+  state.Reckon(buffer);
+}
+
+void Apply(State& state, Buffer& buffer, const CopyGone& report) {
+  if (state.FindNode(report.node) == nullptr || !buffer.shares.contains(report.node.node)) return;
+  buffer.flash.NoteUnwritten(report.node.node);
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);  // It may have come after the next Spilled.
 }
 
 void Apply(State& state, Buffer& buffer, const Unspilled& report) {
@@ -66,7 +72,7 @@ void Apply(State& state, Buffer& buffer, const Unspilled& report) {
   if (state.FindNode(report.node) == nullptr || on_flash >= OnFlash(buffer, node)) return;
   const Share share = buffer.ShareOf(node);
   state.SetShare(buffer, node, {share.bytes, std::max(on_flash, share.evicted), share.evicted});
-  buffer.unsynced.try_emplace(node, Unsynced{state.index}).first->second.bytes =
+  buffer.flash.NoteOwed(node, state.index).bytes =
       share.evicted - std::min(on_flash, share.evicted);
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
@@ -77,11 +83,11 @@ void Apply(State& state, Buffer& buffer, const NoneInMemory& report) {
   const NodeId node = report.node.node;
   const Share share = buffer.ShareOf(node);
   if (state.FindNode(report.node) == nullptr || share.resident() == 0) return;
-  if (buffer.spill_order == 0 || !buffer.MayLeaveMemory()) return;
+  if (!buffer.flash.sent() || !buffer.MayLeaveMemory()) return;
   const std::uint64_t unsynced = share.bytes - OnFlash(buffer, node);
   state.SetShare(buffer, node, {share.bytes, share.bytes, share.bytes});
-  buffer.unsynced.try_emplace(node, Unsynced{state.index}).first->second.bytes = unsynced;
-  buffer.stays_in_memory = false;
+  buffer.flash.NoteOwed(node, state.index).bytes = unsynced;
+  buffer.flash.Offer();
   state.Reckon(buffer);
   state.changes->room = true;
   state.changes->buffers.insert(buffer.generation);
@@ -98,8 +104,8 @@ void Apply(State& state, Buffer& buffer, const Shed& shed) {
 void Apply(State& state, Buffer& buffer, const Searched& searched) {
   const Node* node = state.FindNode(searched.node);
   if (node == nullptr || node->dead || buffer.moved_at > searched.as_of) return;
-  buffer.copies_left_on.erase(searched.node.node);
-  buffer.copies_left_on.shrink_to_fit();
+  buffer.flash.copies_left_on.erase(searched.node.node);
+  buffer.flash.copies_left_on.shrink_to_fit();
   state.Reckon(buffer);
 }
 
@@ -132,7 +138,7 @@ void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
   Node* const witness = state.FindNode(loss.node);
   if (witness == nullptr || buffer.moved_at > loss.as_of) return;
   if (!CheckNoCopiesLeft(state, buffer)) {
-    buffer.needs_left_copies = true;
+    buffer.flash.left_copies = LeftCopies::kNeeded;
     return;
   }
   buffer.lost = true;
@@ -143,6 +149,8 @@ void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
                    {left, std::min(share.spilled, left), std::min(share.evicted, left)});
     if (left > share.bytes) {
       buffer.moved_at = state.index;  // Other nodes may now be able to rebuild theirs.
+      buffer.flash.NoteUnwritten(loss.node.node);
+      if (buffer.flash.sent()) state.disk_due = state.index;
       NoteRegained(buffer);
     }
   }

@@ -1,5 +1,8 @@
 #include "core/steps/views.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
@@ -8,6 +11,16 @@
 
 namespace sluice::core {
 namespace {
+
+// Every fragment is synced on a living node's flash, and the ledger on disk says where.
+bool Durable(const Overview& state, const Buffer& buffer) {
+  const auto gone = [&](NodeId node) {
+    return state.nodes[node].dead || state.nodes[node].removed;
+  };
+  return buffer.lasting() && !buffer.lost && buffer.flash.all_synced() &&
+         std::max(buffer.flash.lasting_from, buffer.moved_at) <= state.on_disk &&
+         std::ranges::none_of(std::views::keys(buffer.shares), gone);
+}
 
 BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, const Buffer& buffer,
                       bool explain_wait) {
@@ -24,13 +37,14 @@ BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, co
   }
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   // A reboot keeps no copy on flash of which the ledger's own copies know nothing.
-  const bool on_record = buffer.lasting_from <= state.on_disk;
+  const bool on_record = buffer.flash.lasting_from <= state.on_disk;
   for (const auto& [node, share] : buffer.shares) {
     const std::uint64_t on_their_way = share.spilled - OnFlash(buffer, node);
     status.memory_bytes += share.resident() + on_their_way;
     status.moving_bytes += on_their_way;
     status.flash_bytes += (on_record ? share.spilled : share.evicted) - on_their_way;
   }
+  status.durable = Durable(state, buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     const RankSet& released = buffer.groups[group].released;
     if (released.full()) continue;

@@ -41,7 +41,7 @@ Pressure PressureOf(const core::State& state) {
   }
   for (const auto& [generation, buffer] : state.buffers) {
     if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) pressure.someone_waits = true;
-    if (buffer.spill_order == 0 || buffer.shares.empty()) continue;
+    if (!buffer.flash.sent() || buffer.shares.empty()) continue;
     pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
     const auto shares = std::views::values(buffer.shares);
     for (const core::Share& share : shares) pressure.spilled_bytes += share.spilled;
@@ -159,7 +159,7 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
         commands.push_back({buffer->generation, core::StartSpill{}});
         continue;
       }
-      if (!buffer->stays_in_memory) commands.push_back({buffer->generation, core::CopyAhead{}});
+      if (!buffer->flash.sent()) commands.push_back({buffer->generation, core::CopyAhead{}});
       to_copy_ahead -= static_cast<std::int64_t>(buffer->stored_bytes);
       if (to_copy_ahead <= 0) break;
     }
@@ -220,7 +220,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
       if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory()) continue;
       if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
-      if (!buffer.stays_in_memory) {
+      if (!buffer.flash.sent()) {
         if (bytes > pressure.flash_free) {
           if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&
               warnings_.Due(Instant(now), kWarningPeriod)) {
@@ -243,7 +243,8 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       candidates.push_back(&buffer);
       found_bytes += bytes;
     }
-    std::ranges::stable_partition(candidates, &core::Buffer::stays_in_memory);
+    std::ranges::stable_partition(candidates,
+                                  [](const core::Buffer* one) { return one->flash.sent(); });
   }
   return pressure.someone_waits || found_bytes >= WorthwhileBytes(state_, total_room);
 }

@@ -16,7 +16,7 @@ void Foresight::Look(const core::Buffer& buffer) {
   std::uint64_t bytes = 0;
   const core::Buffer* later = steps_.After(buffer);
   for (int step = 0; later != nullptr && bytes < kEnoughBytes && step < kMostSteps; ++step) {
-    if (later->spill_order == 0) break;
+    if (!later->flash.sent()) break;
     bytes += later->ShareOf(self_.id()).bytes;
     Tell(*later);
     later = steps_.After(*later);
@@ -24,7 +24,7 @@ void Foresight::Look(const core::Buffer& buffer) {
 }
 
 void Foresight::Tell(const core::Buffer& buffer) {
-  if (buffer.spill_order == 0 || !buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
+  if (!buffer.flash.sent() || !buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
       !told_.insert(buffer.generation).second) {
     return;
   }

@@ -173,6 +173,10 @@ bool Keeper::Whole() const {
   return audited_ && std::ranges::none_of(std::views::values(work_), lacks);
 }
 
+bool Keeper::DoubtsFlash() const {
+  return flash_suspect_ || std::ranges::any_of(std::views::values(work_), &Work::misrecorded);
+}
+
 bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
 
 void Keeper::Forget(Generation generation) {
@@ -207,10 +211,13 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
     mover_.ReportSearched(buffer);
   }
   PlanRepairs(buffer, held, work);
-  work.taking_back = moves.taking_back || (scanning && !buffer.unsynced.empty());
+  work.taking_back = moves.taking_back || (scanning && !buffer.flash.owed.empty());
   const std::uint64_t on_flash = held.bytes - held.unspilled_bytes;
   work.sound = work.sound && !work.taking_back && on_flash >= core::OnFlash(buffer, self_.id());
-  if (!scanning) shedder_.Review(buffer, {on_flash, work.lacking});
+  work.misrecorded = !scanning && on_flash < buffer.ShareOf(self_.id()).bytes &&
+                     buffer.flash.PartOf(self_.id()) == core::PartOnFlash::kSynced;
+  work.sound = work.sound && !work.misrecorded;
+  if (!scanning) shedder_.Review(buffer, {on_flash, work.lacking, work.misrecorded});
   Spill(buffer, held, moves.unspilled_bytes, work);
   const std::size_t moving = work.misplaced.size() * steps_.size();
   work.repairs_until =
@@ -218,7 +225,7 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
   return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id()) ||
-         buffer.copies_left_on.contains(self_.id());
+         buffer.flash.copies_left_on.contains(self_.id());
 }
 
 bool Keeper::Scanning(Generation generation) const {
@@ -401,13 +408,14 @@ bool Keeper::MayStartRepair() const {
 
 void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, std::uint64_t incoming_bytes,
                    Work& work) {
-  if (buffer.spill_order == 0) return;
+  if (!buffer.flash.sent()) return;
   const core::Share share = buffer.ShareOf(self_.id());
   // What was on flash goes back there when it is rebuilt or moved, whoever is reading.
-  const bool unsynced = buffer.unsynced.contains(self_.id());
-  const bool due = buffer.MayLeaveMemory() || unsynced || core::KeptOnFlash(buffer, self_.id());
+  const core::PartOnFlash part = buffer.flash.PartOf(self_.id());
+  const bool owed = part == core::PartOnFlash::kOwed;
+  const bool due = buffer.MayLeaveMemory() || owed || core::KeptOnFlash(buffer, self_.id());
   if ((held.unspilled_bytes > 0 && due) || incoming_bytes > 0) {
-    to_spill_[buffer.generation] = buffer.spill_order;
+    to_spill_[buffer.generation] = buffer.flash.order;
   } else {
     to_spill_.erase(buffer.generation);
   }
@@ -419,7 +427,8 @@ void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, std::uint64
     uncounted_.erase(buffer.generation);
   }
   work.reporting_spill = held.unspilled_bytes == 0 && held.bytes == share.bytes &&
-                         (share.spilled < share.bytes || (unsynced && !buffer.lost));
+                         (share.spilled < share.bytes || part == core::PartOnFlash::kUnwritten ||
+                          (owed && !buffer.lost));
   if (work.reporting_spill && spill_reports_.insert(buffer.generation).second) {
     proposer_.Propose(
         core::BufferCommand{buffer.generation,
@@ -524,7 +533,7 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
   work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
   if (!lost || as_of < ProofsFrom(buffer)) return;
   if (!core::CheckNoCopiesLeft(state_, buffer)) {
-    if (!buffer.needs_left_copies) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);
+    if (!buffer.flash.needs_left_copies()) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);
     return;
   }
   work.lost[id] = as_of;

@@ -35,7 +35,8 @@ class Keeper {
   [[nodiscard]] bool Whole() const;
   // and neither is its flash suspect or behind the ledger, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
-  [[nodiscard]] bool DoubtsFlash() const { return flash_suspect_; }
+  // It is checking its flash, or has found less there than the ledger yet knows.
+  [[nodiscard]] bool DoubtsFlash() const;
 
  private:
   struct FragmentInStep {
@@ -47,6 +48,7 @@ class Keeper {
     bool lacking = false;
     bool seeks = false;        // What it lacks, or what was written off.
     bool taking_back = false;  // Or it may yet find on its flash what to take back.
+    bool misrecorded = false;  // The ledger calls its part synced, and flash lacks some of it.
     bool sound = true;
     bool from_flash = false;  // Some node has evicted its share.
     bool reporting_spill = false;

@@ -26,7 +26,8 @@ bool MissingFlash::MayBeNeeded() {
     const core::Buffer& buffer = entry.second;
     if (buffer.generation > *newest_) return false;
     if (drains && IsOnlyKept(buffer)) return false;
-    if (buffer.needs_left_copies && buffer.copies_left_on.contains(self_.id())) return true;
+    if (buffer.flash.needs_left_copies() && buffer.flash.copies_left_on.contains(self_.id()))
+      return true;
     return !rebuilt && buffer.ShareOf(self_.id()).bytes > 0;
   });
 }
@@ -34,7 +35,7 @@ bool MissingFlash::MayBeNeeded() {
 void MissingFlash::GiveRoomBack() {
   if (!newest_ || !reports_.Due(self_.loop.Now(), kGiveBackPeriod)) return;
   for (const auto& [generation, buffer] : state_.buffers) {
-    if (generation > *newest_ || !IsOnlyKept(buffer) || buffer.spill_order == 0) continue;
+    if (generation > *newest_ || !IsOnlyKept(buffer) || !buffer.flash.sent()) continue;
     if (buffer.ShareOf(self_.id()).resident() > 0 && store_.Count(generation) == 0) {
       proposer_.Propose(core::BufferCommand{generation, core::NoneInMemory{self_.receipt()}});
     }

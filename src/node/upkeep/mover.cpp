@@ -78,7 +78,7 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
   pending.any = true;
   pending.in_reserve |=
       unreadable || core::IsCrowdedOut(state_, buffer, placement, id.index, self_.id());
-  const std::pair occasion(state_.map_version, buffer.needs_left_copies);
+  const std::pair occasion(state_.map_version, buffer.flash.needs_left_copies());
   if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], occasion) != occasion) {
     pending.taking_back = true;
@@ -90,7 +90,7 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
 
 void Mover::ReportSearched(const core::Buffer& buffer) {
   const Generation generation = buffer.generation;
-  if (!buffer.copies_left_on.contains(self_.id()) || state_.nodes[self_.id()].dead ||
+  if (!buffer.flash.copies_left_on.contains(self_.id()) || state_.nodes[self_.id()].dead ||
       core::Sheds(buffer, self_.id()) || !reporting_.insert(generation).second) {
     return;
   }

@@ -27,6 +27,8 @@ void Shedder::Review(const core::Buffer& buffer, const Findings& findings) {
   const core::Shedding wanted = Wanted(buffer, findings);
   if (Blocked() && findings.on_flash_bytes < core::OnFlash(buffer, self_.id())) {
     Propose({buffer.generation, core::Unspilled{self_.receipt(), findings.on_flash_bytes}});
+  } else if (findings.misrecorded) {
+    Propose({buffer.generation, core::CopyGone{self_.receipt()}});
   } else if (wanted != core::SheddingOf(buffer, self_.id())) {
     Propose({buffer.generation, core::Shed{self_.receipt(), wanted}});
   }

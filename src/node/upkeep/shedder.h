@@ -15,6 +15,7 @@ class Shedder {
   struct Findings {
     std::uint64_t on_flash_bytes = 0;  // Of the share, and readable.
     bool lacking = false;
+    bool misrecorded = false;  // As synced.
   };
 
   // `on_settled` is told when the ledger has heard of a buffer.

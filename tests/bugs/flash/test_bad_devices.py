@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug, run, wait_until
+from lab import MIB, Lab, Nodes, Status, expect, noise, run, wait_until
 
 STEP_BYTES = 12 * MIB
 
@@ -56,9 +56,8 @@ def test_k25_hung_flash(lab: Lab) -> None:
         device.send_signal(signal.SIGCONT)
 
 
-@open_bug("evicted_before_it_is_on_flash")
 def test_evicted_before_it_is_on_flash(lab: Lab) -> None:
-    """A complete step leaves no node's memory before every node has written its part."""
+    """Full devices hold no eviction back, and only what every node has written is durable."""
     cluster = lab.nodes(6)
     for node in range(6):
         cluster.start(node, "--flash", "1GiB" if node < 4 else "8MiB")
@@ -67,12 +66,22 @@ def test_evicted_before_it_is_on_flash(lab: Lab) -> None:
         if cluster.try_put(step, noise(STEP_BYTES, step), wait=6).code != 0:
             break
     with_parity = STEP_BYTES * 5 // 4
-    early = [
-        step["step"]
-        for step in cluster.status()["buffers"]
-        if step["state"] == "ready" and max(step["memory_bytes"], step["flash_bytes"]) < with_parity
-    ]
-    expect(not early, f"steps {early} are wholly neither in memory nor on flash")
+    steps = [step for step in cluster.status()["buffers"] if step["state"] == "ready"]
+    early = [step for step in steps if max(step["memory_bytes"], step["flash_bytes"]) < with_parity]
+    assert early, "no step left memory before it was wholly on flash"
+    expect(not any(step["durable"] for step in early), early)
+    expect(all(step["flash_bytes"] >= with_parity for step in steps if step["durable"]), steps)
+
+    cluster.kill(4, 5)
+    cluster.start(4, "--flash", "1GiB")
+    cluster.start(5, "--flash", "1GiB")
+    numbers = {step["step"] for step in early}
+    cluster.await_status(lambda now: numbers <= {s["step"] for s in now["buffers"] if s["durable"]})
+    cluster.power_off(*range(6))
+    for node in range(6):
+        cluster.start(node, "--flash", "1GiB")
+    for number in numbers:
+        expect(cluster.gives(number, noise(STEP_BYTES, number)), f"step {number} was durable")
 
 
 def test_remounted_flash_takes_no_writes(lab: Lab) -> None:

@@ -15,7 +15,7 @@ class KeptStepsTest : public Backlog {
     kept_ = StateOf(0).FindStream("mesh")->live.at(0);
     for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
     world().RunFor(5s);
-    ASSERT_TRUE(StateOf(0).buffers.at(kept_).reached_flash);
+    ASSERT_TRUE(StateOf(0).buffers.at(kept_).flash.was_whole());
     HangDisks(All());
     Must(PutMesh(1));
     world().RunFor(2s);

@@ -65,7 +65,9 @@ void ExpectEveryFieldTagged() {
   const Record record{};
   std::set<const void*> saved;
   const auto note = [&]<class Field>(const Field& field) {
-    if constexpr (std::is_same_v<Field, core::StepSet>) {  // Version 2 had only its first part.
+    // These have a number for each of their parts.
+    if constexpr (std::is_same_v<Field, core::StepSet> ||
+                  std::is_same_v<Field, core::FlashRecord>) {
       boost::pfr::for_each_field(field, [&](const auto& part) { saved.insert(&part); });
     } else if constexpr (!codec::kIs<Field, Unsaved>) {
       saved.insert(&field);

@@ -109,7 +109,7 @@ TEST_F(Lag, CopiesOneStepAheadAndEvictsItForAPutThatWouldTimeOut) {
   ASSERT_GT(RunModel(20s), 10s);
   ASSERT_EQ(Evicted(), 0);
   EXPECT_EQ(std::ranges::count_if(std::views::values(rig_.state().buffers),
-                                  [](const auto& buffer) { return buffer.spill_order != 0; }),
+                                  [](const auto& buffer) { return buffer.flash.sent(); }),
             1);
 
   rig_.clients.patience = {{rig_.Find("sst", next_)->generation, 0s}};
@@ -154,7 +154,7 @@ TEST_F(Lag, PassesOverAStepOfWhichNothingIsLeft) {
   LoseAllOf(lost);
   rig_.clients.flash_speed = FlashSpeed{kGiB, kGiB};
   EXPECT_EQ(RunModel(20s), 0s);
-  EXPECT_EQ(lost.spill_order, 0);
+  EXPECT_EQ(lost.flash.order, 0);
 }
 
 TEST_F(Lag, ExpectsNoRoomFromTheSpillOfSuchAStep) {
@@ -258,9 +258,9 @@ TEST_F(Lag, KeepsTheStepThatIsReadNextWhileOneNodeIsBehindWithItsCopies) {
   TakeForAStep(100ms);
   rig_.slow_to_spill = {1, 2};
   RunModel(9s);
-  EXPECT_EQ(rig_.Find("sst", 0)->spill_order, 0);
+  EXPECT_EQ(rig_.Find("sst", 0)->flash.order, 0);
   RunModel(20s);
-  EXPECT_NE(rig_.Find("sst", 0)->spill_order, 0) << "that node's flash may have failed";
+  EXPECT_NE(rig_.Find("sst", 0)->flash.order, 0) << "that node's flash may have failed";
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+// Release 0.3.0 kept a step's place on flash in flags, and in its shares' sums of bytes.
+#include "migration/rules.h"
+
+namespace sluice::migration {
+namespace {
+
+void NameStage(const old::core::Buffer& was, core::FlashRecord& flash) {
+  if (was.needs_left_copies) flash.left_copies = core::LeftCopies::kNeeded;
+  if (was.spill_order == 0) return;
+  flash.stage = was.stays_in_memory ? core::FlashStage::kCopying : core::FlashStage::kSpilling;
+  if (was.reached_flash) flash.NoteWhole();
+  // Where the sums are wrong, the node finds that out and says so.
+  for (const auto& [node, share] : was.shares) {
+    if (share.spilled < share.bytes) flash.NoteUnwritten(node);
+  }
+}
+
+}  // namespace
+
+void NameFlashStages(const old::core::State& was, core::State& state) {
+  for (const auto& [generation, old_buffer] : was.remembered) {
+    NameStage(old_buffer,
+              state.remembered.at(Generation{static_cast<std::uint64_t>(generation)}).flash);
+  }
+  for (const auto& [generation, old_buffer] : was.buffers) {
+    core::Buffer& buffer = state.buffers.at(Generation{static_cast<std::uint64_t>(generation)});
+    NameStage(old_buffer, buffer.flash);
+    state.CountFlashDue(buffer);
+    if (!buffer.flash.unwritten.empty()) state.Reckon(buffer);
+  }
+}
+
+}  // namespace sluice::migration

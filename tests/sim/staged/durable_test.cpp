@@ -1,0 +1,92 @@
+// A step is called durable, or kept on flash, only by its nodes' word that they have synced it.
+#include "sim/staged/backlog.h"
+#include "store/store.h"
+
+namespace sluice::sim {
+namespace {
+
+class DurableTest : public Backlog {
+ protected:
+  void FillFlash(NodeId node) {
+    machine(node).disk.flash.faults().capacity_bytes = machine(node).disk.flash.UsedBytes();
+  }
+  void MendFlash(NodeId node) { machine(node).disk.flash.faults() = {}; }
+  // A put sticks to some of the nodes. This is the last of those, which does not lead.
+  NodeId StartAndFindHolder(std::uint32_t nodes) {
+    Start(nodes);
+    Must(Put(0));
+    world().RunFor(100ms);
+    return StateOf(0).buffers.begin()->second.shares.rbegin()->first;
+  }
+  void PutBacklog() {
+    for (Step step = 1; step < kBacklog && Put(step, 10s); ++step) world().RunFor(100ms);
+  }
+  Steps DurableSteps() {
+    Steps durable;
+    for (const BufferStatus& step : user().GetStatus().buffers) {
+      if (step.durable) durable.insert(step.step);
+    }
+    return durable;
+  }
+  // Of the step's fragments, on any node.
+  bool AllOnFlash(const core::Buffer& buffer) {
+    std::set<FragmentId> synced;
+    for (const Machine& one : cluster().machines()) {
+      for (const store::HeldFragment& held : one.node->store().Inventory(buffer.generation)) {
+        if (held.on_flash) synced.insert(held.id);
+      }
+    }
+    for (const core::PlacementView placement : buffer.placements) {
+      for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+        const FragmentId id{buffer.generation, placement.put, index};
+        if (placement.nodes[index] != kNoNode && !synced.contains(id)) return false;
+      }
+    }
+    return true;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DurableTest, testing::Range<std::uint64_t>(1, 5));
+
+TEST_P(DurableTest, AStepThatLeavesMemoryBesideAFullDeviceIsNotUntilThatHasWrittenIt) {
+  const NodeId full = StartAndFindHolder(6);
+  FillFlash(full);
+  PutBacklog();
+  Steps early;
+  for (const core::Buffer& buffer : std::views::values(StateOf(0).buffers)) {
+    if (buffer.evicted() && !AllOnFlash(buffer)) early.insert(buffer.step);
+  }
+  ASSERT_GE(early.size(), 2);
+  for (const Step step : DurableSteps()) EXPECT_FALSE(early.contains(step)) << step;
+  MendFlash(full);
+  world().RunFor(10s);
+  const Steps durable = DurableSteps();
+  EXPECT_TRUE(std::ranges::includes(durable, early));
+  CutPower(All());
+  machine(GetParam()).disk = cluster().BlankDisk();
+  PowerUp();
+  for (const Step step : durable) EXPECT_TRUE(Ok(Read(step))) << step;
+}
+
+TEST_P(DurableTest, AStepIsNotWhileANodeWritesALostCopyAgain) {
+  const NodeId node = StartAndFindHolder(5);
+  PutBacklog();
+  world().RunFor(3s);
+  const Steps durable = DurableSteps();
+  ASSERT_GE(durable.size(), 4);
+  cluster().Kill(machine(node));
+  EXPECT_EQ(DurableSteps(), Steps());
+  machine(node).disk.flash = cluster().BlankDisk().flash;
+  cluster().Start(machine(node));
+  for (int look = 0; look < 200; ++look, world().RunFor(20ms)) {
+    for (const Step step : DurableSteps()) {
+      const core::State& state = StateOf(0);
+      ASSERT_TRUE(AllOnFlash(*state.FindLive(state.streams.at("s"), step))) << step;
+    }
+  }
+  world().RunFor(5s);
+  EXPECT_TRUE(std::ranges::includes(DurableSteps(), durable));
+}
+
+}  // namespace
+}  // namespace sluice::sim
