@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "client/porter.h"
 #include "connection.h"
 #include "data_files.h"
 #include "extracts.h"
@@ -41,6 +42,14 @@ Status ExitIfNews(const Reader& reader, const Connection& connection, Status sta
   throw CLI::RuntimeError(code == Code::kRewound ? kRewound : reported);
 }
 
+void AddFirstStep(CLI::App& app, std::optional<Step>& first_step) {
+  app.add_option("--first-step", first_step,
+                 "The stream's very first step, which tells a new stream from a lost one after a "
+                 "loss past the parity [default: $SLUICE_FIRST_STEP]")
+      ->envname("SLUICE_FIRST_STEP")
+      ->transform(Number(0, kMaxStep));
+}
+
 class Declare {
  public:
   void Define(CLI::App& app) {
@@ -60,6 +69,7 @@ class Declare {
     app.add_option("--queue-limit", declaration_.queue_limit,
                    "Puts wait while this many older steps are not yet freed")
         ->transform(Number(0, UINT32_MAX));
+    AddFirstStep(app, first_step_);
     connection_.DefineForProducer(app);
   }
 
@@ -71,7 +81,8 @@ class Declare {
       throw CLI::ValidationError("--consumers must be at least 1, unless --keep-newest is given");
     }
     return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
-      return client.Declare(stream_, step_, declaration_, connection_.Remaining());
+      return client::Porter(client).Declare(stream_, step_, declaration_, first_step_,
+                                            connection_.Remaining());
     }));
   }
 
@@ -82,6 +93,7 @@ class Declare {
   std::uint64_t bytes_ = 0;
   std::uint32_t consumers_ = 0;
   Declaration declaration_;
+  std::optional<Step> first_step_;
 };
 
 class Put {
@@ -99,6 +111,9 @@ class Put {
         ->required()
         ->transform(Size());
     app.add_flag("--no-seal", more_to_come_, "This rank will put more of the step");
+    app.add_option(
+        "--run", options_.run,
+        "Names this copy of the model, so that no step mixes two [default: $SLUICE_RUN]");
     connection_.DefineForProducer(app);
   }
 
@@ -111,12 +126,12 @@ class Put {
     }
     // Opened before any pipe is read, so that a rewind meanwhile refuses this put.
     const auto writer = connection_.Connect().and_then([&](const Client& client) {
-      return client.OpenWriter(stream_, participant_, connection_.Remaining());
+      return client::Porter(client).OpenWithoutLease(stream_, participant_, options_,
+                                                     connection_.Remaining());
     });
     if (!writer) return connection_.ExplainAttempt(Fail(writer.error()));
-    Status put = DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); });
-    std::ignore = writer->Detach(GoodbyeAfter(put, connection_));
-    return connection_.ExplainAttempt(put);
+    return connection_.ExplainAttempt(
+        DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); }));
   }
 
  private:
@@ -190,6 +205,7 @@ class Put {
   std::string stream_;
   Step step_ = 0;
   Rank participant_ = 0;
+  WriterOptions options_;
   std::uint64_t offset_ = 0;
   std::vector<std::string> files_;
   bool more_to_come_ = false;

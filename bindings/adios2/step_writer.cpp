@@ -20,9 +20,12 @@ Patience Connect(Run run, const Ranks& ranks, const Settings& settings) {
 }
 
 // It fails if another run has begun since, and returns only once all ranks have opened.
-Writer Open(const std::string& stream, const Ranks& ranks, const Patience& patience) {
+Writer Open(const std::string& stream, const Run& run, const Ranks& ranks,
+            const Patience& patience) {
+  // Steps are counted from 0, and FirstStep only says where a restart goes on.
+  const WriterOptions options{fmt::format("adios2-{:016x}", run.key), 0};
   const Result<Writer> writer = patience.client.OpenWriter(
-      stream, ranks.rank(), std::max(patience.for_cluster, kLeastPatience));
+      stream, ranks.rank(), options, std::max(patience.for_cluster, kLeastPatience));
   MustAll(ranks, writer);
   return *writer;
 }
@@ -66,7 +69,7 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
       settings_(std::move(settings)),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
-      writer_(Open(stream_, ranks_, patience_)) {}
+      writer_(Open(stream_, run_, ranks_, patience_)) {}
 
 void StepWriter::BeginStep() {
   CheckNotTorn();

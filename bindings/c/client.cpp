@@ -44,8 +44,20 @@ void sluice_client_free(sluice_client* client) { Destroy(client); }
 
 sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
                                uint32_t participant, int64_t timeout_ms, sluice_writer** writer) {
+  return sluice_open_writer_of_run(client, stream, participant, nullptr, nullptr, timeout_ms,
+                                   writer);
+}
+
+sluice_code sluice_open_writer_of_run(const sluice_client* client, const char* stream,
+                                      uint32_t participant, const char* run,
+                                      const uint64_t* first_step, int64_t timeout_ms,
+                                      sluice_writer** writer) {
   return Create(writer, [&] {
-    return Unwrap(client).OpenWriter(Required(stream, "stream"), participant,
+    WriterOptions options{.run = run != nullptr ? run : ""};
+    if (first_step != nullptr) {
+      options.first_step = *first_step;
+    }
+    return Unwrap(client).OpenWriter(Required(stream, "stream"), participant, options,
                                      ToTimeout(timeout_ms));
   });
 }

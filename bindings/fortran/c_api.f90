@@ -139,12 +139,13 @@ module sluice_c_api
       integer(c_int64_t), value :: timeout
       type(c_ptr), intent(out) :: client
     end function
-    integer(c_int) function c_open_writer(client, stream, participant, timeout, writer) &
-        bind(c, name="sluice_open_writer")
+    integer(c_int) function c_open_writer(client, stream, participant, run, first_step, timeout, &
+                                          writer) bind(c, name="sluice_open_writer_of_run")
       import
       type(c_ptr), value :: client
-      character(c_char), intent(in) :: stream(*)
+      character(c_char), intent(in) :: stream(*), run(*)
       integer(c_int32_t), value :: participant
+      integer(c_int64_t), intent(in), optional :: first_step
       integer(c_int64_t), value :: timeout
       type(c_ptr), intent(out) :: writer
     end function

@@ -9,7 +9,7 @@ module sluice_statuses
     sluice_ok = 0, sluice_backpressure = 1, sluice_unavailable = 2, sluice_not_yet = 3, &
     sluice_incomplete = 10, sluice_end_of_stream = 11, sluice_producer_lost = 12, &
     sluice_already_freed = 13, sluice_aborted = 14, sluice_rewound = 15, sluice_data_lost = 16, &
-    sluice_invalid_argument = 20, sluice_overlap = 21, sluice_conflict = 22, &
+    sluice_fenced = 17, sluice_invalid_argument = 20, sluice_overlap = 21, sluice_conflict = 22, &
     sluice_too_large = 23, sluice_no_such_array = 24, sluice_hole = 25, sluice_denied = 26, &
     sluice_cancelled = 30, sluice_system = 31
 

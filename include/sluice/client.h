@@ -54,7 +54,17 @@ struct PutOptions {
   Timeout timeout = kDefaultTimeout;
 };
 
-// One participant of one stream. It holds a lease: if it goes without Close or Detach, readers are
+struct WriterOptions {
+  // Names this copy of the model, alike on all its ranks and on one that is restarted. Empty:
+  // $SLUICE_RUN, or else the launcher's name for the launch. No step takes puts of two live runs.
+  std::string run{};
+  // The number of the stream's very first step, also in a model that restarts from a later one.
+  // After a loss past the parity, it tells a new stream from one whose beginning is gone.
+  std::optional<Step> first_step{};
+};
+
+// One participant of one stream. Once its rank is opened again, its puts and its Close fail with
+// kFenced. It holds a lease: if it goes without Close or Detach, readers are
 // told that a producer was lost. Its calls take effect in the order in which they were made,
 // except that a put which waits for room lets puts of earlier steps pass.
 class SLUICE_API Writer {
@@ -217,12 +227,18 @@ class SLUICE_API Client {
   // As in the cluster file. A client never turns to another cluster that takes that file's place.
   [[nodiscard]] std::string_view cluster_id() const;
 
-  // Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
-  // cancelled, the client undoes that in the background.
+  // Fences the rank's earlier writers for good, and reopens a closed stream. If it fails or is
+  // cancelled, the stream closes again, but those writers may have been fenced.
   [[nodiscard]] Result<Writer> OpenWriter(std::string_view stream, Rank participant,
+                                          Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Result<Writer> OpenWriter(std::string_view stream, Rank participant,
+                                          const WriterOptions& options,
                                           Timeout timeout = kDefaultTimeout) const;
   // For a process that stands for many participants: opens that overlap share their round trips.
   [[nodiscard]] Pending<Writer> StartOpenWriter(std::string_view stream, Rank participant,
+                                                Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<Writer> StartOpenWriter(std::string_view stream, Rank participant,
+                                                const WriterOptions& options,
                                                 Timeout timeout = kDefaultTimeout) const;
   // Sends nothing: the consumer is checked against each step's declaration.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,

@@ -34,6 +34,7 @@ enum {
   SLUICE_ABORTED = 14,
   SLUICE_REWOUND = 15,
   SLUICE_DATA_LOST = 16,
+  SLUICE_FENCED = 17,
   // Fix the call.
   SLUICE_INVALID_ARGUMENT = 20,
   SLUICE_OVERLAP = 21,
@@ -205,10 +206,16 @@ void sluice_call_free(sluice_call* call);
 
 typedef struct sluice_writer sluice_writer;
 
-// Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
-// cancelled, the client undoes that in the background.
+// Fences the rank's earlier writers for good, and reopens a closed stream. If it fails or is
+// cancelled, the stream closes again, but those writers may have been fenced.
 sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
                                uint32_t participant, int64_t timeout_ms, sluice_writer** writer);
+// `run` names this copy of the model. NULL or empty: $SLUICE_RUN, or else the launcher's name.
+// `first_step` points to the number of the stream's very first step, or is NULL.
+sluice_code sluice_open_writer_of_run(const sluice_client* client, const char* stream,
+                                      uint32_t participant, const char* run,
+                                      const uint64_t* first_step, int64_t timeout_ms,
+                                      sluice_writer** writer);
 
 // Flags of a put.
 enum {

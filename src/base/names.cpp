@@ -55,6 +55,8 @@ std::string_view CodeName(Code code) {
       return "rewound";
     case Code::kDataLost:
       return "data_lost";
+    case Code::kFenced:
+      return "fenced";
     case Code::kInvalidArgument:
       return "invalid_argument";
     case Code::kOverlap:

@@ -1,7 +1,11 @@
 // The public API: each call hands its arguments to the session, through the driver.
 #include "sluice/client.h"
 
+#include <unistd.h>
+
 #include "client/handles.h"
+#include "client/porter.h"
+#include "client/run_names.h"
 #include "protocol/declaration.h"
 
 namespace sluice {
@@ -31,12 +35,15 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
 }
 
 Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,
-                                std::string_view stream, Rank participant, Timeout timeout) {
+                                std::string_view stream, Rank participant,
+                                const WriterOptions& options, Timeout timeout) {
+  const WriterTerms terms{RunNameOfProcess(options.run), options.first_step,
+                          static_cast<std::uint32_t>(getpid())};
   return Call<Writer>::Start(
       nullptr, driver, mode, timeout,
-      [named = core::CheckName("stream", stream), stream = std::string(stream), participant](
+      [named = core::CheckName("stream", stream), stream = std::string(stream), participant, terms](
           Session& session, Tries& tries) {
-        return named ? session.OpenWriter(tries, stream, participant)
+        return named ? session.OpenWriter(tries, stream, participant, terms)
                      : Refuse<Session::WriterPtr>(named.error());
       },
       {.undo = [](Session& session, const Result<Session::WriterPtr>& unseen) {
@@ -260,11 +267,20 @@ std::string_view Client::cluster_id() const { return driver_->cluster_id(); }
 
 Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
                                   Timeout timeout) const {
-  return client::StartOpenWriter(driver_, Mode::kBlocking, stream, participant, timeout).Wait();
+  return OpenWriter(stream, participant, WriterOptions{}, timeout);
+}
+Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
+                                  const WriterOptions& options, Timeout timeout) const {
+  return client::StartOpenWriter(driver_, Mode::kBlocking, stream, participant, options, timeout)
+      .Wait();
 }
 Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participant,
                                         Timeout timeout) const {
-  return client::StartOpenWriter(driver_, Mode::kBackground, stream, participant, timeout);
+  return StartOpenWriter(stream, participant, WriterOptions{}, timeout);
+}
+Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participant,
+                                        const WriterOptions& options, Timeout timeout) const {
+  return client::StartOpenWriter(driver_, Mode::kBackground, stream, participant, options, timeout);
 }
 
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
@@ -285,10 +301,7 @@ Result<Observer> Client::OpenObserver(std::string_view stream) const {
 
 Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,
                        Timeout timeout) const {
-  const auto schema = client::Schema::Of(declaration);
-  if (!schema) return Fail(schema.error());
-  const core::Named<Declaration> named{(*schema)->digest(), declaration};
-  return client::Administer(*driver_, stream, core::Declare{step, named}, timeout);
+  return client::Porter(*this).Declare(std::string(stream), step, declaration, {}, timeout);
 }
 Status Client::CloseStream(std::string_view stream, Timeout timeout) const {
   return client::Administer(*driver_, stream, core::CloseStream{}, timeout);

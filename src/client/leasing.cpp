@@ -1,4 +1,4 @@
-// A writer's hold on its rank: opening, ending, and taking the rank back.
+// A writer's hold on its rank: opening, ending, and having a dropped lease back.
 #include <algorithm>
 #include <ranges>
 
@@ -10,7 +10,6 @@ namespace sluice::client {
 namespace {
 
 using core::Attachment;
-using core::RankClaim;
 
 // No lease is shorter.
 constexpr Duration kLeastLease = 4 * kLongestLeaseGap;
@@ -27,23 +26,29 @@ bool MayHaveLapsed(const WriterState& writer, Duration silence) {
 
 }  // namespace
 
-core::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state,
-                                       RankClaim claim) const {
-  LogIndex opened_at = claim < RankClaim::kIfUnowned ? writer.opened_at : gateway_.seen();
-  if (claim == RankClaim::kIfDetached) opened_at = writer.closes_as_of.value_or(0);
+core::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state) const {
   return {writer.stream, writer.epoch,
-          core::SetWriter{writer.participant, writer.token, id_, state, host_, opened_at,
-                          /*dropped=*/false, claim},
+          core::SetWriter{.participant = writer.participant,
+                          .token = writer.token,
+                          .session = id_,
+                          .state = state,
+                          .host = host_,
+                          .opened_at = writer.opened_at,
+                          .tenure = writer.tenure,
+                          .process = writer.terms.process,
+                          .run = writer.terms.run,
+                          .first_step = writer.terms.first_step},
           writer.life};
 }
 
 Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string stream,
-                                                       Rank participant) {
+                                                       Rank participant, WriterTerms terms) {
   tries.Concern(stream);
-  auto writer = std::make_shared<WriterState>(
-      WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
+  auto writer = std::make_shared<WriterState>(WriterState{
+      .stream = stream, .participant = participant, .token = Draw<Token>(), .terms = terms});
   Withdrawal withdrawal(*this);
   core::Outcome look;
+  Result<core::Outcome> opened;
   for (bool stands = false; !stands;) {
     auto attaching = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
       return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
@@ -51,22 +56,52 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
         writer->epoch = epoch;
         writer->opened_at = now.index;
         withdrawal.command = WithdrawalOf(*writer);
-        return SetWriter(*writer, Attachment::kAttached,
-                         now.closed ? RankClaim::kTentative : RankClaim::kOpen);
+        core::StreamCommand open = SetWriter(*writer, Attachment::kAttached);
+        std::get<core::SetWriter>(open.action).tentative = now.closed;
+        return open;
       });
     });
-    const Status attached = co_await attaching;
-    if (!attached) co_return Fail(attached.error());
+    opened = co_await attaching;
+    if (!opened) co_return Fail(opened.error());
     if (!look.closed) break;
     // The open succeeds unless this is refused, so one that fails has never been confirmed.
     auto confirmed = TellBriefly(tries, SetWriter(*writer, Attachment::kAttached));
     stands = co_await confirmed;
   }
   withdrawal.command.reset();
+  writer->tenure = opened->tenure;
   writer->life = look.life;
   attendance_.Add(writer->token, stream);
   writers_[writer->token] = writer;
   co_return writer;
+}
+
+Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::string stream,
+                                                             Rank participant, WriterTerms terms) {
+  tries.Concern(stream);
+  auto writer = std::make_shared<WriterState>(
+      WriterState{.stream = stream,
+                  .participant = participant,
+                  .token = core::TokenWithoutLease(stream, participant),
+                  .terms = terms});
+  auto looking = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
+    return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
+      writer->epoch = epoch;
+      writer->life = now.life;
+      return core::Barrier{};
+    });
+  });
+  const Result<core::Outcome> looked = co_await looking;
+  if (!looked) co_return Fail(looked.error());
+  attendance_.Add(writer->token, stream);
+  co_return writer;
+}
+
+// Its program will end of the error, and the ledger must not take that for the death which its
+// successor is waiting for.
+io::Signal<bool> Session::TellAlive(const Tries& tries, const WriterState& fenced) {
+  return TellBriefly(tries, {fenced.stream, fenced.epoch,
+                             core::SetLost{fenced.participant, fenced.token, false}, fenced.life});
 }
 
 void Session::UndoOpen(WriterState& unseen) {
@@ -78,30 +113,25 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   tries.Concern(writer->stream);
   Turn turn(loop_, *writer);
   co_await turn.reached;
-  // However often it is repeated, a close spares the writers that open after its first look.
-  if (state == Attachment::kClosed && !writer->closes_as_of) {
-    auto looked = Submit(tries, core::Barrier{});
-    const Result<core::Outcome> now = co_await looked;
-    if (!now) co_return Fail(now.error());
-    if (!writer->ended) writer->closes_as_of = now->index;
-  }
   auto submitted = Submit(tries, SetWriter(*writer, state));
-  Result<core::Outcome> outcome = co_await submitted;
-  if (outcome && outcome->displaced && state == Attachment::kClosed && writer->closes_as_of) {
-    auto claimed = Submit(tries, SetWriter(*writer, state, RankClaim::kIfDetached));
-    outcome = co_await claimed;
+  const Result<core::Outcome> outcome = co_await submitted;
+  if (!outcome && outcome.error().code != Code::kFenced) co_return Fail(outcome.error());
+  if (!outcome && !writer->closed) {
+    auto told = TellAlive(tries, *writer);
+    co_await told;
+    NoteEnded(*writer);
+    co_return Fail(outcome.error());
   }
-  co_return outcome.map([&](const auto&) { NoteEnded(*writer); });
+  writer->closed = writer->closed || state == Attachment::kClosed;
+  NoteEnded(*writer);
+  co_return Status();
 }
 
 void Session::Abandon(WriterState& writer) {
   if (writer.ended) return;
   NoteEnded(writer);
-  // Its lease passes to a session that will never renew it.
   core::StreamCommand drop = SetWriter(writer, Attachment::kAttached);
-  auto& lease = std::get<core::SetWriter>(drop.action);
-  lease.session = Draw<SessionId>();
-  lease.dropped = true;
+  std::get<core::SetWriter>(drop.action).dropped = true;
   SayGoodbye(std::move(drop));
 }
 
@@ -126,7 +156,7 @@ void Session::OnHeardAgain(Duration silence) {
 
 Session::Steps<core::Outcome> Session::Reclaim(Tries& tries, WriterPtr writer) {
   for (;;) {
-    auto claimed = Submit(tries, SetWriter(*writer, Attachment::kAttached, RankClaim::kIfUnowned));
+    auto claimed = Submit(tries, SetWriter(*writer, Attachment::kAttached));
     Result<core::Outcome> outcome = co_await claimed;
     if (outcome) co_return outcome;
     const bool again = co_await tries.Retry(outcome.error());

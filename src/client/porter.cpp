@@ -1,8 +1,19 @@
 #include "client/porter.h"
 
 #include "client/handles.h"
+#include "client/run_names.h"
+#include "protocol/declaration.h"
 
 namespace sluice::client {
+namespace {
+
+Writer NeverEnded(std::shared_ptr<Driver> driver, Session::WriterPtr state) {
+  auto handle = std::make_shared<WriterHandle>(std::move(driver), std::move(state));
+  handle->settled = true;
+  return Writer(std::move(handle));
+}
+
+}  // namespace
 
 Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
   tries.Concern(request.stream, request.only);
@@ -58,10 +69,30 @@ Status Porter::Mark(const std::string& stream, Bytes note, Timeout timeout) cons
 
 Writer Porter::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                   Rank participant) const {
-  auto handle = std::make_shared<WriterHandle>(
-      driver_, std::make_shared<WriterState>(WriterState{stream, participant, epoch}));
-  handle->settled = true;
-  return Writer(std::move(handle));
+  return NeverEnded(driver_,
+                    std::make_shared<WriterState>(WriterState{stream, participant, epoch}));
+}
+
+Result<Writer> Porter::OpenWithoutLease(const std::string& stream, Rank participant,
+                                        const WriterOptions& options, Timeout timeout) const {
+  const WriterTerms terms{{GivenRunName(options.run)}, options.first_step};
+  const auto open = [&](Session& session, Tries& tries) {
+    return session.OpenWithoutLease(tries, stream, participant, terms);
+  };
+  return core::CheckName("stream", stream)
+      .and_then([&] { return driver_->Run<Session::WriterPtr>(timeout, open); })
+      .map([&](Session::WriterPtr state) { return NeverEnded(driver_, std::move(state)); });
+}
+
+Status Porter::Declare(const std::string& stream, Step step, const Declaration& declaration,
+                       std::optional<Step> first_step, Timeout timeout) const {
+  return Schema::Of(declaration).and_then([&](const std::shared_ptr<const Schema>& schema) {
+    const core::Declare declare{
+        .step = step, .declaration = {{schema->digest(), declaration}}, .first_step = first_step};
+    return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+      return session.Administer(tries, stream, declare);
+    });
+  });
 }
 
 }  // namespace sluice::client

@@ -1,4 +1,4 @@
-// The calls that only an export, an import or the ADIOS2 engine makes.
+// The calls that only an export, an import, the command or the ADIOS2 engine makes.
 #pragma once
 
 #include <memory>
@@ -30,6 +30,13 @@ class Porter {
   // It takes no rank from the stream's own writers, and is neither closed nor detached.
   [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                           Rank participant) const;
+  // The same in the client's attempt. Its run has only a name that the user has given.
+  [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
+                                                const WriterOptions& options,
+                                                Timeout timeout) const;
+  // As Client::Declare, and says the stream's first step.
+  [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
+                               std::optional<Step> first_step, Timeout timeout) const;
 
  private:
   std::shared_ptr<Driver> driver_;

@@ -158,11 +158,11 @@ Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) 
 
 Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
-  return Decide(tries, SyncOf(reader.stream), [&reader](const core::Outcome& now) {
+  return WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const core::Outcome& now) {
     return core::StreamCommand{
         reader.stream, now.epoch,
         core::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
-  });
+  }));
 }
 
 Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,

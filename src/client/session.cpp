@@ -99,10 +99,7 @@ Session::Steps<void> Session::Connect(Tries& tries) {
 
 Session::Steps<void> Session::Administer(Tries& tries, const std::string& stream,
                                          core::StreamCommand::Action action) {
-  return [](Steps<core::Epoch> ordering) -> Steps<void> {
-    const Result<core::Epoch> epoch = co_await ordering;
-    co_return epoch.map([](core::Epoch) {});
-  }(Order(tries, stream, std::move(action)));
+  return WithoutValue(Order(tries, stream, std::move(action)));
 }
 
 Session::Steps<core::Attempt> Session::Rewind(Tries& tries, std::string stream, Step first,
@@ -129,8 +126,8 @@ Session::Steps<core::Epoch> Session::Order(Tries& tries, std::string stream,
     epoch = writes ? EpochToWriteIn(stream, now.epoch) : now.epoch;
     return epoch.map([&](core::Epoch in) { return core::StreamCommand{stream, in, action}; });
   });
-  const Status decided = co_await deciding;
-  co_return decided.and_then([&] { return epoch; });
+  const Result<core::Outcome> decided = co_await deciding;
+  co_return decided.and_then([&](const core::Outcome&) { return epoch; });
 }
 
 // The ledger refuses an earlier attempt, as it does a writer from before the rewind.
@@ -143,15 +140,17 @@ Result<core::Epoch> Session::EpochToWriteIn(const std::string& stream, core::Epo
 }
 
 Session::Steps<void> Session::ForgetStreams(Tries& tries) {
-  return Decide(tries, core::Barrier{},
-                [](const core::Outcome& now) { return core::ForgetStreams{now.index}; });
+  return WithoutValue(Decide(tries, core::Barrier{}, [](const core::Outcome& now) {
+    return core::ForgetStreams{now.index};
+  }));
 }
 
 Session::Steps<void> Session::Dismiss(Tries& tries, std::uint32_t node, bool drain) {
-  return Decide(tries, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
-    if (drain) return core::Drain{node, gateway_.map_version()};
-    return core::Remove{node, gateway_.map_version()};
-  });
+  return WithoutValue(
+      Decide(tries, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
+        if (drain) return core::Drain{node, gateway_.map_version()};
+        return core::Remove{node, gateway_.map_version()};
+      }));
 }
 
 Session::Steps<void> Session::RemoveUnlessNeeded(Tries& tries, std::uint32_t node) {
@@ -169,7 +168,8 @@ Session::Steps<void> Session::RemoveUnlessNeeded(Tries& tries, std::uint32_t nod
   co_return co_await dismissed;
 }
 
-Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Decision decision) {
+Session::Steps<core::Outcome> Session::Decide(Tries& tries, wire::Request::What look,
+                                              Decision decision) {
   for (;;) {
     auto looked = Submit(tries, look);
     Result<core::Outcome> outcome = co_await looked;
@@ -184,14 +184,15 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
       auto surveying = GetStatus(tries);
       const Result<ClusterStatus> status = co_await surveying;
       if (!status) co_return Fail(status.error());
-      if (Status kept = CheckRewindsKept(*status, sync->stream); !kept) co_return kept;
+      if (Status kept = CheckRewindsKept(*status, sync->stream); !kept)
+        co_return Fail(kept.error());
     }
     if (!command) co_return Fail(command.error());
     auto submitted = Submit(tries, std::move(*command));
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
     if (outcome && outcome->needs_body) continue;  // The leader left it out.
-    if (outcome) co_return Status();
+    if (outcome) co_return outcome;
     if (!IsRetryable(outcome.error().code)) co_return Fail(outcome.error());
     const bool again = co_await tries.Retry(outcome.error());
     if (!again) co_return Fail(outcome.error());

@@ -63,12 +63,16 @@ class Session {
   Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
 
   // leasing.cpp
-  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant);
+  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant,
+                              WriterTerms terms);
+  // It takes no rank, and is never ended.
+  Steps<WriterPtr> OpenWithoutLease(Tries& tries, std::string stream, Rank participant,
+                                    WriterTerms terms);
   // `state` is kClosed or kDetached.
   Steps<void> EndWriter(Tries& tries, WriterPtr writer, core::Attachment state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
   void Abandon(WriterState& writer);
-  // For a writer that the caller never saw. Its rank goes back to how the open found it.
+  // For a writer that the caller never saw. Its open is withdrawn.
   void UndoOpen(WriterState& unseen);
 
   // reading.cpp. With no step, Open is Reader::Next.
@@ -139,6 +143,12 @@ class Session {
     return T{loop_.Random()};
   }
 
+  template <class T>
+  static Steps<void> WithoutValue(Steps<T> steps) {
+    const Result<T> result = co_await steps;
+    co_return result.map([](const T&) {});
+  }
+
   // One try.
   template <class Answer>
   Steps<Answer> Ask(Timeout patience, wire::Request::What what);
@@ -164,7 +174,7 @@ class Session {
   // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
   // or the ledger has no room for it.
   using Decision = std::function<Result<wire::Request::What>(const core::Outcome& now)>;
-  Steps<void> Decide(Tries& tries, wire::Request::What look, Decision decision);
+  Steps<core::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, core::StreamCommand::Action action);
   // The epoch for a producer's command, on a stream that is in `present`.
@@ -172,8 +182,9 @@ class Session {
                                                    core::Epoch present) const;
 
   // leasing.cpp
-  [[nodiscard]] core::StreamCommand SetWriter(const WriterState& writer, core::Attachment state,
-                                              core::RankClaim claim = core::RankClaim::kOpen) const;
+  [[nodiscard]] core::StreamCommand SetWriter(const WriterState& writer,
+                                              core::Attachment state) const;
+  io::Signal<bool> TellAlive(const Tries& tries, const WriterState& fenced);
   void NoteEnded(WriterState& writer);
   // The leader may have heard no renewal for that long.
   void OnHeardAgain(Duration silence);

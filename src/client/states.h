@@ -24,6 +24,13 @@ struct Queued {
   const PutCall* put = nullptr;  // Null if it ends the writer.
 };
 
+// What a writer says of itself.
+struct WriterTerms {
+  core::RunName run{};
+  std::optional<Step> first_step{};
+  std::uint32_t process = 0;
+};
+
 struct WriterState {
   std::string stream;
   Rank participant = 0;
@@ -32,7 +39,9 @@ struct WriterState {
   LogIndex opened_at = 0;
   bool ended = false;
   std::optional<core::Life> life{};
-  std::optional<LogIndex> closes_as_of{};
+  WriterTerms terms{};
+  core::Tenure tenure = 0;  // 0 if it has no lease.
+  bool closed = false;
   bool reclaiming = false;  // In the background.
   std::list<Queued> queue;  // See turn.h.
   Step highest_queued = 0;  // Since that was last empty.
@@ -41,6 +50,8 @@ struct WriterState {
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
   PastPut past_put{};
+
+  [[nodiscard]] core::Author author() const { return {tenure, tenure == 0 ? terms.run.name : ""}; }
 };
 
 // An Open or a Next in progress.

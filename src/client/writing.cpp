@@ -120,6 +120,10 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     if (stored.error().code == Code::kBackpressure) attending.NoteRefused();
     again = co_await tries.Retry(stored.error());
   }
+  if (!stored && stored.error().code == Code::kFenced) {
+    auto told = TellAlive(tries, *writer);
+    co_await told;
+  }
   if (const auto step = writer->unconfirmed.find(call.step);
       stored && step != writer->unconfirmed.end()) {
     step->second.erase(boxes);
@@ -136,6 +140,10 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
     auto begun = Begin(tries, *writer, call, std::nullopt);
     const Result<wire::Grant> grant = co_await begun;
     if (grant) co_return call.schema->declaration();
+    if (grant.error().code == Code::kFenced) {
+      auto told = TellAlive(tries, *writer);
+      co_await told;
+    }
     const bool again = co_await tries.Retry(grant.error());
     if (!again) co_return Fail(grant.error());
   }
@@ -161,16 +169,16 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
   auto begun = Begin(tries, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
-  if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
-    // It may be this very put that completed the step, through a gateway that never said so.
+  if (!grant && call.offered &&
+      (grant.error().code == Code::kAlreadyFreed || grant.error().code == Code::kFenced)) {
+    // An earlier try may have been in time, through a gateway that never said so.
     co_return co_await Commit(tries, writer, call, *call.offered, *sources);
   }
   if (!grant) co_return Fail(grant.error());
-  if (grant->unwatched) {
+  if (grant->lease_dropped) {
     // The put does not depend on it, and the next one would try again.
-    auto claimed = TellBriefly(
-        tries, SetWriter(writer, core::Attachment::kAttached, core::RankClaim::kIfUnwatched));
-    co_await claimed;
+    auto reattached = TellBriefly(tries, SetWriter(writer, core::Attachment::kAttached));
+    co_await reattached;
   }
   if (grant->committed) co_return Status();
   checked = co_await CheckContents(sideline_, writer, call);
@@ -208,7 +216,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
 Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                            std::optional<wire::Parcel> parcel) {
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
-                    std::move(parcel), OutlineOf(call), writer.life, writer.token};
+                    std::move(parcel), OutlineOf(call), writer.life, writer.author()};
+  begin.declare.first_step = writer.terms.first_step;
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
   call.waits_since = call.waits_since.value_or(loop_.Now());
@@ -239,6 +248,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
 
 Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall& call,
                                      core::Commit& commit, const PutContents& contents) {
+  commit.author = writer.author();
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   for (bool send_body = is_new;; send_body = true) {

@@ -103,7 +103,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
-  return stream.Unused() && stream.takeovers.opens_from == 0 && stream.withdrawn.last.empty() &&
+  return stream.Unused() && stream.writers.opens_from == 0 && stream.withdrawn.last.empty() &&
          stream.mark.empty();
 }
 
@@ -284,7 +284,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
-  outcome.displaced = context.displaced;
+  outcome.tenure = context.tenure;
   outcome.life = context.stream.life;
   outcome.closed =
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;

@@ -12,7 +12,7 @@ struct StreamContext {
   Stream& stream;
   bool needs_body = false;           // Set, with success returned, when a digest is unknown.
   std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
-  bool displaced = false;            // As in Outcome.
+  Tenure tenure = 0;                 // As in Outcome.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

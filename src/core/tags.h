@@ -63,6 +63,7 @@ struct Tags<core::State> {
     field(76, state.salvaged_into);
     field(120, state.given_up);
     field(121, state.kept_files);
+    field(150, state.knows_earlier_streams);
   }
 };
 
@@ -101,14 +102,13 @@ struct Tags<core::Stream> {
     field(6, stream.aborted);
     field(7, stream.freed_steps);
     field(8, stream.giving_up);
-    field(9, stream.writers);
-    field(10, stream.takeovers);
-    field(11, stream.last_seals);
-    field(12, stream.lost);
-    field(13, stream.missed);
+    field(9, stream.writers.leases);
+    field(11, stream.writers.last_seals);
+    field(12, stream.writers.lost);
+    field(13, stream.writers.missed);
     field(14, stream.ending);
-    field(15, stream.attached_writers);
-    field(16, stream.closed_writers);
+    field(15, stream.writers.attached);
+    field(16, stream.writers.closed);
     field(18, stream.withdrawn);
     field(19, stream.retired);
     field(20, stream.era);
@@ -133,7 +133,7 @@ struct Tags<core::Stream> {
     field(45, stream.freed.strides);
     field(46, stream.groups);  // Version 2 had them under 17, in another layout.
     field(47, stream.untold);
-    field(48, stream.former);
+    field(48, stream.writers.former);
     field(49, stream.life);
     field(50, stream.most_open);
     field(51, stream.largest_to_come);
@@ -143,10 +143,12 @@ struct Tags<core::Stream> {
     field(82, stream.restored_to);
     field(83, stream.dormant_name);
     field(100, stream.newest_discarded);
-    field(101, stream.closed_meanwhile.intervals);
     field(102, stream.groups_lost_in);
-    field(103, stream.closed_meanwhile.strides);
     field(104, stream.mark);
+    field(150, stream.writers.opens_from);
+    field(151, stream.writers.fenced);
+    field(152, stream.writers.clash);
+    field(153, stream.first_step);
   }
 };
 
@@ -197,6 +199,7 @@ struct Tags<core::Buffer> {
     field(63, buffer.flash.copies_left_on);
     field(80, buffer.fingerprint);
     field(81, buffer.origin);
+    field(150, buffer.authors);
     field(170, buffer.flash.stage);
     field(171, buffer.flash.unwritten);
     field(172, buffer.flash.left_copies);

@@ -19,8 +19,9 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
 void LoseWithheldSteps(const old::core::State& was, core::State& state);
+void ConvertWriters(const old::core::Stream& was, core::Stream& stream);
 
-inline const std::initializer_list<StreamRule> kStreamRules{};
+inline const std::initializer_list<StreamRule> kStreamRules{ConvertWriters};
 
 void NameFlashStages(const old::core::State& was, core::State& state);
 

@@ -16,7 +16,7 @@ const Commit* Combinable(const Command& command) {
   const auto* sent = std::get_if<StreamCommand>(&command);
   const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
   if (commit == nullptr || !commit->layout || !commit->placement || commit->checked ||
-      commit->lists_lost || !commit->shared.empty()) {
+      commit->lists_lost || !commit->shared.empty() || !commit->author.run.empty()) {
     return nullptr;
   }
   const std::optional<PackedLayout>& body = commit->layout->body;
@@ -43,8 +43,13 @@ CombinedCommits CombineRun(std::span<Command> run) {
   std::map<std::pair<NodeId, Incarnation>, std::uint32_t> places;
   for (Command& command : run) {
     auto& commit = std::get<Commit>(std::get<StreamCommand>(command).action);
-    combined.puts.push_back({commit.participant, commit.seal, std::move(commit.layout).value(),
-                             commit.contents, std::move(commit.placement).value()});
+    combined.puts.push_back({commit.participant,
+                             commit.seal,
+                             std::move(commit.layout).value(),
+                             commit.contents,
+                             std::move(commit.placement).value(),
+                             {},
+                             commit.author.tenure});
     for (const Receipt& receipt : commit.receipts) {
       const auto [place, added] =
           places.try_emplace({receipt.node, receipt.incarnation}, places.size());
@@ -77,7 +82,8 @@ StreamCommand Separate(const CombinedCommits& combined, CombinedCommits::Put put
                 .contents = put.contents,
                 .placement = std::move(put.placement),
                 .as_of = combined.as_of,
-                .declared = combined.declared};
+                .declared = combined.declared,
+                .author = {put.tenure}};
   commit.receipts.reserve(put.receipts.size());
   for (const std::uint32_t place : put.receipts) {
     if (place < combined.receipts.size()) commit.receipts.push_back(combined.receipts[place]);

@@ -78,8 +78,7 @@ struct Outcome {
   std::optional<Attempt> read_in{};
   Life life = 0;
   bool closed = false;  // The stream is, or only tentative opens have reopened it.
-  // A SetWriter did nothing, because a later writer has had the rank, and has detached.
-  bool displaced = false;
+  Tenure tenure = 0;    // For a SetWriter: that of its writer.
 };
 
 }  // namespace sluice::core

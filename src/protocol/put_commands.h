@@ -9,6 +9,7 @@
 #include "protocol/packed_layout.h"
 #include "protocol/packed_placement.h"
 #include "protocol/terms.h"
+#include "protocol/writer_commands.h"
 
 namespace sluice::core {
 
@@ -17,6 +18,10 @@ struct Declare {
   Step step = 0;
   std::optional<Named<Declaration>> declaration;
   LogIndex as_of = kWhenApplied;  // It does not reopen a stream that was closed since.
+  // Of the put that it is part of, if any. A fenced writer declares nothing.
+  Rank participant = 0;
+  Tenure tenure = 0;
+  std::optional<Step> first_step{};  // See core/streams/beginnings.h.
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.
@@ -35,6 +40,7 @@ struct Commit {
   std::optional<Digest> checked{};  // An Outcome's `to_check`, in which no overlap was found.
   SharedValues shared{};
   bool lists_lost = false;  // That check lacked some lists, so it holds for this step alone.
+  Author author{};
 };
 
 // A gateway's commits to one step, with what they have in common said once. It stands for those
@@ -47,6 +53,7 @@ struct CombinedCommits {
     Digest contents;
     PackedPlacement placement;
     std::vector<std::uint32_t> receipts{};  // Places in the common list.
+    Tenure tenure = 0;
   };
   std::string stream;
   Epoch epoch = 0;

@@ -11,9 +11,9 @@
 // | Who sent it      | A Token, drawn for one call  | That call was applied or withdrawn       |
 // | When it was sent | `as_of`, a LogIndex          | What it would end or undo began later    |
 //
-// A writer's `opened_at` is the `as_of` of its open. A few commands are judged by more than any one
-// record shows, and name a counter of changes instead: the `map_version` of all nodes, or a
-// buffer's `progress`.
+// A writer's `opened_at` is the `as_of` of its open, and its later commands name its Tenure. A few
+// commands are judged by more than any one record shows, and name a counter of changes instead: the
+// `map_version` of all nodes, or a buffer's `progress`.
 #pragma once
 
 #include <limits>

@@ -1,6 +1,7 @@
 // Commands that open and end a stream's writers.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "protocol/terms.h"
@@ -9,16 +10,31 @@ namespace sluice::core {
 
 enum class Attachment : std::uint8_t { kAttached, kDetached, kClosed };
 
-// On what terms a writer takes a rank that it does not have.
-enum class RankClaim : std::uint8_t {
-  kOpen,
-  kTentative,  // An open of a closed stream. Once it has succeeded, it comes again as kOpen.
-  // The rest are from a writer that had the rank, and carry a new `opened_at`. None of them takes
-  // it from a live writer, or reopens the stream.
-  kIfUnowned,    // It is back from a silence in which the stream may have gone dormant.
-  kIfDetached,   // It closes.
-  kIfUnwatched,  // It puts, and the writer that has the rank has ended or is lost.
+// Counts the opens of one rank in one epoch, from 1. Only the writer of the last one may write.
+using Tenure = std::uint32_t;
+
+// The copy of a model that a writer belongs to. See core/streams/runs.h.
+struct RunName {
+  std::string name;  // Empty if it has none.
+  // How many processes the launcher started under that name. 0 if the user gave the name.
+  std::uint32_t launched = 0;
+
+  bool operator==(const RunName&) const = default;
+  [[nodiscard]] bool given() const { return !name.empty() && launched == 0; }
 };
+
+// Whom a put is from.
+struct Author {
+  Tenure tenure = 0;  // 0 if it takes no rank, as a script or an import does.
+  std::string run{};  // Only then: a lease has its own.
+
+  bool operator==(const Author&) const = default;
+};
+
+// What stands for the lease of such a put, when its client tells the leader that it is under way.
+[[nodiscard]] inline Token TokenWithoutLease(std::string_view stream, Rank participant) {
+  return Token{HashOf(DigestOf(std::as_bytes(std::span(stream))).low, participant)};
+}
 
 struct SetWriter {
   Rank participant = 0;
@@ -26,12 +42,18 @@ struct SetWriter {
   SessionId session{};
   Attachment state = Attachment::kAttached;
   std::string host;
-  LogIndex opened_at = 0;  // When the writer began to open, which tells the newer of two.
-  bool dropped = false;    // It went without ending, and `session` is one that nobody renews.
-  RankClaim claim = RankClaim::kOpen;
+  LogIndex opened_at = 0;  // When the writer began to open.
+  bool dropped = false;    // It went without ending.
+  // An open of a closed stream. Once it has succeeded, it comes again without this.
+  bool tentative = false;
+  Tenure tenure = 0;  // What its open was given, or 0 in the open itself.
+  std::uint32_t process = 0;
+  RunName run{};
+  std::optional<Step> first_step{};  // See core/streams/beginnings.h.
 };
 
-// Undoes the SetWriter of an open that failed, whichever of the two is applied first.
+// For an open that failed, whichever of the two is applied first. The writers that it fenced stay
+// fenced, but the stream and the rank are left closed, detached or lost, as it would find them.
 struct WithdrawWriter {
   Rank participant = 0;
   Token token{};
@@ -39,8 +61,8 @@ struct WithdrawWriter {
   bool if_tentative = false;  // From the leader: does nothing if the open has been confirmed.
 };
 
-// From the leader: a writer's lease lapsed, or was heard again. One that is heard takes its rank
-// back from a later writer that has detached.
+// From the leader: a writer's lease lapsed, or was heard again. Only a fenced writer itself
+// can say that it is not lost. It does so before its program hears of the fence.
 struct SetLost {
   Rank participant = 0;
   Token token{};

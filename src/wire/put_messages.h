@@ -33,7 +33,7 @@ struct Begin {
   std::optional<Parcel> parcel{};
   std::optional<Outline> outline{};  // None for an empty put, or if the arrays are not yet known.
   std::optional<core::Life> life{};
-  Token writer{};  // None for an importer.
+  core::Author author{};
 };
 struct Grant {
   bool needs_body = false;  // As in core::Outcome.
@@ -44,7 +44,7 @@ struct Grant {
   std::optional<Declaration> declaration{};  // If the request had none.
   bool committed = false;                    // The parcel is: this is the put's acknowledgement.
   bool may_be_repeat = false;                // An outline would tell.
-  bool unwatched = false;  // No live writer has the rank, so this one should claim it.
+  bool lease_dropped = false;                // By dormancy, so the writer should ask for it back.
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -51,7 +51,10 @@ class Steps : public ClusterTest {
     const std::string file = outputs.Write("in", first);
     Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
                                    {file, "--cluster", cluster().cluster_file()})));
-    EXPECT_TRUE(Eventually([&] { return !GetStatus().streams.empty(); }));
+    // It starts threads only once it has opened its files.
+    const std::string threads = fmt::format("/proc/{}/task", put.pid());
+    EXPECT_TRUE(Eventually(
+        [&] { return std::ranges::distance(std::filesystem::directory_iterator(threads)) > 1; }));
     const auto modified = std::filesystem::last_write_time(file);
     std::ofstream(file) << later;
     std::filesystem::last_write_time(file, modified);

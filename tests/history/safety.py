@@ -20,6 +20,8 @@ FINAL_ANSWERS: dict[str, Set[str]] = {
     "observe": {"incomplete", "producer_lost", "end_of_stream"},
     "peek": STEP_IS_GONE,
     "give_up": {"conflict"},
+    "fenced_put": {"fenced"},
+    "fenced_close": {"fenced"},
 }
 
 

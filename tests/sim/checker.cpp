@@ -214,7 +214,7 @@ void Checker::Advance(const core::State& state) {
 }
 
 void Checker::CheckWriters(const std::string& name, const core::Stream& stream) {
-  for (const auto& [rank, lease] : stream.writers.All()) {
+  for (const auto& [rank, lease] : stream.writers.leases.All()) {
     const auto newest = history_.writers.find({name, rank});
     report_.Require(newest == history_.writers.end() || newest->second == lease.token,
                     "an older writer took the lease of rank {} of {}", rank, name);

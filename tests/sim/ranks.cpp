@@ -53,18 +53,62 @@ bool RankProcess::Expect(const Status& status) {
   return !rewound && !lost && caller_->Expect(status);
 }
 
+// By the stream: no name, one that the user gave, or a new launch for each process.
+core::RunName Producer::DrawRunName() {
+  const std::uint64_t kind = HashOf(stream().steps, stream().declaration.participants) % 3;
+  if (kind == 0) return {};
+  if (kind == 1) return {"model"};
+  return std::exchange(launched_, true)
+             ? core::RunName{fmt::format("restart {}", rng().Below(1000)), 1}
+             : core::RunName{"launch", stream().declaration.participants};
+}
+
+io::Coroutine<Result<Producer::WriterPtr>> Producer::Attach(client::WriterTerms terms) {
+  stage().history.writers.erase({stream().name, rank()});
+  const auto attach = [&](Tries& a) {
+    return session().OpenWriter(a, stream().name, rank(), terms);
+  };
+  const auto writer = co_await caller().Insist<WriterPtr>("attach", attach);
+  if (writer) stage().history.writers[{stream().name, rank()}] = (*writer)->token;
+  co_return writer;
+}
+
+// An empty seal would make a hole of the step, and a close end the stream, for consumers to find.
+Script Producer::TryFenced(WriterPtr fenced, Step step) {
+  stage().report.Count("fault: fenced writer", address());
+  const client::PutCall call{step, client::Schema::Of(stream().declaration).value()};
+  const auto put = [&](Tries& a) { return session().Put(a, fenced, call); };
+  const auto close = [&](Tries& a) {
+    return session().EndWriter(a, fenced, core::Attachment::kClosed);
+  };
+  const Status sealed = co_await caller().Try<void>("fenced put", put, stage().plan.call_timeout);
+  stage().report.Require(
+      !sealed || HistoryOf(step).producers[rank()].attempted == stream().puts_per_rank,
+      "a fenced writer has sealed: {}", Doing());
+  const Status closed =
+      co_await caller().Try<void>("fenced close", close, stage().plan.call_timeout);
+  stage().report.Require(!closed, "a fenced writer has closed: {}", Doing());
+  co_return {};
+}
+
 Script Producer::Run() {
   co_await caller().Connect();
-  stage().history.writers.erase({stream().name, rank()});
-  const auto attach = [&](Tries& a) { return session().OpenWriter(a, stream().name, rank()); };
-  const auto writer = co_await caller().Insist<client::Session::WriterPtr>("attach", attach);
+  const client::WriterTerms terms{DrawRunName()};
+  Result<WriterPtr> writer = co_await Attach(terms);
   if (!Expect(writer.map([](const auto&) {}))) co_return {};
   Enter((*writer)->epoch);
-  stage().history.writers[{stream().name, rank()}] = (*writer)->token;
 
   for (Step step = resume_at(); step < stream().steps; ++step) {
     caller().SetStep(step);
     co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
+    if (rng().Percent(5)) {
+      const WriterPtr fenced = *writer;
+      writer = co_await Attach(terms);
+      // A model from before a rewind must not write in the new attempt.
+      if (!Expect(writer.map([](const auto&) {})) || (*writer)->epoch != fenced->epoch)
+        co_return {};
+      co_await TryFenced(fenced, step);
+    }
     std::optional<Overlapping> next_step;
     if (rng().Percent(stage().plan.overlap_percent)) {
       stage().report.Count("reached: overlapping puts", address());

@@ -72,10 +72,15 @@ class Producer final : public RankProcess {
   using WriterPtr = client::Session::WriterPtr;
 
   Script Run() override;
+  core::RunName DrawRunName();
+  io::Coroutine<Result<WriterPtr>> Attach(client::WriterTerms terms);
+  Script TryFenced(WriterPtr fenced, Step step);
   // One try at each of the step's puts, with no wait for one before the next.
   Script TryAllPuts(WriterPtr writer, Step step);
   io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
   io::Coroutine<Status> TryPut(WriterPtr writer, Step step, std::uint32_t put, bool blocking);
+
+  bool launched_ = false;
 };
 
 class Consumer final : public RankProcess {

@@ -149,9 +149,13 @@ void BindClient(const py::module_& module) {
       }))
       .def("cluster_id", [](const Client& self) { return FromText(self.cluster_id()); })
       .def("open_writer",
-           [](const Client& self, Arg stream, Arg participant, Arg timeout) {
-             return Await(&Client::OpenWriter, self, ToText(stream, "a stream"),
-                          ToUint32(participant, "a participant"), ToTimeout(timeout));
+           [](const Client& self, Arg stream, Arg participant, Arg run, Arg first, Arg timeout) {
+             WriterOptions options;
+             if (!run.is_none()) options.run = ToText(run, "a run");
+             if (!first.is_none()) options.first_step = ToStep(first);
+             const auto open = [&](const auto&... terms) { return self.OpenWriter(terms...); };
+             return Await(open, ToText(stream, "a stream"), ToUint32(participant, "a participant"),
+                          options, ToTimeout(timeout));
            })
       .def("open_reader",
            [](const Client& self, Arg stream, Arg group, Arg rank) {

@@ -46,14 +46,21 @@ class Client:
         self._handle.drop()
 
     def writer(
-        self, stream: str, participant: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
+        self,
+        stream: str,
+        participant: int = 0,
+        *,
+        run: str | None = None,
+        first_step: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
     ) -> Writer:
         """Joins a stream as one of its producers. `timeout` is for joining: puts have their own.
 
-        It takes the rank over from any earlier writer, and reopens a closed stream. If it raises,
-        the client undoes that in the background.
+        It fences the rank's earlier writers for good, and reopens a closed stream. `run` names this
+        copy of the model: by default $SLUICE_RUN, or the launcher's name. `first_step` is the
+        stream's very first step, which tells a new stream from a lost one after a disaster.
         """
-        native = self._handle.get().open_writer(stream, participant, timeout)
+        native = self._handle.get().open_writer(stream, participant, run, first_step, timeout)
         return Writer(Handle(native, f"writer {participant} of stream '{stream}'"))
 
     def reader(

@@ -78,6 +78,12 @@ class DataLostError(SluiceError):
     code = 16
 
 
+class FencedError(SluiceError):
+    """Another writer has opened this one's rank. This one must stop."""
+
+    code = 17
+
+
 class InvalidArgumentError(SluiceError, ValueError):
     """The call is wrong in itself."""
 

@@ -167,7 +167,7 @@ bool LateRankComesByItself(const State& state, const Buffer& late) {
   std::set<SessionId> of_late;
   std::set<SessionId> of_sealed;
   bool in_turns = false;
-  for (const auto& [rank, writer] : state.streams.at(late.stream).writers.All()) {
+  for (const auto& [rank, writer] : state.streams.at(late.stream).writers.leases.All()) {
     const bool attached = writer.state == Attachment::kAttached;
     if (rank >= late.sealed.members.size()) continue;
     if (attached) (late.sealed.Has(rank) ? of_sealed : of_late).insert(writer.session);

@@ -156,16 +156,14 @@ std::uint64_t IndexMetadata(const State& state, const Buffer& buffer, const Stri
 }
 
 std::uint64_t LeasedMetadata(const Leases::Entry& entry) {
-  return Cost(30, 14 + codec::VarintBytes(entry.opened_at));
+  return Cost(40, 20 + codec::VarintBytes(entry.opened_at) + codec::VarintBytes(entry.tenure));
 }
 
 std::uint64_t LeasedMetadata(SessionId /*session*/) { return Cost(10 + kWatched, 10); }
 
 std::uint64_t LeasedMetadata(const std::string& host) { return 40 + NameCost(host); }
 
-std::uint64_t MetadataOf(const Predecessor& writer) {
-  return Cost(128, 40) + NameCost(writer.lease.host);
-}
+std::uint64_t LeasedMetadata(const RunName& run) { return Cost(56, 3) + NameCost(run.name); }
 
 std::uint64_t MetadataOf(const Buffer& buffer) {
   std::uint64_t pin = kPin;
@@ -173,8 +171,8 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
     pin = std::max(pin, kPin + NameCost(group.name));
   }
   return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
-         buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
-         CostOf(buffer.shared) +
+         NameCost(buffer.authors.run.name) + buffer.placements.moves.size() * kMovedPut +
+         buffer.placements.moved * kMove + CostOf(buffer.shared) +
          (buffer.shares.size() + buffer.flash.owed.size() + buffer.shedding.size() +
           buffer.flash.copies_left_on.size()) *
              kShare +
@@ -183,16 +181,21 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
 }
 
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
-  const std::size_t notes =
-      stream.freed.notes() + stream.former.missed.notes() + stream.former.detached.notes() +
-      stream.former.closed.notes() + stream.closed_meanwhile.notes() + stream.given_up.size() +
-      stream.aborted.size() + stream.rewinds.size() + stream.lost.size() + stream.missed.size() +
-      stream.ending.reopeners.size() + stream.checked_cuts.size();
+  const std::size_t notes = stream.freed.notes() + stream.writers.former.missed.notes() +
+                            stream.writers.former.detached.notes() +
+                            stream.writers.former.closed.notes() + stream.given_up.size() +
+                            stream.aborted.size() + stream.rewinds.size() +
+                            stream.writers.lost.size() + stream.writers.missed.size() +
+                            stream.ending.reopeners.size() + stream.checked_cuts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
       kStream + 3 * NameCost(name) + notes * kNote + stream.retired.size() * kNamedNote;
-  bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
-           stream.takeovers.metadata_bytes;
+  bytes += stream.writers.last_seals.size() * kSealMark + stream.writers.leases.metadata_bytes +
+           stream.writers.fenced.metadata_bytes +
+           stream.writers.former.tenures.runs.size() * kRunOfRanks;
+  if (const std::optional<Clash>& clash = stream.writers.clash) {
+    bytes += clash->ranks.notes() * kNote + NameCost(clash->first_run) + NameCost(clash->evidence);
+  }
   bytes += stream.withdrawn.last.size() * kNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   for (const auto& [named, group] : stream.groups) {
@@ -228,8 +231,8 @@ std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.
 
 std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration) {
   const std::uint64_t marks =
-      std::max<std::uint64_t>(stream.last_seals.size(), declaration.participants);
-  return (marks - stream.last_seals.size()) * kSealMark;
+      std::max<std::uint64_t>(stream.writers.last_seals.size(), declaration.participants);
+  return (marks - stream.writers.last_seals.size()) * kSealMark;
 }
 
 std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {

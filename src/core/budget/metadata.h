@@ -13,7 +13,7 @@ inline constexpr std::uint64_t kSnapshotCopies = 5;
 inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 
 // A page of leases, without what is on it.
-inline constexpr std::uint64_t kLeasePageMetadata = 224;
+inline constexpr std::uint64_t kLeasePageMetadata = 256;
 
 // The most that the records may cost within the ledger's own share, on the node with the least,
 [[nodiscard]] std::uint64_t OwnBudget(const Overview& state);
@@ -36,7 +36,7 @@ inline constexpr std::uint64_t kLeasePageMetadata = 224;
 [[nodiscard]] std::uint64_t LeasedMetadata(const Leases::Entry& entry);
 [[nodiscard]] std::uint64_t LeasedMetadata(SessionId session);
 [[nodiscard]] std::uint64_t LeasedMetadata(const std::string& host);
-[[nodiscard]] std::uint64_t MetadataOf(const Predecessor& writer);
+[[nodiscard]] std::uint64_t LeasedMetadata(const RunName& run);
 // Without its puts.
 [[nodiscard]] std::uint64_t MetadataOf(const Buffer& buffer);
 // Without its buffers.

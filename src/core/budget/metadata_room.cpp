@@ -137,7 +137,7 @@ bool AwaitsRepeats(const State& state, const Stream& stream) {
   if (stream.unfinished.empty()) return false;
   // Nothing tells a rank that has just died from one that is a moment behind the others.
   const Buffer& first = *state.FindLive(stream, *stream.unfinished.begin());
-  return first.sealed.count > 0 || stream.unfinished.size() > 2 || !stream.lost.empty() ||
+  return first.sealed.count > 0 || stream.unfinished.size() > 2 || !stream.writers.lost.empty() ||
          first.expired;
 }
 
@@ -276,12 +276,12 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   while (stream.metadata_bytes > MetadataBudget(state) / 2) {
     if (borrow()) continue;
     return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
-                stream.writers.size());
+                stream.writers.leases.size());
   }
   while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
     if (ForgetSpare(state, stream)) continue;
     const bool awaited =
-        !stream.unfinished.empty() && stream.writers.size() < stream.newest.participants;
+        !stream.unfinished.empty() && stream.writers.leases.size() < stream.newest.participants;
     if ((awaited || StreamsAreFew(state)) && borrow()) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "

@@ -99,7 +99,7 @@ Status Apply(State& state, const OnDisk& report) {
 }
 
 bool AtRest(const Stream& stream) {
-  return stream.attached_writers == 0 &&
+  return stream.writers.attached == 0 &&
          (stream.closed() || stream.Unused() || (stream.loss && !stream.loss->resumed_at));
 }
 

@@ -11,9 +11,6 @@
 namespace sluice::core {
 namespace {
 
-// As if the stream had been rewound to past its last step: writers may go on, and all is in doubt.
-constexpr Step kNotBegun = kMaxStep + 1;
-
 // These take a stream that is still in the era before the salvage.
 bool Vouched(const State& state, const Stream& stream) { return state.Continues(stream.era); }
 
@@ -55,13 +52,6 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
 }
 
-std::optional<Step> LowestStep(const Stream& stream) {
-  std::set<Step> firsts;
-  if (!stream.live.empty()) firsts.insert(stream.live.begin()->first);
-  if (!stream.freed.intervals.empty()) firsts.insert(stream.freed.intervals.begin()->first);
-  return firsts.empty() ? std::nullopt : std::optional(*firsts.begin());
-}
-
 }  // namespace
 
 void Salvage(State& state, const NewEra& next) {
@@ -70,7 +60,9 @@ void Salvage(State& state, const NewEra& next) {
   state.last_generation = Generation{next.first_index};
   state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
-  state.may_lack_streams |= !next.vouched;
+  if (!next.vouched && !std::exchange(state.may_lack_streams, true)) {
+    state.knows_earlier_streams = !state.streams.empty() || state.dormant.streams > 0;
+  }
   for (auto& [name, stream] : state.streams) {
     const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
@@ -83,6 +75,7 @@ void Salvage(State& state, const NewEra& next) {
 void PutAllInDoubt(State& state, Era era) {
   state.era = state.vouched_since = era;
   state.may_lack_streams = true;
+  state.knows_earlier_streams = false;
   state.era_began_at = state.disk_due = state.index;
   ++state.map_version;
   state.changes->nodes = true;
@@ -113,27 +106,6 @@ void SalvageRecord(const State& state, Stream& stream) {
   stream.ForgetWriters();
   stream.attempt_at_era = stream.attempt;
   stream.disk_due = state.disk_due;
-}
-
-void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
-  const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
-  if (closed_unused && step) stream.loss->resumed_at = step;
-  if (const std::optional<Step> end = stream.restored_to) {
-    const Step next = step.value_or(kNotBegun);
-    if (next < *end) return;
-    stream.restored_to.reset();
-    if (next == *end || !state.may_lack_streams) return;
-    const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
-    const Step first = untold ? std::min(*end, stream.loss->first) : *end;
-    return NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
-  }
-  // Step 1 may only have overtaken step 0, so it is judged by what follows it.
-  if (!state.may_lack_streams || stream.loss || stream.End() > 2 || step == 1) return;
-  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) == 0) return;  // It was begun anew.
-  const Step first = std::min(step.value_or(kNotBegun), LowestStep(stream).value_or(kNotBegun));
-  if (first == 0) return;
-  NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = first});
-  NoteUnknownGroups(stream);
 }
 
 Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {
@@ -172,7 +144,7 @@ void NoteRevealedLoss(Stream& stream, Epoch epoch) {
   if (!stream.loss) {
     NoteUnknownGroups(stream);
     // Newcomers may have begun it anew. That counts as a rewind to where they began.
-    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = LowestStep(stream)});
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.Lowest()});
   } else if (epoch > stream.loss->last_epoch) {
     // A lost entry rewound the stream, and nothing says how far.
     NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});

@@ -29,11 +29,6 @@ void SalvageRecord(const State& state, Stream& stream);
 // They stay out of the freed steps, so that they read as lost.
 void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);
 
-// For a step that is about to be declared, or with none, a stream that is closed. If it is the
-// first that a ledger which may lack streams sees of this one, all before it is in doubt
-// (lineage.h).
-void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step);
-
 // For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
 // is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);

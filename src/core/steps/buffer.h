@@ -12,6 +12,7 @@
 
 #include "base/codec.h"
 #include "core/sets.h"
+#include "core/steps/authors.h"
 #include "core/steps/flash_record.h"
 #include "core/steps/placements.h"
 #include "core/steps/tiling.h"
@@ -110,6 +111,7 @@ struct Buffer {
   boost::container::flat_map<NodeId, Shedding> shedding;  // Of every node that ever has.
 
   RankSet sealed;
+  Authors authors;
   std::vector<GroupProgress> groups;  // As in the declaration.
   std::map<std::pair<Consumer, Token>, PinHolder> pins;
   std::map<Consumer, LogIndex> unpinned_at;

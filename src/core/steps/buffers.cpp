@@ -13,6 +13,7 @@
 #include "core/membership/disk_copies.h"
 #include "core/membership/salvage.h"
 #include "core/steps/pools.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/roster.h"

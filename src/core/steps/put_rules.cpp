@@ -17,7 +17,10 @@
 #include "core/steps/pools.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/imports.h"
+#include "core/streams/roster.h"
+#include "core/streams/runs.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -60,7 +63,9 @@ Status CheckEverFits(StreamContext& context, Step step, const Declaration& decla
   return {};
 }
 
-Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) {
+Status DeclareNew(StreamContext& context, Declare& declare) {
+  const Step step = declare.step;
+  Named<Declaration>& named = declare.declaration.value();
   const std::shared_ptr<const Declaration> declaration = Resolve(context.state.declarations, named);
   if (!declaration) return AskForBody(context);
   if (step > kMaxStep) return Fail(Code::kTooLarge, "steps end at {}", kMaxStep);
@@ -82,8 +87,10 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
     growth = {marks + (is_new ? whole : own), whole};
     room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
   } while (!room && FindMetadataRoom(context.state, context.stream, step, growth));
-  if (room) CreateBuffer(context.state, context.name, step, named.digest, declaration);
-  return room;
+  if (!room) return room;
+  NoteFirstStep(context.stream, declare.first_step);
+  CreateBuffer(context.state, context.name, step, named.digest, declaration);
+  return {};
 }
 
 // Whether its nodes take puts, and are in more than one failure domain.
@@ -281,37 +288,15 @@ SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
                 commit.contents.high);
 }
 
-}  // namespace
-
-Status Apply(StreamContext& context, Declare& declare) {
-  State& state = context.state;
-  const Result<const Buffer*> found =
-      BufferToWrite(state, context.name, context.stream, declare.step);
-  if (!found) {
-    if (found.error().code != Code::kNotYet) return Fail(found.error());
-    return declare.declaration ? DeclareNew(context, declare.step, *declare.declaration) : Status();
-  }
-  const Buffer& buffer = **found;
-  if (declare.declaration && declare.declaration->digest != buffer.declared) {
-    if (buffer.origin) return Fail(WasImported(buffer));
-    const auto other = Resolve(state.declarations, *declare.declaration);
-    if (!other) return AskForBody(context);
-    return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
-                Difference(buffer.declaration(), *other));
-  }
-  Buffer* live = state.FindLive(context.stream, declare.step);
-  if (live != nullptr && live->expired && live->epoch == context.stream.epoch()) Wake(state, *live);
-  return {};
-}
-
-Status Apply(StreamContext& context, Commit& commit) {
+// `owns` is asked only of a put that would add something.
+Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   State& state = context.state;
   const Result<const Buffer*> found =
       BufferToWrite(state, context.name, context.stream, commit.step);
   if (!found) {
     const bool repeated =
         found.error().code == Code::kAlreadyFreed && commit.seal &&
-        context.stream.LastSealed(commit.participant, MarkOf(commit, commit.declared));
+        context.stream.writers.LastSealed(commit.participant, MarkOf(commit, commit.declared));
     return repeated ? Status() : Fail(found.error());
   }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
@@ -332,12 +317,17 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
 
+  if (!owns) return owns;
   Check(live != nullptr, "only complete buffers are remembered");
   Buffer& buffer = *live;
   if (buffer.epoch != context.stream.epoch()) {
     return Fail(
         Conflict(buffer, commit.participant, "belongs to a later attempt than the step does"));
   }
+  Status one_run = CheckRunName(commit.author.run).and_then([&] {
+    return CheckOneRun(context.stream, buffer, commit.participant, commit.author);
+  });
+  if (!one_run) return one_run;
   if (!buffer.reservation) {
     return Fail(Code::kBackpressure, "{} gave its room to an older step", buffer.Name());
   }
@@ -359,8 +349,9 @@ Status Apply(StreamContext& context, Commit& commit) {
     state.ReckonPromise(buffer);
     if (!buffer.complete()) SpendPromise(state, context.stream, buffer, 0);
     WakeNextStep(context, commit);
-    context.stream.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
+    context.stream.writers.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
   }
+  NoteAuthor(state, context.stream, buffer, commit.participant, commit.author);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
   NoteComplete(buffer);
@@ -371,6 +362,39 @@ Status Apply(StreamContext& context, Commit& commit) {
   state.Touch(buffer);
   FreeIfReleased(state, buffer);
   return {};
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Declare& declare) {
+  State& state = context.state;
+  Status owns = CheckOwner(context.name, context.stream, declare.participant, declare.tenure);
+  if (!owns) return owns;
+  const Result<const Buffer*> found =
+      BufferToWrite(state, context.name, context.stream, declare.step);
+  if (!found) {
+    if (found.error().code != Code::kNotYet) return Fail(found.error());
+    return declare.declaration ? DeclareNew(context, declare) : Status();
+  }
+  const Buffer& buffer = **found;
+  if (declare.declaration && declare.declaration->digest != buffer.declared) {
+    if (buffer.origin) return Fail(WasImported(buffer));
+    const auto other = Resolve(state.declarations, *declare.declaration);
+    if (!other) return AskForBody(context);
+    return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
+                Difference(buffer.declaration(), *other));
+  }
+  Buffer* live = state.FindLive(context.stream, declare.step);
+  if (live != nullptr && live->expired && live->epoch == context.stream.epoch()) Wake(state, *live);
+  return {};
+}
+
+// A fenced writer may lack the answer to a put that it made in time, so a repeat still succeeds.
+Status Apply(StreamContext& context, Commit& commit) {
+  const Status owns =
+      CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
+  Status committed = CommitPut(context, commit, owns);
+  return committed || owns ? committed : owns;
 }
 
 }  // namespace sluice::core

@@ -16,7 +16,7 @@ constexpr std::size_t kSpareFences = 8;
 
 void Apply(State& state, Buffer& buffer, const Expire& expire) {
   if (buffer.complete() || buffer.progress != expire.progress) return;
-  buffer.expired = true;
+  buffer.expired = buffer.authors.run_died = true;
   state.Touch(buffer);
   FreeIfReleased(state, buffer);
 }

@@ -67,7 +67,7 @@ tl::unexpected<Error> NothingToRead(const State& state, const std::string& wante
     return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
   if (stream.phase() == Phase::kProducerLost) {
     return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
-                wanted, ListRanks(stream, FirstMissed(stream), stream.missed.size()));
+                wanted, ListRanks(stream, FirstMissed(stream), stream.writers.missed.size()));
   }
   if (state.may_lack_streams && stream.Unused()) {
     return Fail(Code::kNotYet,
@@ -89,7 +89,7 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
 
 // The ranks that fill an imported step are not the stream's writers.
 auto LostRanksOf(const Stream& stream, const Buffer& buffer) {
-  return stream.lost | std::views::filter([&buffer](Rank rank) {
+  return stream.writers.lost | std::views::filter([&buffer](Rank rank) {
            return !buffer.origin && buffer.sealed.Lacks(rank);
          });
 }
@@ -321,15 +321,15 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
 std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>& ranks) {
   std::vector<MissingRank> listed;
   for (const Rank rank : ranks) {
-    listed.push_back({rank, stream.writers.Find(rank).value_or(WriterLease{}).host});
+    listed.push_back({rank, stream.writers.leases.Find(rank).value_or(WriterLease{}).host});
   }
   return listed;
 }
 
 std::vector<Rank> FirstMissed(const Stream& stream) {
   std::vector<Rank> ranks;
-  std::copy_n(stream.missed.begin(), std::min(stream.missed.size(), kMaxListedRanks),
-              std::back_inserter(ranks));
+  std::copy_n(stream.writers.missed.begin(),
+              std::min(stream.writers.missed.size(), kMaxListedRanks), std::back_inserter(ranks));
   return ranks;
 }
 

@@ -92,9 +92,9 @@ ClusterStatus StatusOf(const State& state) {
   Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;
-    status.streams.push_back({name, stream.closed(), WithHosts(stream, FirstMissed(stream)),
-                              stream.freed_steps, static_cast<std::uint32_t>(stream.missed.size()),
-                              stream.attempt});
+    status.streams.push_back(
+        {name, stream.closed(), WithHosts(stream, FirstMissed(stream)), stream.freed_steps,
+         static_cast<std::uint32_t>(stream.writers.missed.size()), stream.attempt});
     if (stream.loss) {
       status.streams.back().lost_from = stream.loss->first;
       status.streams.back().resumed_at = stream.loss->resumed_at;

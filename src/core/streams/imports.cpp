@@ -20,7 +20,7 @@ namespace {
 // A writer that is open already would be refused in a later attempt.
 bool MayTake(const Stream& stream, const Stream& record) {
   return stream.End() == 0 && stream.attempt == 0 && !stream.loss && !stream.origin &&
-         (stream.attached_writers == 0 || record.attempt == 0);
+         (stream.writers.attached == 0 || record.attempt == 0);
 }
 
 void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {

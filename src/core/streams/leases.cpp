@@ -37,12 +37,23 @@ std::uint64_t DropValue(std::vector<T>& values, std::uint8_t index, std::vector<
 
 }  // namespace
 
-std::optional<WriterLease> Leases::Find(Rank rank) const {
+std::pair<const Leases::Page*, const Entry*> Leases::Locate(Rank rank) const {
   const auto page = pages.find(FirstOfPage(rank));
-  if (page == pages.end()) return std::nullopt;
-  const auto entry = PlaceOfRank(page->second.entries, rank);
-  if (entry == page->second.entries.end() || entry->place != rank % kPageRanks) return std::nullopt;
-  return page->second.LeaseOf(*entry);
+  if (page == pages.end()) return {};
+  const std::vector<Entry>& entries = page->second.entries;
+  const std::size_t place = rank % kPageRanks;
+  // Most pages are full, and every commit comes here.
+  if (place < entries.size() && entries[place].place == place) {
+    return {&page->second, &entries[place]};
+  }
+  const auto entry = PlaceOfRank(entries, rank);
+  if (entry == entries.end() || entry->place != place) return {};
+  return {&page->second, &*entry};
+}
+
+std::optional<WriterLease> Leases::Find(Rank rank) const {
+  const auto [page, entry] = Locate(rank);
+  return entry != nullptr ? std::optional(page->LeaseOf(*entry)) : std::nullopt;
 }
 
 std::size_t Leases::CountBelow(Rank end) const {
@@ -69,9 +80,13 @@ void Leases::Set(Rank rank, const WriterLease& lease) {
   Page& page = found->second;
   Entry entry{lease.token, lease.opened_at, static_cast<std::uint8_t>(rank % kPageRanks)};
   entry.state = lease.state;
+  entry.tenure = lease.tenure;
+  entry.process = lease.process;
+  entry.replaced = lease.replaced;
   metadata_bytes += (added ? kLeasePageMetadata : 0) + LeasedMetadata(entry) +
                     ReferToValue(page.sessions, lease.session, entry.session) +
-                    ReferToValue(page.hosts, lease.host, entry.host);
+                    ReferToValue(page.hosts, lease.host, entry.host) +
+                    ReferToValue(page.runs, lease.run, entry.run);
   MakeRoomFor(1, page.entries);
   page.entries.insert(PlaceOfRank(page.entries, rank), entry);
   ++leases;
@@ -80,7 +95,7 @@ void Leases::Set(Rank rank, const WriterLease& lease) {
 void Leases::Erase(Rank rank) {
   const auto found = pages.find(FirstOfPage(rank));
   if (found == pages.end()) return;
-  auto& [entries, sessions, hosts] = found->second;
+  auto& [entries, sessions, hosts, runs] = found->second;
   const auto place = PlaceOfRank(entries, rank);
   if (place == entries.end() || place->place != rank % kPageRanks) return;
   const Entry entry = *place;
@@ -89,7 +104,8 @@ void Leases::Erase(Rank rank) {
   --leases;
   metadata_bytes -= LeasedMetadata(entry) +
                     DropValue(sessions, entry.session, entries, &Entry::session) +
-                    DropValue(hosts, entry.host, entries, &Entry::host);
+                    DropValue(hosts, entry.host, entries, &Entry::host) +
+                    DropValue(runs, entry.run, entries, &Entry::run);
   if (!entries.empty()) return;
   pages.erase(found);
   metadata_bytes -= kLeasePageMetadata;

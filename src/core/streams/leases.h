@@ -1,5 +1,5 @@
-// A stream's writers, by rank. Neighbouring ranks share a page, and with it their hosts' names and
-// their sessions.
+// A stream's writers, by rank. Neighbouring ranks share a page, and with it the names of their
+// hosts and runs, and their sessions.
 #pragma once
 
 #include <map>
@@ -13,10 +13,18 @@ namespace sluice::core {
 
 struct WriterLease {
   Token token{};
-  SessionId session{};
+  SessionId session{};  // None if no client renews it.
   Attachment state = Attachment::kAttached;
   std::string host{};
-  LogIndex opened_at = 0;
+  LogIndex opened_at = 0;  // The entry in which its open was applied.
+  Tenure tenure = 0;
+  std::uint32_t process = 0;
+  RunName run{};
+  std::optional<Attachment> replaced{};  // How its open found the rank.
+
+  [[nodiscard]] bool renewed() const {
+    return state == Attachment::kAttached && session != SessionId{};
+  }
 };
 
 struct Leases {
@@ -30,15 +38,21 @@ struct Leases {
     std::uint8_t session = 0;
     std::uint8_t host = 0;
     Attachment state = Attachment::kAttached;
+    Tenure tenure = 0;
+    std::uint32_t process = 0;
+    std::uint8_t run = 0;
+    std::optional<Attachment> replaced{};
   };
   struct Page {
     std::vector<Entry> entries;  // In the order of their ranks.
     std::vector<SessionId> sessions;
     std::vector<std::string> hosts;
+    std::vector<RunName> runs;
 
     [[nodiscard]] WriterLease LeaseOf(const Entry& entry) const {
-      return {entry.token, sessions[entry.session], entry.state, hosts[entry.host],
-              entry.opened_at};
+      return {entry.token,       sessions[entry.session], entry.state,
+              hosts[entry.host], entry.opened_at,         entry.tenure,
+              entry.process,     runs[entry.run],         entry.replaced};
     }
   };
 
@@ -48,6 +62,8 @@ struct Leases {
 
   [[nodiscard]] std::size_t size() const { return leases; }
   [[nodiscard]] bool empty() const { return leases == 0; }
+  // Both are null if the rank has no lease.
+  [[nodiscard]] std::pair<const Page*, const Entry*> Locate(Rank rank) const;
   [[nodiscard]] std::optional<WriterLease> Find(Rank rank) const;
   [[nodiscard]] WriterLease at(Rank rank) const { return Find(rank).value(); }
   [[nodiscard]] std::size_t CountBelow(Rank end) const;

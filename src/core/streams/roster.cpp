@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace sluice::core {
 namespace {
 
@@ -12,7 +14,7 @@ auto& RanksThatWere(Attachment state, auto& former) {
 
 std::optional<Attachment> FormerStateOf(const Stream& stream, Rank rank) {
   for (const auto state : {Attachment::kAttached, Attachment::kDetached, Attachment::kClosed}) {
-    if (RanksThatWere(state, stream.former).Has(rank)) return state;
+    if (RanksThatWere(state, stream.writers.former).Has(rank)) return state;
   }
   return std::nullopt;
 }
@@ -26,63 +28,98 @@ std::optional<Attachment> StateOf(const Stream& stream, Rank rank) {
 std::uint64_t LeastToClose(const Stream& stream) {
   const std::uint32_t participants = stream.newest.participants;
   if (participants > 0) {
-    return stream.newest_discarded ? stream.writers.CountBelow(participants) : participants;
+    return stream.newest_discarded ? stream.writers.leases.CountBelow(participants) : participants;
   }
   // Before the first declaration, only the writers themselves say how many there are.
-  const auto& [missed, detached, closed] = stream.former;
-  return stream.writers.size() + missed.Count() + detached.Count() + closed.Count();
+  const auto& [missed, detached, closed, tenures] = stream.writers.former;
+  return stream.writers.leases.size() + missed.Count() + detached.Count() + closed.Count();
+}
+
+void RemoveLease(Stream& stream, Rank rank) {
+  const std::optional<WriterLease> lease = stream.writers.leases.Find(rank);
+  if (!lease) return;
+  stream.writers.attached -= lease->state == Attachment::kAttached ? 1 : 0;
+  stream.writers.closed -= lease->state == Attachment::kClosed ? 1 : 0;
+  stream.writers.leases.Erase(rank);
+  MarkLost(stream, rank, false);
 }
 
 }  // namespace
 
 void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
   RemoveLease(stream, rank);
-  stream.attached_writers += lease.state == Attachment::kAttached ? 1 : 0;
-  stream.closed_writers += lease.state == Attachment::kClosed ? 1 : 0;
-  stream.writers.Set(rank, lease);
+  stream.writers.attached += lease.state == Attachment::kAttached ? 1 : 0;
+  stream.writers.closed += lease.state == Attachment::kClosed ? 1 : 0;
+  stream.writers.leases.Set(rank, lease);
 }
 
-void RemoveLease(Stream& stream, Rank rank) {
-  const std::optional<WriterLease> lease = stream.writers.Find(rank);
-  if (!lease) return;
-  stream.attached_writers -= lease->state == Attachment::kAttached ? 1 : 0;
-  stream.closed_writers -= lease->state == Attachment::kClosed ? 1 : 0;
-  stream.writers.Erase(rank);
-  MarkLost(stream, rank, false);
+void Vacate(Stream& stream, Rank rank) {
+  WriterLease lease = stream.writers.leases.at(rank);
+  if (!lease.replaced) {
+    stream.writers.former.tenures.Set(rank, rank + 1, lease.tenure);
+    return RemoveLease(stream, rank);
+  }
+  lease.token = {};
+  lease.session = {};
+  lease.state = *lease.replaced;
+  SetLease(stream, rank, lease);
+  MarkLost(stream, rank, lease.state == Attachment::kAttached);
 }
 
 void MarkLost(Stream& stream, Rank rank, bool lost) {
-  stream.lost.erase(rank);
-  stream.missed.erase(rank);
+  stream.writers.lost.erase(rank);
+  stream.writers.missed.erase(rank);
   if (!lost) return;
-  stream.lost.insert(rank);
+  stream.writers.lost.insert(rank);
   if (rank < stream.newest.participants ||
-      stream.writers.at(rank).opened_at >= stream.newest.declared_at) {
-    stream.missed.insert(rank);
+      stream.writers.leases.at(rank).opened_at >= stream.newest.declared_at) {
+    stream.writers.missed.insert(rank);
   }
 }
 
 std::optional<WriterLease> HolderOf(const Stream& stream, Rank rank) {
-  if (std::optional<WriterLease> lease = stream.writers.Find(rank)) return lease;
+  if (std::optional<WriterLease> lease = stream.writers.leases.Find(rank)) return lease;
   const std::optional<Attachment> state = FormerStateOf(stream, rank);
   return state ? std::optional(WriterLease{.state = *state}) : std::nullopt;
 }
 
-bool IsWatched(const Stream& stream, Rank rank) {
-  const std::optional<WriterLease> lease = stream.writers.Find(rank);
-  return lease && lease->state == Attachment::kAttached && !stream.lost.contains(rank);
+Tenure TenureOf(const Stream& stream, Rank rank) {
+  const Leases::Entry* const entry = stream.writers.leases.Locate(rank).second;
+  return entry != nullptr ? entry->tenure : stream.writers.former.tenures.Find(rank).value_or(0);
+}
+
+Status CheckOwner(const std::string& name, const Stream& stream, Rank rank, Tenure tenure) {
+  if (tenure == 0 || tenure == TenureOf(stream, rank)) return {};
+  return Fail(Code::kFenced,
+              "rank {} of stream {} has been opened by {} since this writer opened it, so this one "
+              "can write no more. If both are meant to run, give each a stream of its own",
+              rank, Quoted(name),
+              Describe(stream.writers.leases.Find(rank).value_or(WriterLease{})));
+}
+
+bool LacksLease(const Stream& stream, Rank rank) {
+  const Leases::Entry* const entry = stream.writers.leases.Locate(rank).second;
+  return entry == nullptr || entry->token == Token{};
+}
+
+std::string Describe(const WriterLease& writer) {
+  if (writer.host.empty()) return "another writer";
+  return fmt::format("process {} on {}{}", writer.process, Quoted(writer.host),
+                     writer.run.name.empty() ? "" : ", of run " + Quoted(writer.run.name));
 }
 
 void DropLeases(Stream& stream) {
   // One rank that readers wait for keeps its own, so that they are still told of its host.
-  const Rank kept = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
-  const std::optional<WriterLease> kept_lease = stream.writers.Find(kept);
-  FormerWriters former = std::move(stream.former);
-  for (const auto& [first, page] : stream.writers.pages) {
+  const Rank kept = stream.writers.missed.empty() ? kMaxRanks : *stream.writers.missed.begin();
+  const std::optional<WriterLease> kept_lease = stream.writers.leases.Find(kept);
+  FormerWriters former = std::move(stream.writers.former);
+  for (const auto& [first, page] : stream.writers.leases.pages) {
     for (const Leases::Entry& lease : page.entries) {
       const Rank rank = first + lease.place;
-      const bool counts = lease.state != Attachment::kAttached || stream.missed.contains(rank);
+      const bool counts =
+          lease.state != Attachment::kAttached || stream.writers.missed.contains(rank);
       if (counts && rank != kept) RanksThatWere(lease.state, former).Add(rank);
+      former.tenures.Set(rank, rank + 1, lease.tenure);
     }
   }
   Ending ending = std::move(stream.ending);
@@ -90,25 +127,25 @@ void DropLeases(Stream& stream) {
   const std::uint32_t participants = stream.newest.participants;
 
   stream.ForgetWriters();
-  stream.former = std::move(former);
+  stream.writers.former = std::move(former);
   stream.ending = std::move(ending);
   stream.newest.participants = participants;
   if (!kept_lease) return;
   SetLease(stream, kept, *kept_lease);
-  stream.lost = stream.missed = {kept};
+  stream.writers.lost = stream.writers.missed = {kept};
 }
 
 void RestoreLease(Stream& stream, Rank rank) {
   const std::optional<Attachment> state = FormerStateOf(stream, rank);
   if (!state) return;
-  RanksThatWere(*state, stream.former).Erase(rank);
-  SetLease(stream, rank, {.state = *state});
+  RanksThatWere(*state, stream.writers.former).Erase(rank);
+  SetLease(stream, rank, {.state = *state, .tenure = TenureOf(stream, rank)});
   MarkLost(stream, rank, state == Attachment::kAttached);
 }
 
 void KeepOneMissed(Stream& stream) {
-  if (!stream.missed.empty()) return;
-  if (const std::optional<Step> rank = stream.former.missed.FirstFrom(0)) {
+  if (!stream.writers.missed.empty()) return;
+  if (const std::optional<Step> rank = stream.writers.former.missed.FirstFrom(0)) {
     RestoreLease(stream, static_cast<Rank>(*rank));
   }
 }
@@ -116,7 +153,7 @@ void KeepOneMissed(Stream& stream) {
 bool AllHaveClosed(const Stream& stream) {
   // Every step needs rank 0, however late that opens.
   if (stream.ending.state == Ending::State::kOpen || StateOf(stream, 0) != Attachment::kClosed ||
-      stream.closed_writers + stream.former.closed.Count() < LeastToClose(stream)) {
+      stream.writers.closed + stream.writers.former.closed.Count() < LeastToClose(stream)) {
     return false;
   }
   for (Rank rank = 1; rank < stream.newest.participants; ++rank) {

@@ -1,7 +1,7 @@
 // Which writer has each rank of a stream, and the counts that follow from that.
 //
-// A dormant stream keeps no leases, only how each rank stood. A rank gets a lease back, of no
-// writer in particular, when a command is about it.
+// A dormant stream keeps no leases, only how each rank stood and how often it was opened. A rank
+// gets a lease back, of no writer in particular, when a command is about it.
 #pragma once
 
 #include "core/streams/stream.h"
@@ -10,13 +10,21 @@ namespace sluice::core {
 
 // Gives the rank to this writer.
 void SetLease(Stream& stream, Rank rank, const WriterLease& lease);
-void RemoveLease(Stream& stream, Rank rank);
+// For a writer whose open is withdrawn. The rank stands as before, but is lost if it had a writer
+// that had not ended, since that one is fenced.
+void Vacate(Stream& stream, Rank rank);
 void MarkLost(Stream& stream, Rank rank, bool lost);
 
 // The rank's lease, or the one that it would get back. None if no writer has opened it.
 [[nodiscard]] std::optional<WriterLease> HolderOf(const Stream& stream, Rank rank);
-// Whether the rank has a writer whose death would be noticed.
-[[nodiscard]] bool IsWatched(const Stream& stream, Rank rank);
+[[nodiscard]] Tenure TenureOf(const Stream& stream, Rank rank);
+// Fails with kFenced if the rank has been opened since. Tenure 0 takes no rank, and passes.
+[[nodiscard]] Status CheckOwner(const std::string& name, const Stream& stream, Rank rank,
+                                Tenure tenure);
+// Whether the rank's owner has no lease, so that its death would not be noticed.
+[[nodiscard]] bool LacksLease(const Stream& stream, Rank rank);
+// "process 4711 on 'c7'"
+[[nodiscard]] std::string Describe(const WriterLease& writer);
 
 // For a stream that goes dormant.
 void DropLeases(Stream& stream);

@@ -6,13 +6,14 @@ namespace sluice::core {
 
 Phase Stream::phase() const {
   if (closed()) return Phase::kClosed;
-  if (!missed.empty()) return Phase::kProducerLost;
+  if (!writers.missed.empty()) return Phase::kProducerLost;
   if (!Finished()) return Phase::kActive;
   return claim_lapsed ? Phase::kAbandoned : Phase::kIdle;
 }
 
 bool Stream::Unused() const {
-  const bool had_writers = !writers.empty() || !former.detached.empty() || !former.closed.empty();
+  const bool had_writers =
+      !writers.leases.empty() || !writers.former.detached.empty() || !writers.former.closed.empty();
   return live.empty() && freed_steps == 0 && !had_writers && attempt == 0 && !closed() && !loss &&
          !origin;
 }
@@ -21,31 +22,29 @@ Step Stream::End() const {
   return std::max(live.empty() ? 0 : live.rbegin()->first + 1, freed.End());
 }
 
+std::optional<Step> Stream::Lowest() const {
+  std::set<Step> firsts;
+  if (!live.empty()) firsts.insert(live.begin()->first);
+  if (!freed.intervals.empty()) firsts.insert(freed.intervals.begin()->first);
+  return firsts.empty() ? std::nullopt : std::optional(*firsts.begin());
+}
+
 void Stream::NoteDeclaration(const Buffer& buffer) {
   const std::uint32_t participants = buffer.declaration().participants;
   newest = {buffer.declared_at, participants, buffer.expected_bytes,
             buffer.declaration().fill_timeout};
   largest_to_come.reset();
-  last_seals.reserve(participants);
-  last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
-  missed = {lost.begin(), lost.lower_bound(participants)};
-  former.missed.EraseFrom(participants);
+  writers.last_seals.reserve(participants);
+  writers.last_seals.resize(std::max<std::size_t>(writers.last_seals.size(), participants));
+  writers.missed = {writers.lost.begin(), writers.lost.lower_bound(participants)};
+  writers.former.missed.EraseFrom(participants);
   newest_discarded = false;
-  closed_meanwhile = {};
   ending.OnStepDeclared(buffer.declared_at);
 }
 
 void Stream::ForgetWriters() {
-  writers = {};
-  former = {};
-  closed_meanwhile = {};
-  takeovers = {.opens_from = takeovers.opens_from};
-  last_seals = std::vector<SealMark>();
-  lost.clear();
-  missed.clear();
+  writers = {.opens_from = writers.opens_from};
   ending.ForgetWriters();
-  attached_writers = 0;
-  closed_writers = 0;
   newest.participants = 0;
 }
 

@@ -11,8 +11,7 @@
 #include "core/sets.h"
 #include "core/steps/buffer.h"
 #include "core/streams/ending.h"
-#include "core/streams/leases.h"
-#include "core/streams/takeovers.h"
+#include "core/streams/writers.h"
 #include "core/tags.h"
 #include "protocol/commands.h"
 
@@ -68,13 +67,6 @@ struct Untold {
   RankRuns<Step> from;  // The first that each of those ranks has yet to release.
 };
 
-// The ranks whose leases the stream dropped when it went dormant, by how they stood. See roster.h.
-struct FormerWriters {
-  StepSet missed;
-  StepSet detached;
-  StepSet closed;
-};
-
 struct PastRewind {
   Step first = 0;
   Token token{};
@@ -92,9 +84,6 @@ struct WithdrawnOpens {
   std::vector<std::pair<Token, LogIndex>> last;  // Oldest first, with when each was withdrawn.
   LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
 };
-
-// A hash that tells a participant's sealing puts apart.
-using SealMark = std::uint32_t;
 
 // What the step that was declared last says of the next ones.
 struct NewestStep {
@@ -142,21 +131,7 @@ struct Stream {
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
   std::map<std::string, Untold> untold;  // By group. See give_ups.h.
 
-  Leases writers;
-  Takeovers takeovers;
-  // The ranks that an earlier writer has closed, since their holder opened and the newest step
-  // came.
-  StepSet closed_meanwhile;
-  FormerWriters former;
-  // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
-  // again when its step is forgotten.
-  std::vector<SealMark> last_seals;
-  std::set<Rank> lost;  // Attached writers whose lease has lapsed.
-  // Those of them that readers wait for: all but the ranks that the newest declaration left out.
-  // One that opened after that declaration may be in the next.
-  std::set<Rank> missed;
-  std::uint32_t attached_writers = 0;
-  std::uint32_t closed_writers = 0;
+  Writers writers;
   Ending ending;
 
   // Those that are owed news, and the kMaxGroupsNoted others that were named last.
@@ -174,6 +149,7 @@ struct Stream {
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   Bytes mark;                       // See Mark.
   std::optional<Loss> loss;
+  std::optional<Step> first_step;  // See beginnings.h.
   std::optional<StreamOrigin> origin;
   std::string dormant_name;  // Only while it is dormant and owes news, for an export to find it.
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
@@ -210,16 +186,15 @@ struct Stream {
   [[nodiscard]] Epoch epoch() const { return era + attempt; }
   [[nodiscard]] bool closed() const { return ending.state == Ending::State::kClosed; }
   [[nodiscard]] Phase phase() const;
-  [[nodiscard]] bool HasLiveWriter() const { return attached_writers > lost.size(); }
+  [[nodiscard]] bool HasLiveWriter() const { return writers.AnyLive(); }
   // It has no steps, and nobody is about to put one.
   [[nodiscard]] bool Finished() const { return live.empty() && (closed() || !HasLiveWriter()); }
-  [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
-    return participant < last_seals.size() && last_seals[participant] == mark;
-  }
   // Nothing has happened to it that a user could see.
   [[nodiscard]] bool Unused() const;
   // One past its highest step, live or freed.
   [[nodiscard]] Step End() const;
+  // Its lowest step, live or freed.
+  [[nodiscard]] std::optional<Step> Lowest() const;
   // For a new step.
   void NoteDeclaration(const Buffer& buffer);
   void ForgetWriters();

@@ -9,6 +9,7 @@
 #include "core/budget/metadata_room.h"
 #include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/portable.h"
 #include "core/streams/roster.h"
 
@@ -68,7 +69,7 @@ void Strip(Stream& stream) {
   stream.most_open.reset();
   stream.fine_cut.reset();
   stream.checked_cuts = std::vector<Digest>();
-  stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
+  stream.ending.reopened_at = stream.writers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;
   stream.written_at = stream.held_at = stream.recalled_at = 0;
   stream.newest.expected_bytes = stream.metadata_bytes = stream.disk_due = stream.confirmed_at = 0;
@@ -123,7 +124,7 @@ Stream Recall(const State& state, const std::string& name) {
   Stream stream = Decode<Stream>(*record).value();
   stream.dormant_name = {};
   // Nothing is left to tell a late repeat by.
-  stream.takeovers.opens_from = stream.withdrawn.pins_from = stream.recalled_at =
+  stream.writers.opens_from = stream.withdrawn.pins_from = stream.recalled_at =
       state.dormant.added_at;
   stream.disk_due = state.disk_due;
   if (stream.era != state.era) SalvageRecord(state, stream);

@@ -31,6 +31,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   commit.as_of = state_.index;
   commit.declared = buffer.declared.low;
   commit.shared = parcel.shared;
+  commit.author = begin.author;
   const auto fence = [this, generation = buffer.generation](PutId put) {
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };

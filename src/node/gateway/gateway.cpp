@@ -152,10 +152,16 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     if (declaration) declaration->body.reset();
     room.reset();
   };
-  for (bool asked_ledger = false;;) {
+  for (bool asked_ledger = false, current = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
         InOutage()) {
       drop_body();
+    }
+    if (Status may = lookups_.CheckAuthor(begin); !may) {
+      if (IsRetryable(may.error().code) || std::exchange(current, true)) co_return may.error();
+      auto synced = CatchUp();
+      co_await synced;
+      continue;
     }
     // A stale grant is harmless, because the commit goes through the log.
     const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
@@ -196,6 +202,8 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     auto declared = Declare(begin);
     if (declaration) declaration->body.reset();
     core::Outcome outcome = co_await declared;
+    // That may be about another rank, whose request went for both. The next look tells.
+    if (outcome.error && outcome.error->code == Code::kFenced) continue;
     asked_ledger = true;
     if (outcome.error) co_return std::move(*outcome.error);
     if (outcome.needs_body) co_return wire::Grant{.needs_body = true};
@@ -492,7 +500,11 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
   waiting.emplace_back(applied.Setter());
   if (waiting.size() > 1) return applied;
 
-  core::Declare declare{.step = begin.declare.step, .as_of = begin.declare.as_of};
+  core::Declare declare{.step = begin.declare.step,
+                        .as_of = begin.declare.as_of,
+                        .participant = begin.participant,
+                        .tenure = begin.author.tenure,
+                        .first_step = begin.declare.first_step};
   if (declaration)
     declare.declaration = with_body ? *declaration : core::Named<Declaration>{digest};
   proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare), begin.life},

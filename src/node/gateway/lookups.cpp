@@ -9,6 +9,7 @@
 #include "core/steps/verdicts.h"
 #include "core/streams/imports.h"
 #include "core/streams/roster.h"
+#include "core/streams/runs.h"
 #include "core/streams/streams.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
@@ -52,6 +53,22 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Begin& begin) const {
       state_, begin.stream, begin.epoch, begin.life, {}, [&](const core::Stream& stream) {
         return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
       });
+}
+
+Status Lookups::CheckAuthor(const wire::Begin& begin) const {
+  Status may;
+  const Rank rank = begin.participant;
+  const auto judge = [&](const core::Stream& stream) -> Result<const core::Buffer*> {
+    may = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure);
+    const core::Buffer* const buffer = state_.FindLive(stream, begin.declare.step);
+    if (may && buffer != nullptr && buffer->epoch == begin.epoch && buffer->sealed.Lacks(rank)) {
+      may = core::CheckOneRun(stream, *buffer, rank, begin.author);
+    }
+    return buffer;
+  };
+  // A writer of another epoch is refused for that.
+  std::ignore = SearchStream(state_, begin.stream, begin.epoch, begin.life, {}, judge);
+  return may;
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
@@ -140,8 +157,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
   const bool waits = MustWait(buffer, begin);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
   if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
-  grant.unwatched = !grant.repeat_only && begin.writer != Token{} &&
-                    !core::IsWatched(StreamOf(buffer), begin.participant);
+  grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
+                        core::LacksLease(StreamOf(buffer), begin.participant);
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
 }

@@ -32,6 +32,8 @@ class Lookups {
 
   [[nodiscard]] Status CheckLoss(Generation generation) const;
 
+  // Fails if the put's writer is fenced, or of another run than its step.
+  [[nodiscard]] Status CheckAuthor(const wire::Begin& begin) const;
   // The answer to a Begin, if the buffer allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,
                                                           const wire::Begin& begin) const;

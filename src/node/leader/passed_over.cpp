@@ -36,8 +36,9 @@ bool IsPassedOver(const core::State& state, const core::Buffer& buffer,
       std::views::iota(0U, buffer.declaration().participants), [&](Rank rank) {
         if (buffer.sealed.Has(rank)) return false;
         if (rank < past) return true;
-        const std::optional<core::WriterLease> writer = stream.writers.Find(rank);
-        return writer && step_of(writer->token) > buffer.step;
+        const std::optional<core::WriterLease> writer = stream.writers.leases.Find(rank);
+        return (writer && step_of(writer->token) > buffer.step) ||
+               step_of(core::TokenWithoutLease(buffer.stream, rank)) > buffer.step;
       });
 }
 

@@ -171,7 +171,7 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
   std::vector<Lagging> lagging;
   std::map<std::string, Watch> earlier = std::exchange(streams_, {});
   for (const auto& [name, stream] : state_.streams) {
-    if (stream.live.empty() && (stream.closed() || stream.attached_writers == 0)) continue;
+    if (stream.live.empty() && (stream.closed() || stream.writers.attached == 0)) continue;
     auto known = earlier.extract(name);
     Watch& watch = (known ? streams_.insert(streams_.end(), std::move(known))
                           : streams_.try_emplace(streams_.end(), name))

@@ -87,7 +87,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   }
   if (now_ < next_lease_review_) return commands;
   ReviewWriters(commands);
-  ReviewDisplaced(commands);
+  ReviewFenced(commands);
   ReviewPins(commands);
   ReviewIdleStreams(commands);
   ReviewHolds(commands);
@@ -100,7 +100,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   Duration period{};
   for (const auto& [name, stream] : state_.streams) {
     longest = std::max<Duration>(longest, stream.newest.fill_timeout);
-    period += kLeaseReviewPeriodPerWriter * stream.writers.size();
+    period += kLeaseReviewPeriodPerWriter * stream.writers.leases.size();
   }
   next_lease_review_ = now_ + std::max(period, kLeaseReviewPeriod);
   erase_if(putting_, [&](const auto& entry) { return now_ - entry.second.heard_at > longest; });
@@ -196,13 +196,15 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
 // A rank is not late while it puts this step or an earlier one, or is held up in another stream.
 // But that is no excuse for another rank.
 bool Warden::Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const {
-  const core::Leases& writers = state_.streams.at(buffer.stream).writers;
+  const core::Leases& writers = state_.streams.at(buffer.stream).writers.leases;
   Duration earliest = now_;
   for (Rank rank = 0; rank < buffer.sealed.members.size(); ++rank) {
     if (buffer.sealed.Has(rank)) continue;
     const std::optional<core::WriterLease> writer = writers.Find(rank);
     const bool attached = writer && writer->state == core::Attachment::kAttached;
-    const auto heard = attached ? putting_.find(writer->token) : putting_.end();
+    auto heard = attached ? putting_.find(writer->token) : putting_.end();
+    if (heard == putting_.end())
+      heard = putting_.find(core::TokenWithoutLease(buffer.stream, rank));
     if (heard == putting_.end() || heard->second.step > buffer.step ||
         now_ - heard->second.heard_at >= lately) {
       return false;
@@ -232,7 +234,7 @@ void Warden::ReviewWriters(Commands& commands) {
   const Timeouts timeouts(state_);
   for (const auto& entry : state_.streams) {
     const core::Stream& stream = entry.second;
-    stream.writers.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
+    stream.writers.leases.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
       Lease& lease = LeaseOf(session);
       // An open is a sign of life too, and may overtake the renewal that went before it.
       if (writer.opened_at > lease.newest_open) {
@@ -245,7 +247,7 @@ void Warden::ReviewWriters(Commands& commands) {
         return;
       }
       const Duration silence = now_ - lease.since;
-      const bool was_lost = stream.lost.contains(rank);
+      const bool was_lost = stream.writers.lost.contains(rank);
       lease.awaited = lease.awaited || !was_lost;
       const Duration timeout = stream.newest.fill_timeout;
       const bool lapsed = HasLapsed(lease, timeouts.writer_lease, timeouts) ||
@@ -260,27 +262,17 @@ void Warden::ReviewWriters(Commands& commands) {
   }
 }
 
-// A renewal proves that a writer outlived the later one only if it cannot have been on its way.
-void Warden::ReviewDisplaced(Commands& commands) {
+// Their successors wait for this. See core/streams/runs.h.
+void Warden::ReviewFenced(Commands& commands) {
   const Timeouts timeouts(state_);
-  std::map<Token, Duration> watched;
-  for (const auto& [name, stream] : state_.streams) {
-    if (stream.attached_writers + stream.closed_writers == stream.writers.size()) continue;
-    for (const auto& [place, earlier] : stream.takeovers.predecessors) {
-      const std::optional<core::WriterLease> holder = stream.writers.Find(place.first);
-      if (!holder || holder->state != core::Attachment::kDetached) continue;
-      const Token token = earlier.lease.token;
-      const Duration since = vacant_since_.try_emplace(token, now_).first->second;
-      watched.emplace(token, since);
-      const Lease& lease = LeaseOf(earlier.lease.session);
-      const bool runs = lease.heard && lease.since > since + timeouts.in_touch;
-      const bool known_silent = earlier.lost && earlier.lease.state == core::Attachment::kAttached;
-      if (!runs && (known_silent || !HasLapsed(lease, timeouts.writer_lease, timeouts))) continue;
+  for (const auto& entry : state_.streams) {
+    const core::Stream& stream = entry.second;
+    stream.writers.fenced.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
+      if (!HasLapsed(LeaseOf(session), timeouts.writer_lease, timeouts)) return;
       commands.emplace_back(
-          core::StreamCommand{name, stream.epoch(), core::SetLost{place.first, token, !runs}});
-    }
+          core::StreamCommand{entry.first, stream.epoch(), core::SetLost{rank, writer.token}});
+    });
   }
-  vacant_since_ = std::move(watched);
 }
 
 void Warden::ReviewPins(Commands& commands) {

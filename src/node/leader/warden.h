@@ -69,7 +69,7 @@ class Warden {
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
   void ReviewFills(Commands& commands);
   void ReviewWriters(Commands& commands);
-  void ReviewDisplaced(Commands& commands);
+  void ReviewFenced(Commands& commands);
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   void ReviewHolds(Commands& commands);
@@ -92,7 +92,6 @@ class Warden {
   std::map<Generation, Fill> fills_;
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
-  std::map<Token, Duration> vacant_since_;   // By writer whose rank's holder has detached.
   std::optional<wire::Clocks> clocks_;
   bool reviewed_fills_ = false;
   boost::unordered_flat_map<SessionId, Lease> leases_;

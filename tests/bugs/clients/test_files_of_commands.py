@@ -42,8 +42,9 @@ def test_put_seals_growing_empty_file(lab: Lab, source: str) -> None:
     """A put does not seal if its file changes meanwhile, also if that was empty at first."""
     cluster = lab.up()
     Path("slice").touch()
-    putter = lab.spawn("sh", "-c", f"{SLUICE} put s 0 --participant 0 --offset 0 {source}")
-    wait_until(lambda: cluster.status()["streams"], "the put's writer")
+    putter = lab.spawn("sh", "-c", f"exec {SLUICE} put s 0 --participant 0 --offset 0 {source}")
+    threads = Path(f"/proc/{putter.pid}/task")
+    wait_until(lambda: len(list(threads.iterdir())) > 1, "the put has opened its file and connects")
     Path("slice").write_bytes(noise(MIB))
     declare(cluster, 0, MIB)
     expect(putter.wait() == 1, "the put succeeded")

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lab import MIB, Lab, Nodes, expect, noise, open_bug
+from lab import MIB, Lab, Nodes, expect, noise
 
 REPLACEMENTS = {2: 3, 1: 4}  # Each destroyed node, and the new one that joins in its place.
 
@@ -94,7 +94,6 @@ def test_a_good_stop_hides_no_later_loss(lab: Lab, then: str) -> None:
     expect(first_of_a_new_stream(cluster) == 6, "step 0 was passed over")
 
 
-@open_bug("new_stream_called_lost")
 def test_new_stream_called_lost_past_the_parity(lab: Lab) -> None:
     """Nor has it after a salvage with more lost disks than the parity covers."""
     cluster = finish_a_job(lab)

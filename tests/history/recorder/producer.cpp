@@ -1,4 +1,6 @@
 // A producer that is sometimes late, repeats itself, and contradicts itself.
+#include <fmt/format.h>
+
 #include <thread>
 
 #include "block.h"
@@ -34,7 +36,12 @@ class Producer {
       if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
       if (options().stream.mortal && process_.Unlucky(20)) std::raise(SIGKILL);
       if (process_.dice().OneIn(process_.WindingDown() ? 2 : 30)) {
+        const std::optional<Writer> earlier = process_.dice().OneIn(2) ? writer_ : std::nullopt;
         if (Status attached = Attach(); !attached) return attached;
+        if (earlier) TryFenced(*earlier, turn);
+      }
+      if (process_.Unlucky(100)) {
+        if (Status met = MeetSecondRun(turn); !met) return met;
       }
     }
     return Persist([&] {
@@ -55,6 +62,37 @@ class Producer {
                                                              : process_.Await(std::move(opening)));
            })
         .map([&](const Writer& opened) { writer_ = opened; });
+  }
+
+  // Consumers would wait for ever for the step, if this declared it.
+  void TryFenced(const Writer& fenced, Step turn) {
+    const Step step = turn + 1'000'000;
+    const Declaration declaration = PlanStep(options().stream, step).declaration;
+    std::ignore = process_.Return(
+        fenced.Put(step, declaration, {}, {.timeout = process_.Invoke("fenced_put")}));
+    std::ignore = process_.Return(fenced.Close(process_.Invoke("fenced_close")));
+  }
+
+  // In a stream of its own, whose leases outlast any pause.
+  Status MeetSecondRun(Step turn) {
+    const std::string stream = fmt::format("crowd-runs-{}-{}", options().luck, turn);
+    const Declaration declaration{.arrays = {{"a", DType::kUint8, {2}}},
+                                  .participants = 2,
+                                  .consumers = {{"g", 1}},
+                                  .fill_timeout = std::chrono::hours(1)};
+    const auto open = [&](Rank rank, const std::string& run) {
+      return Persist([&] { return client_.OpenWriter(stream, rank, WriterOptions{run}); });
+    };
+    const Result<Writer> first = open(0, "first");
+    const Result<Writer> second = open(1, "second");
+    if (!first || !second) return tl::unexpected((first ? second : first).error());
+    if (Status put = Persist([&] { return first->Put(0, declaration, {}); }); !put) return put;
+    constexpr Timeout kBrief{200};
+    Process::RecordInvocation("second_run_put", kBrief, Json::object());
+    std::ignore = process_.Return(second->Put(0, declaration, {}, {.timeout = kBrief}));
+    return Persist([&] { return client_.Abort(stream, 0); }).and_then([&] {
+      return Persist([&] { return client_.CloseStream(stream); });
+    });
   }
 
   [[nodiscard]] Step StepAt(Step turn) const {

@@ -60,7 +60,8 @@ TEST_P(DisksTest, APutThatReopensItsStreamWaitsForTheDisks) {
   Start(3);
   Must(Put(0));
   user().Release(Must(Open(0)));
-  user().Close(user().OpenWriter("s"));  // It takes the rank.
+  user().Close(user().OpenWriter("s"));
+  writer_ = user().OpenWithoutLease("s");
   world().RunFor(2s);
   HangDisks(All());
   EXPECT_TRUE(FailsWith(Put(1, 5s), Code::kUnavailable, "their own folders"));

@@ -1,4 +1,4 @@
-// An open that fails leaves no trace, at whatever moment it fails.
+// An open that fails leaves no trace but its fence, at whatever moment it fails.
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -88,11 +88,11 @@ TEST_P(FailedOpens, OfAWriterHideNoDeath) {
       },
       OpenWriter,
       [](Users&, User& other, bool) {
-        EXPECT_TRUE(FailsWith(Verdict(other), Code::kProducerLost, "doomed"));
+        EXPECT_TRUE(FailsWith(Verdict(other), Code::kProducerLost, "rank 0"));
       });
 }
 
-TEST_P(FailedOpens, OfAWriterLeaveTheRankToTheWriterThatHasIt) {
+TEST_P(FailedOpens, OfAWriterLeaveTheRankToItsWriterOrTellItAndItsReaders) {
   AtEachMoment(
       [](Users&, User& other) {
         const User::WriterPtr writer = other.OpenWriter("s");
@@ -101,9 +101,12 @@ TEST_P(FailedOpens, OfAWriterLeaveTheRankToTheWriterThatHasIt) {
       },
       OpenWriter,
       [](Users&, User& other, const User::WriterPtr& writer) {
-        EXPECT_TRUE(FailsWith(Verdict(other), Code::kNotYet));
-        other.Close(writer);
-        EXPECT_TRUE(FailsWith(Verdict(other), Code::kEndOfStream));
+        const Result<User::StepPtr> before = Verdict(other);
+        const Status closed = other.Wait(other.Start(User::kPatience, &client::Session::EndWriter,
+                                                     writer, core::Attachment::kClosed));
+        EXPECT_TRUE(closed || FailsWith(closed, Code::kFenced));
+        EXPECT_TRUE(FailsWith(before, closed ? Code::kNotYet : Code::kProducerLost));
+        EXPECT_TRUE(FailsWith(Verdict(other), closed ? Code::kEndOfStream : Code::kProducerLost));
       });
 }
 

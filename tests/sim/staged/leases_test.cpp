@@ -12,7 +12,7 @@ namespace {
 bool Lost(Users& users) {
   return std::ranges::any_of(users.cluster.machines(), [](const Machine& machine) {
     const core::Stream* stream = machine.node->ledger().state().FindStream("s");
-    return stream != nullptr && !stream->lost.empty();
+    return stream != nullptr && !stream->writers.lost.empty();
   });
 }
 
@@ -169,7 +169,7 @@ TEST(Leases, AndFillsAreJudgedThoughLeadersKeepChanging) {
     ASSERT_FALSE(LostWithin(users, 1500ms));
   }
   const core::State& state = leader()->node->ledger().state();
-  EXPECT_FALSE(state.streams.at("dead").lost.empty());
+  EXPECT_FALSE(state.streams.at("dead").writers.lost.empty());
   EXPECT_TRUE(state.FindLive(state.streams.at("half"), 0)->expired);
 }
 

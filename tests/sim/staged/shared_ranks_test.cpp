@@ -9,11 +9,10 @@ using test::Must;
 
 class OneRank : public testing::Test {
  protected:
-  // As `sluice put` does.
-  void Borrow(Step step) {
-    const User::WriterPtr script = other_.OpenWriter("s");
-    other_.Put(script, step);
-    other_.Detach(script);
+  void PutByScript(Step step) { other_.Put(other_.OpenWithoutLease("s"), step); }
+  Status Close(const User::WriterPtr& writer, Timeout timeout = User::kPatience) {
+    return model_.Wait(
+        model_.Start(timeout, &client::Session::EndWriter, writer, core::Attachment::kClosed));
   }
   Result<User::StepPtr> Verdict() {
     return other_.Wait(other_.StartOpen(User::OpenReader("s"), 9, 5s));
@@ -25,17 +24,10 @@ class OneRank : public testing::Test {
   const User::WriterPtr writer_ = model_.OpenWriter("s");
 };
 
-TEST_F(OneRank, IsClosedByAWriterThatAnotherHasDisplaced) {
-  Borrow(0);
-  model_.Close(writer_);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
-}
-
-TEST_F(OneRank, IsClosedByADisplacedWritersSecondTry) {
-  Borrow(0);
+TEST_F(OneRank, IsClosedByItsWriterAfterAScriptsPut) {
+  PutByScript(0);
   users_.world.network().Isolate(model_.host());
-  ASSERT_FALSE(model_.Wait(
-      model_.Start(1s, &client::Session::EndWriter, writer_, core::Attachment::kClosed)));
+  ASSERT_FALSE(Close(writer_, 1s));
   users_.world.network().Heal();
   model_.Close(writer_);
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
@@ -43,126 +35,74 @@ TEST_F(OneRank, IsClosedByADisplacedWritersSecondTry) {
 
 TEST_F(OneRank, IsNotClosedByARepeatOfAnEarlierWritersClose) {
   model_.Close(writer_);
-  Borrow(0);
+  PutByScript(0);
+  model_.Close(writer_);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+  other_.Detach(other_.OpenWriter("s"));
   model_.Close(writer_);
   EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
 }
 
-TEST_F(OneRank, IsWatchedAgainOnceADisplacedWriterPuts) {
-  Borrow(0);
-  model_.Put(writer_, 1);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-  model_.Pause();
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
-}
-
-TEST_F(OneRank, IsWatchedAgainIfADisplacedWriterOutlivesTheOthers) {
-  Borrow(0);
-  Borrow(1);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-  model_.Pause();
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
-}
-
-TEST_F(OneRank, IsWatchedAgainIfADisplacedWriterWasOnlyPaused) {
+TEST_F(OneRank, StaysWatchedWhateverScriptsPut) {
   model_.Put(writer_, 0);
   for (const Step step : {1, 2}) {
     model_.Pause();
     if (step == 2) users_.Pass(5s);  // So that it is lost.
-    Borrow(step);
-    users_.Pass(1min);
-    model_.Resume();
-    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-    model_.Pause();
+    PutByScript(step);
     EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
     model_.Resume();
     users_.Pass(5s);
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
   }
 }
 
-TEST_F(OneRank, IsClosedByAWriterThatWasPausedDuringAnEarlierBorrowing) {
-  model_.Pause();
-  Borrow(0);
-  users_.Pass(5s);
-  const User::WriterPtr script = other_.OpenWriter("s");
-  model_.Resume();
-  model_.Close(writer_);
-  other_.Detach(script);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
-}
+enum class Fate : std::uint8_t { kRuns, kDetaches, kCloses, kDies };
 
-TEST_F(OneRank, IsNotHandedBackToAWriterThatDiedBeforeItsSuccessorOpened) {
-  model_.Put(writer_, 0);
-  model_.Pause();
-  Borrow(1);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-}
-
-TEST_F(OneRank, IsNotHandedBackToAWriterThatHasDetached) {
-  Borrow(0);
-  users_.Pass(3s);
-  Borrow(1);
-  model_.Detach(writer_);
-  users_.Pass(3s);
-  model_.Pause();
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-}
-
-TEST_F(OneRank, IsClosedByAWriterThatClosedWhileAnotherHadIt) {
-  const User::WriterPtr script = other_.OpenWriter("s");
-  other_.Put(script, 0);
-  model_.Close(writer_);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-  other_.Detach(script);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
-}
-
-TEST_F(OneRank, IsClosedByAWriterThatClosedDuringASecondBorrowing) {
-  Borrow(0);
-  const User::WriterPtr script = other_.OpenWriter("s");
-  model_.Close(writer_);
-  other_.Detach(script);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
-}
-
-TEST_F(OneRank, IsClosedByAWriterThatClosedDuringTwoBorrowings) {
-  for (const bool in_order : {true, false}) {
-    const User::WriterPtr closing = model_.OpenWriter("s");
-    model_.Put(closing, in_order ? 0 : 1);
-    const User::WriterPtr first = other_.OpenWriter("s");
-    model_.Close(closing);
-    User another = users_.Connect(in_order ? "second" : "third");
-    const User::WriterPtr second = another.OpenWriter("s");
-    if (in_order) other_.Detach(first);
-    another.Detach(second);
-    if (!in_order) other_.Detach(first);
-    EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
-  }
-}
-
-TEST_F(OneRank, IsNotClosedByAWriterWhoseSuccessorRuns) {
-  User next = users_.Connect("next");
-  for (const Step step : {0, 1, 2}) {
+TEST_F(OneRank, NeverReturnsToAFencedWriter) {
+  Step step = 0;
+  for (const Fate fate : {Fate::kRuns, Fate::kDetaches, Fate::kCloses, Fate::kDies}) {
     const User::WriterPtr old = model_.OpenWriter("s");
-    next.Put(next.OpenWriter("s"), step);
-    const User::WriterPtr script = other_.OpenWriter("s");
-    if (step == 0) model_.Close(old);
-    other_.Detach(script);
-    if (step == 2) users_.Pass(3s);
-    model_.Close(old);
-    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet)) << step;
+    model_.Put(old, step);
+    User next = users_.Connect(fmt::format("next{}", step));
+    const User::WriterPtr successor = next.OpenWriter("s");
+    if (fate == Fate::kDetaches) next.Detach(successor);
+    if (fate == Fate::kCloses) next.Close(successor);
+    if (fate == Fate::kDies) next.Pause();
+    users_.Pass(10s);
+    const Code verdict = Verdict().error().code;
+
+    EXPECT_TRUE(FailsWith(model_.Wait(model_.StartPut(old, ++step)), Code::kFenced, next.host()));
+    EXPECT_TRUE(FailsWith(Close(old), Code::kFenced, next.host()));
+    EXPECT_TRUE(FailsWith(Verdict(), verdict));
+    EXPECT_EQ(other_.GetStatus().buffers.size(), step);
   }
-  next.Pause();
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "next"));
 }
 
-TEST_F(OneRank, IsClosedByAWriterThatOutlivedAKilledBorrower) {
-  User killed = users_.Connect("killed");
-  const User::WriterPtr script = killed.OpenWriter("s");
-  killed.Pause();
-  Borrow(0);
-  model_.Close(writer_);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+// The answer may be lost on its way, and the next try comes after the fence.
+TEST(APutThatRacesAFence, IsAcknowledgedIfItTookEffect) {
+  std::array<int, 2> outcomes{};
+  for (Duration moment{}; outcomes[1] < 20; moment += 40us) {
+    SCOPED_TRACE(moment.count());
+    Users users;
+    User old = users.Connect("old");
+    User next = users.Connect("next");
+    const User::WriterPtr writer = old.OpenWriter("s");
+    Machine& gateway = old.Gateway();
+    const Call<void> put = old.StartPut(writer, 0);
+    users.Pass(moment);
+    gateway.process->Pause();
+    users.world.network().Isolate(old.host());
+    next.OpenWriter("s");
+    users.world.network().Heal();
+    const Status answer = old.Wait(put);
+    gateway.process->Resume();
+    users.Pass(5s);
+    ASSERT_TRUE(answer || FailsWith(answer, Code::kFenced));
+    ASSERT_EQ(next.Wait(next.StartOpen(User::OpenReader("s"), 0, 1s)).has_value(),
+              answer.has_value());
+    ++outcomes[answer ? 1 : 0];
+  }
+  EXPECT_GT(outcomes[0], 0);
 }
 
 // Its stream was closed with a rank that has only detached, and then the model opens it again.
@@ -175,33 +115,31 @@ class ReopenedRank : public OneRank {
     other_.Administer("s", core::CloseStream{});
     reopener_ = model_.OpenWriter("s");
   }
-  void Borrow() { other_.Detach(other_.OpenWriter("s")); }
 
   User::WriterPtr reopener_;
 };
 
-TEST_F(ReopenedRank, StaysOpenAndWatchedAfterABorrowing) {
-  Borrow();
+TEST_F(ReopenedRank, StaysOpenAndWatchedAfterAScriptRepeatsAPut) {
+  other_.Put(other_.OpenWithoutLease("s"), 0, 2);
   EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
   model_.Pause();
   EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
 }
 
-TEST_F(ReopenedRank, ClosesAgainOnceItsDisplacedReopenerEnds) {
+TEST_F(ReopenedRank, ClosesAgainOnceItsReopenersSuccessorEnds) {
   for (const bool closes : {false, true}) {
-    for (const Duration later : {0s, 3s}) {
-      Borrow();
-      users_.Pass(later);
-      closes ? model_.Close(reopener_) : model_.Detach(reopener_);
-      EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream)) << closes << " " << later / 1s;
-      reopener_ = model_.OpenWriter("s");
-    }
+    const User::WriterPtr successor = other_.OpenWriter("s");
+    model_.Detach(reopener_);
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+    closes ? other_.Close(successor) : other_.Detach(successor);
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream)) << closes;
+    reopener_ = model_.OpenWriter("s");
   }
 }
 
 TEST_F(ReopenedRank, ClosesAgainIfItsReopenerWasKilledAndReplaced) {
   model_.Pause();
-  Borrow();
+  other_.Detach(other_.OpenWriter("s"));
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
 }
 
@@ -209,17 +147,9 @@ TEST_F(OneRank, IsNotClosedByTheLateCloseOfAnother) {
   const User::WriterPtr slow = model_.OpenWriter("s", 1);
   model_.Close(writer_);
   const std::array next{other_.OpenWriter("s", 0), other_.OpenWriter("s", 1)};
+  EXPECT_TRUE(FailsWith(Close(slow), Code::kFenced));
   for (const User::WriterPtr& writer : next) other_.Put(writer, 0, 2);
-  model_.Close(slow);
   for (const User::WriterPtr& writer : next) other_.Detach(writer);
-  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
-}
-
-TEST_F(OneRank, IsNotClosedByAWriterWhoseSuccessorWentOn) {
-  const User::WriterPtr successor = other_.OpenWriter("s");
-  model_.Close(writer_);
-  other_.Put(successor, 0);
-  other_.Detach(successor);
   EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
 }
 

@@ -55,11 +55,17 @@ class User {
   }
 
   Call<WriterPtr> StartOpenWriter(const std::string& stream, Rank rank = 0,
-                                  Timeout timeout = kPatience) {
-    return Start(timeout, &client::Session::OpenWriter, stream, rank);
+                                  Timeout timeout = kPatience,
+                                  const client::WriterTerms& terms = {}) {
+    return Start(timeout, &client::Session::OpenWriter, stream, rank, terms);
   }
-  WriterPtr OpenWriter(const std::string& stream, Rank rank = 0) {
-    return test::Must(Wait(StartOpenWriter(stream, rank)));
+  WriterPtr OpenWriter(const std::string& stream, Rank rank = 0,
+                       const client::WriterTerms& terms = {}) {
+    return test::Must(Wait(StartOpenWriter(stream, rank, kPatience, terms)));
+  }
+  // As `sluice put` does.
+  WriterPtr OpenWithoutLease(const std::string& stream, Rank rank = 0) {
+    return test::Must(Wait(Start(kPatience, &client::Session::OpenWithoutLease, stream, rank, {})));
   }
   static Declaration EmptyStep(std::uint32_t participants = 1) {
     return {.arrays = {{"a", DType::kUint8, {1}}},

@@ -30,7 +30,7 @@ class Crowd : public Users {
 
   // As the first voter has it.
   [[nodiscard]] std::size_t Lost() const {
-    return voters.front()->node->ledger().state().streams.at("s").lost.size();
+    return voters.front()->node->ledger().state().streams.at("s").writers.lost.size();
   }
   bool AnyLostWithin(Duration duration) {
     return world.RunUntil([&] { return Lost() > 0; }, duration);

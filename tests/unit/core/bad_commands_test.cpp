@@ -67,7 +67,9 @@ TEST(BadCommands, WritersAloneCannotOutgrowTheLedger) {
   }
   EXPECT_TRUE(Refused(outcome, Code::kTooLarge));
   EXPECT_LT(rig.state().metadata_bytes, core::MetadataBudget(rig.state()));
-  EXPECT_FALSE(rig.Apply("sst", core::SetWriter{0, Token{2}, SessionId{2}}).error);
+  EXPECT_FALSE(
+      rig.Apply("sst", core::SetWriter{0, Token{2}, SessionId{2}, {}, "", rig.state().index})
+          .error);
 }
 
 TEST(BadEntries, StopTheNode) {

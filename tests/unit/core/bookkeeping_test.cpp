@@ -52,19 +52,18 @@ void ExpectSumsAgree(const core::State& state) {
 
 void ExpectWritersCounted(const core::Stream& stream) {
   std::map<core::Attachment, std::uint32_t> writers;
-  std::uint64_t bytes = 0;
   core::Leases afresh;
-  for (const auto& [rank, writer] : stream.writers.All()) {
+  for (const auto& [rank, writer] : stream.writers.leases.All()) {
     ++writers[writer.state];
     afresh.Set(rank, writer);
   }
-  EXPECT_EQ(stream.writers.metadata_bytes, afresh.metadata_bytes);
-  for (const auto& [key, earlier] : stream.takeovers.predecessors)
-    bytes += core::MetadataOf(earlier);
-  EXPECT_EQ(stream.takeovers.metadata_bytes, bytes);
-  EXPECT_TRUE(std::ranges::includes(stream.lost, stream.missed));
-  EXPECT_EQ(stream.attached_writers, writers[core::Attachment::kAttached]);
-  EXPECT_EQ(stream.closed_writers, writers[core::Attachment::kClosed]);
+  EXPECT_EQ(stream.writers.leases.metadata_bytes, afresh.metadata_bytes);
+  core::Leases fenced;
+  for (const auto& [rank, earlier] : stream.writers.fenced.All()) fenced.Set(rank, earlier);
+  EXPECT_EQ(stream.writers.fenced.metadata_bytes, fenced.metadata_bytes);
+  EXPECT_TRUE(std::ranges::includes(stream.writers.lost, stream.writers.missed));
+  EXPECT_EQ(stream.writers.attached, writers[core::Attachment::kAttached]);
+  EXPECT_EQ(stream.writers.closed, writers[core::Attachment::kClosed]);
 }
 
 TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
@@ -144,7 +143,7 @@ TEST_F(ManyStreams, FinishedOnesGoDormantAndNoOthers) {
     const core::Stream stream = StreamOf(fmt::format("run{}", run));
     ASSERT_TRUE(stream.closed() && stream.freed.Has(0) && stream.attempt == 1) << run;
   }
-  EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
+  EXPECT_EQ(rig_.StreamOf("computing").writers.leases.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
 }
 
@@ -248,14 +247,12 @@ TEST_F(ManyStreams, OneWhoseProducerKeepsDyingOutlivesAFullLedger) {
   rig_.Apply("ocean", DeclareOf(1, StepOf(100)));
   rig_.Apply("ocean", core::Abort{1});
   const std::uint64_t share = core::MetadataBudget(rig_.state()) / 8;
-  Token token{};
-  while (rig_.StreamOf("ocean").metadata_bytes <= share) {
+  for (Rank rank = 0; rig_.StreamOf("ocean").metadata_bytes <= share; ++rank) {
     const LogIndex now = rig_.state().index;
-    token = Token{now};
-    rig_.Apply("ocean",
-               core::SetWriter{0, token, SessionId{1}, core::Attachment::kAttached, "", now});
+    rig_.Apply("ocean", core::SetWriter{rank, Token{now}, SessionId{1}, core::Attachment::kAttached,
+                                        "", now});
+    rig_.Apply("ocean", core::SetLost{rank, Token{now}, true});
   }
-  rig_.Apply("ocean", core::SetLost{0, token, true});
   std::size_t others = 0;
   while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
 

@@ -55,7 +55,8 @@ Step Churn::StepIn(const std::string& stream) {
 core::StreamCommand::Action Churn::InventForWriter(const std::string& stream, Step step) {
   const auto rank = static_cast<Rank>(rng_.Below(kRanks));
   if (rng_.Percent(5)) {
-    if (const auto holder = rig_.StreamOf(stream).writers.Find(rank); holder && rng_.Percent(20)) {
+    if (const auto holder = rig_.StreamOf(stream).writers.leases.Find(rank);
+        holder && rng_.Percent(20)) {
       return core::WithdrawWriter{rank, holder->token, holder->opened_at};
     }
     return core::SetWriter{rank,

@@ -217,21 +217,23 @@ TEST(MetadataBudget, ABacklogIsAdmittedOnlyIfItsUsualPutsWillFit) {
 TEST(MetadataBudget, TwoStepsThatFillItBetweenThemFinishInTurn) {
   const Habit first{.ranks = 150};
   const Habit second{.ranks = 150, .box_bytes = 2};
-  Rig rig({.ledger_bytes = 192 * kKiB});
-  rig.Apply("a", DeclareOf(0, DeclarationFor(first)));
-  rig.Apply("b", DeclareOf(0, DeclarationFor(second)));
-  std::map<std::string, Rank> next;
   bool overdrawn = false;
-  for (Rank turn = 0; turn < 2 * first.ranks; ++turn) {
-    for (const auto& [stream, habit] : {std::pair("a", first), {"b", second}}) {
-      Rank& rank = next[stream];
-      if (rank == habit.ranks || Put(rig, habit, stream, 0, rank).error) continue;
-      overdrawn = overdrawn || rig.state().metadata_bytes > core::MetadataBudget(rig.state());
-      if (++rank == habit.ranks) rig.Apply(stream, core::Release{0, {NameFor(habit, 0), 0}});
+  for (std::uint64_t ledger_bytes = 192 * kKiB; ledger_bytes < 256 * kKiB; ledger_bytes += kKiB) {
+    Rig rig({.ledger_bytes = ledger_bytes});
+    rig.Apply("a", DeclareOf(0, DeclarationFor(first)));
+    rig.Apply("b", DeclareOf(0, DeclarationFor(second)));
+    std::map<std::string, Rank> next;
+    for (Rank turn = 0; turn < 2 * first.ranks; ++turn) {
+      for (const auto& [stream, habit] : {std::pair("a", first), {"b", second}}) {
+        Rank& rank = next[stream];
+        if (rank == habit.ranks || Put(rig, habit, stream, 0, rank).error) continue;
+        overdrawn = overdrawn || rig.state().metadata_bytes > core::MetadataBudget(rig.state());
+        if (++rank == habit.ranks) rig.Apply(stream, core::Release{0, {NameFor(habit, 0), 0}});
+      }
     }
+    EXPECT_TRUE(rig.state().buffers.empty()) << ledger_bytes;
   }
   EXPECT_TRUE(overdrawn);
-  EXPECT_TRUE(rig.state().buffers.empty());
 }
 
 TEST(MetadataBudget, RanksFarAheadHoldUpNoneThatWritesOutOfOrder) {

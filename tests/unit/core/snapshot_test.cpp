@@ -66,7 +66,7 @@ void ExpectEveryFieldTagged() {
   std::set<const void*> saved;
   const auto note = [&]<class Field>(const Field& field) {
     // These have a number for each of their parts.
-    if constexpr (std::is_same_v<Field, core::StepSet> ||
+    if constexpr (std::is_same_v<Field, core::StepSet> || std::is_same_v<Field, core::Writers> ||
                   std::is_same_v<Field, core::FlashRecord>) {
       boost::pfr::for_each_field(field, [&](const auto& part) { saved.insert(&part); });
     } else if constexpr (!codec::kIs<Field, Unsaved>) {

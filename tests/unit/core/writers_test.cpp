@@ -19,10 +19,18 @@ class Writers : public testing::Test {
     return {rank, Token{now}, SessionId{now}, Attachment::kAttached, "compute", now};
   }
   core::SetWriter Open(Rank rank = 0) {
-    const core::SetWriter writer = Begin(rank);
-    EXPECT_FALSE(Apply(writer).error);
+    core::SetWriter writer = Begin(rank);
+    const core::Outcome opened = Apply(writer);
+    EXPECT_FALSE(opened.error);
+    writer.tenure = opened.tenure;
     return writer;
   }
+  // As it was first sent.
+  static core::SetWriter OpenOf(core::SetWriter writer) {
+    writer.tenure = 0;
+    return writer;
+  }
+  [[nodiscard]] Token Owner() const { return stream().writers.leases.at(0).token; }
   void Close(core::SetWriter writer) {
     writer.state = Attachment::kClosed;
     EXPECT_FALSE(Apply(writer).error);
@@ -43,11 +51,10 @@ class Writers : public testing::Test {
   Rig rig_{{.ledger_bytes = 6 * kMiB}};
 };
 
-TEST_F(Writers, TwoWithdrawnOpensLeaveNoTraceInAnyOrder) {
+TEST_F(Writers, TwoWithdrawnOpensLeaveTheRankLostAndTheStreamClosedInAnyOrder) {
   const core::SetWriter dead = Open();
   Apply(core::SetLost{0, dead.token});
   Apply(core::CloseStream{});
-  const std::uint64_t metadata_bytes = stream().metadata_bytes;
   std::array order{0, 0, 1, 1, 2, 3};
   do {
     const core::SetWriter first = Begin();
@@ -57,9 +64,8 @@ TEST_F(Writers, TwoWithdrawnOpensLeaveNoTraceInAnyOrder) {
     for (const int command : order) Apply(commands.at(command));
 
     SCOPED_TRACE(testing::PrintToString(order));
-    ASSERT_EQ(stream().writers.at(0).token, dead.token);
-    ASSERT_TRUE(stream().missed.contains(0) && stream().closed());
-    ASSERT_EQ(stream().metadata_bytes, metadata_bytes);
+    ASSERT_TRUE(Owner() == dead.token || Owner() == Token{});
+    ASSERT_TRUE(stream().writers.missed.contains(0) && stream().closed());
   } while (std::ranges::next_permutation(order).found);
 }
 
@@ -68,22 +74,27 @@ TEST_F(Writers, AWithdrawalSparesTheOpensThatSucceeded) {
   const core::SetWriter failed = Open();
   const core::SetWriter repeated = Open();
   Apply(WithdrawalOf(failed));
-  EXPECT_EQ(stream().writers.at(0).token, repeated.token);
+  EXPECT_EQ(stream().writers.leases.at(0).token, repeated.token);
   EXPECT_FALSE(stream().closed());
 }
 
-TEST_F(Writers, AWithdrawalSparesAnOpenThatItsOwnOvertook) {
-  const core::SetWriter dead = Open();
-  Apply(core::SetLost{0, dead.token});
-  Apply(core::CloseStream{});
+TEST_F(Writers, AnOpenThatIsOvertakenMustLookAgain) {
   const core::SetWriter slow = Begin();
-  const core::SetWriter failed = Open();
-  ASSERT_FALSE(Apply(slow).error);
-  EXPECT_EQ(stream().writers.at(0).token, failed.token);
-  Apply(WithdrawalOf(failed));
-  EXPECT_EQ(stream().writers.at(0).token, slow.token);
-  EXPECT_TRUE(stream().missed.empty());
-  EXPECT_FALSE(stream().closed());
+  const core::SetWriter quick = Open();
+  EXPECT_EQ(Apply(slow).error.value().code, Code::kUnavailable);
+  EXPECT_EQ(Owner(), quick.token);
+}
+
+TEST_F(Writers, ThatLookedTogetherCannotTakeTheRankFromEachOtherByLateCopies) {
+  const core::SetWriter first = Begin();
+  core::SetWriter second = first;
+  second.token = Token{4711};
+  ASSERT_FALSE(Apply(first).error);
+  EXPECT_TRUE(Apply(second).error);
+  second.opened_at = rig_.state().index;
+  ASSERT_FALSE(Apply(second).error);
+  EXPECT_TRUE(Apply(first).error);
+  EXPECT_EQ(Owner(), second.token);
 }
 
 TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
@@ -92,9 +103,9 @@ TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
   Apply(DeclareOf(0, StepOf(100)));
   Apply(core::CloseStream{});
   const core::SetWriter failed = Open();
-  Apply(first);
+  Apply(OpenOf(first));
   Apply(WithdrawalOf(failed));
-  EXPECT_EQ(stream().closed_writers, 1);
+  EXPECT_EQ(stream().writers.closed, 1);
   EXPECT_TRUE(stream().closed());
 }
 
@@ -131,14 +142,15 @@ TEST_F(Writers, AnOpenThatIsFencedByAnothersWithdrawalSucceedsWhenItLooksAgain) 
   Apply(WithdrawalOf(Begin(1)));
   EXPECT_EQ(Apply(slow).error.value().code, Code::kUnavailable);
   Open(0);
-  EXPECT_EQ(stream().attached_writers, 1);
+  EXPECT_EQ(stream().writers.attached, 1);
 }
 
-TEST_F(Writers, ThatClosedWhileAFailedOpenHadARankCloseTheStream) {
+TEST_F(Writers, ThatClosedWhileAFailedOpenHadAClosedRankCloseTheStream) {
   const std::array writers{Open(0), Open(1)};
   Apply(DeclareOf(0, StepOf(100, 2)));
+  Close(writers[0]);
   const core::SetWriter failed = Open(0);
-  for (const core::SetWriter& writer : writers) Close(writer);
+  Close(writers[1]);
   ASSERT_FALSE(stream().closed());
   Apply(WithdrawalOf(failed));
   EXPECT_TRUE(stream().closed());
@@ -148,19 +160,46 @@ TEST_F(Writers, ThatWereDroppedAreNotRevivedByALateRepeatOfTheirOpen) {
   const core::SetWriter writer = Open();
   rig_.clients.sessions = {writer.session};
   core::SetWriter dropped = writer;
-  dropped.session = SessionId{};
   dropped.dropped = true;
   Apply(dropped);
-  Apply(writer);
+  Apply(OpenOf(writer));
   rig_.Advance(Declaration{}.fill_timeout + 1s);
-  EXPECT_TRUE(stream().missed.contains(0));
+  EXPECT_TRUE(stream().writers.missed.contains(0));
 }
 
-TEST_F(Writers, GetTheirRankBackHoweverManyStreamsHaveFinished) {
-  for (int run = 0; run < 1000; ++run) rig_.Apply(std::to_string(run), core::CloseStream{});
-  const core::SetWriter writer = Open();
-  Apply(WithdrawalOf(Open()));
-  EXPECT_EQ(stream().writers.at(0).token, writer.token);
+TEST_F(Writers, StayFencedThroughDormancyWhileTheOwnerComesBack) {
+  const core::SetWriter first = Open(0);
+  const core::SetWriter fenced = Open(1);
+  const core::SetWriter owner = Open(1);
+  for (const core::SetWriter& lost : {first, owner}) {
+    Apply(core::SetLost{lost.participant, lost.token});
+  }
+  for (int run = 0; rig_.state().FindStream("sst") != nullptr; ++run) {
+    ASSERT_FALSE(rig_.Apply(std::to_string(run), core::CloseStream{}).error);
+  }
+  core::Declare declare = DeclareOf(0, StepOf(100, 2));
+  declare.participant = 1;
+  declare.tenure = fenced.tenure;
+  EXPECT_EQ(Apply(declare).error.value().code, Code::kFenced);
+  EXPECT_EQ(Apply(fenced).error.value().code, Code::kFenced);
+  EXPECT_FALSE(Apply(owner).error);
+  EXPECT_EQ(stream().writers.missed, std::set<Rank>{0});
+  EXPECT_GT(Open(1).tenure, owner.tenure);
+}
+
+TEST_F(Writers, ThatAreFencedRepeatTheirPutsButAddNone) {
+  const core::SetWriter old = Open();
+  Apply(DeclareOf(0, StepOf(100)));
+  core::Commit early = rig_.Store("sst", {.end = 50, .seal = false});
+  core::Commit late = rig_.Store("sst", {.first = 50, .end = 100});
+  early.author = late.author = {old.tenure};
+  ASSERT_FALSE(Apply(early).error);
+  const core::SetWriter next = Open();
+  EXPECT_FALSE(Apply(early).error);
+  EXPECT_EQ(Apply(late).error.value().code, Code::kFenced);
+  Apply(WithdrawalOf(next));
+  EXPECT_EQ(Apply(late).error.value().code, Code::kFenced);
+  EXPECT_EQ(rig_.Find("sst", 0)->written_bytes, 50);
 }
 
 TEST_F(Writers, ThatOnlyRepeatAPutLeaveALargeStreamClosed) {
@@ -186,31 +225,6 @@ TEST_F(Writers, ThatReopenedAStreamMayCloseOrDetach) {
   Close(writers[0]);
   EXPECT_FALSE(stream().closed());
   Detach(writers[1]);
-  EXPECT_TRUE(stream().closed());
-}
-
-TEST_F(Writers, TakeARankBackOnlyFromOneThatNobodyWatches) {
-  const core::SetWriter model = Open();
-  const auto claim = [&](core::RankClaim terms, Attachment state = Attachment::kAttached) {
-    core::SetWriter again = model;
-    again.opened_at = rig_.state().index;
-    again.claim = terms;
-    again.state = state;
-    Apply(again);
-    return stream().writers.at(0).token == model.token;
-  };
-  const core::SetWriter live = Open();
-  EXPECT_FALSE(claim(core::RankClaim::kIfUnwatched));
-  Apply(core::SetLost{0, live.token});
-  EXPECT_FALSE(claim(core::RankClaim::kIfUnowned));
-  EXPECT_FALSE(claim(core::RankClaim::kIfDetached, Attachment::kClosed));
-  EXPECT_TRUE(claim(core::RankClaim::kIfUnwatched));
-  EXPECT_TRUE(stream().missed.empty());
-  Apply(live);  // A late copy.
-  EXPECT_EQ(stream().writers.at(0).token, model.token);
-
-  Close(Open());
-  EXPECT_FALSE(claim(core::RankClaim::kIfUnwatched));
   EXPECT_TRUE(stream().closed());
 }
 

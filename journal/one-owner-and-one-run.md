@@ -1,0 +1,71 @@
+# A rank has one owner, and a step one run
+
+**Problem.** A rank could have many live writers. The ledger kept the earlier ones in line, and handed the rank back when the later one ended or fell silent.
+Each fix of that bred the next bug, and three stayed open, because a pause looks like a death:
+[paused_writer_passes_for_dead](bugs/paused_writer_passes_for_dead.md), [older_paused_writer_keeps_rank](bugs/older_paused_writer_keeps_rank.md) and
+[older_writer_ends_stream_without_pause](bugs/older_writer_ends_stream_without_pause.md). All of it existed so that `sluice put` could borrow a running model's rank. And since any writer
+could put, two copies of a model under one stream name [made a step that was half of each](bugs/two_members_mix_in_one_step.md).
+
+**Choice.** An open fences the rank's earlier writers for good, and `sluice put` takes no rank. A step takes no put that may be of a second live copy.
+[The manual](../docs/runs.md) has the rules.
+
+## What a put carries
+
+| Option | Verdict |
+|---|---|
+| The writer's random token | It adds 9 bytes to every commit in the log. And a dormant stream keeps no tokens, since its record is shared by all streams that ended alike, so it could not tell its paused owner from a fenced writer |
+| The entry in which it opened | The same for dormant streams: it differs for every rank |
+| **The count of the rank's opens, its tenure** | One byte. It is alike for neighbouring ranks and for the members of an ensemble, so a dormant stream keeps it as one run of ranks |
+
+A fenced writer's repeat of a put that the step holds still succeeds. Otherwise a put whose answer was lost would be called refused, though readers get it.
+Its request for room declares nothing, or a refused put would leave an empty step for readers to wait for.
+
+Two opens that had looked at the ledger in the same entry could take the rank from each other through late copies. So a lease records the entry in which its
+open was applied, and an open that looked earlier must look again.
+
+## Opens that fail
+
+A failed open used to give the rank back. That needs the line of earlier writers, and a writer that was told `fenced` would have been unfenced. Now the withdrawal restores only
+how the rank stood: closed, detached, unopened, or lost if it had a writer. This narrows a promise. An open that fails can stop the writer that it was meant to replace.
+
+## Telling a second copy from a restart
+
+The first guess was that fencing and names would do. Each of these histories defeats a simpler rule.
+
+| History | Defeats |
+|---|---|
+| The copies start together, and each is the last to open half of the ranks | Fencing alone. Both owners are legal, and no put precedes an open |
+| The first copy puts rank 0. The second opens rank 1, and puts it | Fencing alone. It is exactly a restart, but for the old writer being alive |
+| The same, but the first copy hears `fenced` and aborts | "Refuse a second run while the first is alive". The fence has made it dead |
+| One model is started by two `srun`s, or one rank is restarted by a new one | A launcher's name as the run |
+| One launch holds several members | Trusting equal launcher's names |
+| The second copy is refused at its open, and the first keeps the rank | Nothing, but it does not help: each copy is then the first to open half of the ranks |
+
+So the evidence is the fenced writer itself. Its successor waits until that one's lease lapses. If it calls first, it tells the ledger so before its program
+hears the error, and that record outlasts it. One such rank speaks for all that were fenced, since the others are about to be killed.
+
+The first design also took a renewal of the fenced writer's lease as proof of life. A paused gateway can deliver a dead process's renewal at any later time, so a node's fault
+would have turned an honest restart into `conflict`. Now a renewal only prolongs the wait, and ending a hung process lets its replacement go on.
+
+Names add what the fence cannot see: copies that have not yet opened a common rank. A launcher's name counts only if the launch has as many processes as the step has ranks.
+Asking also for the same number, or for ranks that equal the launcher's, would spare a model of two large launches one variable, but would leave models with a few output ranks unprotected.
+A refusal that names the variable is the smaller harm. The variables were checked against Open MPI's and Flux's manuals and Slurm's source, and tested only by setting them.
+
+**Cost.** A rank that is restarted before its old lease is lost waits about 2 s from the old process's last renewal, unless both name the same run. A lease takes 8 bytes more.
+
+**What no rule can see.** Unnamed copies whose different ranks complete a step before either opens a rank of the other make the same calls as one model that was started by hand.
+
+## What came before
+
+[new_stream_called_lost](bugs/new_stream_called_lost.md). A writer may say its stream's first step. The step that it follows would say no more, and a restarted
+program always knows the first, so there is one option. For programs that say nothing, no answer is right in every history:
+
+| Default | Verdict |
+|---|---|
+| They go on with a lost stream | As before. Every new stream that counts from 1 is reported lost |
+| They begin a new one | A script that outlives the loss of every disk passes over its lost steps in silence |
+| Refuse the put, and ask | Never wrong, but it stops every new model after a disaster |
+| **New if a copy of the ledger with other streams survived, and otherwise lost** | That copy knows every stream but those that began after it was written, and the operator who accepted the loss was told so |
+
+A rewind, an attempt's number or a handle from before still shows that the stream existed. What is left is a stream that began after the surviving copy was written,
+whose new writers go on without a rewind and say nothing. Its readers used to get `data_lost`, and now pass over its lost steps.

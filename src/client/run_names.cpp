@@ -1,0 +1,78 @@
+#include "client/run_names.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstdlib>
+#include <optional>
+
+namespace sluice::client {
+namespace {
+
+std::string_view Variable(const char* name) {
+  const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr ? value : "";
+}
+
+std::optional<std::uint32_t> CountIn(const char* name) {
+  const std::string_view text = Variable(name);
+  std::uint32_t count = 0;
+  std::from_chars(text.data(), text.data() + text.size(), count);
+  return count > 0 ? std::optional(count) : std::nullopt;
+}
+
+// A launch whose size is not known may have any step's ranks.
+core::RunName Launch(std::string name, std::optional<std::uint32_t> size) {
+  name.resize(std::min(name.size(), kMaxNameBytes));
+  return {std::move(name), size.value_or(kMaxRanks)};
+}
+
+// mpiexec starts its helpers as a step, which its ranks inherit, but not on every host.
+core::RunName SlurmLaunch(std::string_view job, std::optional<std::uint32_t> mpi_size) {
+  const std::string_view step = Variable("SLURM_STEP_ID");
+  const std::optional<std::uint32_t> tasks = CountIn("SLURM_STEP_NUM_TASKS");
+  std::string name = fmt::format("slurm-{}", job);
+  if (mpi_size && tasks && mpi_size != tasks) return Launch(std::move(name), mpi_size);
+  if (!step.empty()) name += fmt::format(".{}", step);
+  for (const std::optional<std::uint32_t> size : {tasks, mpi_size, CountIn("SLURM_NTASKS")}) {
+    if (size) return Launch(std::move(name), size);
+  }
+  // Each job of an array may be one rank.
+  const bool of_array = !Variable("SLURM_ARRAY_JOB_ID").empty();
+  return Launch(std::move(name), of_array ? std::optional(1U) : std::nullopt);
+}
+
+// All the processes of a launch must find the same name. Different launches need not.
+core::RunName InnermostLaunch() {
+  const std::string_view pmix = Variable("PMIX_NAMESPACE");
+  const std::optional<std::uint32_t> mpi_size = CountIn("PMI_SIZE");
+  if (const auto size = CountIn("OMPI_COMM_WORLD_SIZE")) {
+    return pmix.empty() ? core::RunName{} : Launch(fmt::format("mpi-{}", pmix), size);
+  }
+  if (const std::string_view job = Variable("FLUX_JOB_ID"); !job.empty()) {
+    return Launch(fmt::format("flux-{}", job), CountIn("FLUX_JOB_SIZE"));
+  }
+  if (const std::string_view job = Variable("SLURM_JOB_ID"); !job.empty()) {
+    return SlurmLaunch(job, mpi_size);
+  }
+  if (const std::string_view application = Variable("PALS_APID"); !application.empty()) {
+    return Launch(fmt::format("pals-{}", application), mpi_size);
+  }
+  if (!pmix.empty()) return Launch(fmt::format("mpi-{}", pmix), mpi_size);
+  const std::string_view job = Variable("PBS_JOBID");
+  return job.empty() ? core::RunName{} : Launch(fmt::format("pbs-{}", job), mpi_size);
+}
+
+}  // namespace
+
+std::string GivenRunName(const std::string& given) {
+  return given.empty() ? std::string(Variable("SLUICE_RUN")) : given;
+}
+
+core::RunName RunNameOfProcess(const std::string& given) {
+  std::string name = GivenRunName(given);
+  return name.empty() ? InnermostLaunch() : core::RunName{std::move(name)};
+}
+
+}  // namespace sluice::client

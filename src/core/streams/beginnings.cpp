@@ -1,0 +1,55 @@
+#include "core/streams/beginnings.h"
+
+#include <algorithm>
+
+#include "core/streams/history.h"
+#include "core/streams/news.h"
+
+namespace sluice::core {
+namespace {
+
+// As if the stream had been rewound to past its last step: writers may go on, and all is in doubt.
+constexpr Step kNotBegun = kMaxStep + 1;
+
+// For the first step after those that an import brought.
+void NoteStepAfterRestore(const State& state, Stream& stream, Step end, Step next) {
+  if (next < end) return;
+  stream.restored_to.reset();
+  if (next == end || !state.may_lack_streams) return;
+  const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
+  const Step first = untold ? std::min(end, stream.loss->first) : end;
+  NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
+}
+
+// None if it is taken to begin wherever its writers do.
+std::optional<Step> WhereItBegan(const State& state, const Stream& stream) {
+  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) <= stream.first_step.value_or(0)) {
+    return std::nullopt;  // It was begun anew.
+  }
+  if (stream.first_step) return stream.first_step;
+  return stream.attempt == 0 && state.knows_earlier_streams ? std::nullopt : std::optional(Step{0});
+}
+
+}  // namespace
+
+void NoteFirstStep(Stream& stream, std::optional<Step> first) {
+  if (first) stream.first_step = std::min({*first, stream.first_step.value_or(*first), kMaxStep});
+}
+
+void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
+  const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
+  if (closed_unused && step) stream.loss->resumed_at = step;
+  if (stream.restored_to) {
+    return NoteStepAfterRestore(state, stream, *stream.restored_to, step.value_or(kNotBegun));
+  }
+  if (!state.may_lack_streams || stream.loss) return;
+  const std::optional<Step> began = WhereItBegan(state, stream);
+  // Its second step may only have overtaken the first, so it is judged by what follows it.
+  if (!began || stream.End() > *began + 2 || step == *began + 1) return;
+  const Step first = std::min(step.value_or(kNotBegun), stream.Lowest().value_or(kNotBegun));
+  if (first <= *began) return;
+  NoteLoss(stream, {.first = *began, .last_epoch = stream.epoch(), .resumed_at = first});
+  NoteUnknownGroups(stream);
+}
+
+}  // namespace sluice::core
