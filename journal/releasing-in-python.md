@@ -61,7 +61,11 @@ The first message told a caller who passed a bare array to write `list(pieces)`,
 ## The other bindings
 
 C and Fortran release only in their `release` calls, and seal only in a put that says so. An ADIOS2 reader releases only in `EndStep`.
-An ADIOS2 writer did guess: see [adios_close_seals_half_a_step](bugs/adios_close_seals_half_a_step.md).
+
+An ADIOS2 writer's `Close` ends a step that was begun, so a program that fails halfway and still closes publishes half a step. For a while `Close` threw there instead.
+A second reader took that back. ADIOS2's own BP5 ends the step too, and a test now compares the two, so a program that leaves out its last `EndStep` is correct. With the refusal
+it lost that step for good, since the step was only in its memory, and a C or Fortran program that ignores the error code of `Close` would not even stop. A begun step
+that held only attributes was dropped in silence. The failing program gets what it would get from a file, and can leave out `Close`. Refusing only steps with holes would be a guess again: land is a hole too.
 
 ## Earlier releases' examples
 

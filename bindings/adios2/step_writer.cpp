@@ -125,16 +125,10 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
 
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
   if (run_.torn) return;
+  if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
-      ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U, began_ ? 1U : 0U});
-  const bool has_puts = any[0] > 0;
-  if (has_puts && any[3] > 0) {
-    Refuse(
-        "Close was called inside step {}, which may be unfinished, so neither it nor the stream "
-        "has ended; if it is complete, call EndStep first",
-        run_.step);
-  }
-  began_ = has_puts || (!has_sent_ && any[1] > 0 && any[2] == 0);
+      ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
+  began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }

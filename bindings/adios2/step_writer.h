@@ -28,8 +28,7 @@ class StepWriter {
   // Gives each global array of the step another shape.
   void Reshape(const std::function<Dims(const Variable&)>& shape_of);
   void EndStep(std::vector<Attribute> attributes);
-  // Puts that had no BeginStep make a step, and so do the attributes of a program without
-  // variables. Puts after a BeginStep need their EndStep: a program that fails also closes.
+  // Ends the step if any rank is in one. A program without variables gets one for its attributes.
   // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 

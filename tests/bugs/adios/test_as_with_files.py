@@ -31,10 +31,8 @@ def test_adios_section_garbage(lab: Lab) -> None:
 def test_adios_late_shape_ignored(lab: Lab) -> None:
     """A shape that is set between the last `Put` and the step's end counts."""
     lab.up()
-    writer = "begin; put x 4 0 1 2; shape 2 x; end; begin; put x 2 0 1 2 3; shape 3 x; end"
+    writer = "begin; put x 4 0 1 2; shape 2 x; end; begin; put x 2 0 1 2 3; shape 3 x"
     assert expect_as_with_files(writer, "all x") == ["1 2", "1 2 3", "end"]
-    ended_by_close = "put x 4 0 1 2 3; shape 3 x"
-    assert expect_as_with_files(ended_by_close, "all x", stream="t") == ["1 2 3", "end"]
 
 
 def test_adios_blocks_renumbered(lab: Lab) -> None:
@@ -106,3 +104,20 @@ def test_adios_values_differ_from_files(lab: Lab) -> None:
     writer = f"begin; {local}; @0 value g 4; @1 value g 5; end"
     said = expect_as_with_files(writer, "begin; get v; get g; max g; end", 2)
     assert said == ["50 51", "4", "4"]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_close_ends_the_step_that_was_begun(lab: Lab, ranks: int) -> None:
+    """A program may leave out its last `EndStep`. Nothing else has a copy of that step."""
+    lab.up()
+    writer = "begin; @0 put x 2 0 1 2; end; begin; @0 put x 2 0 3 4"
+    assert expect_as_with_files(writer, "all x", ranks) == ["1 2", "3 4", "end"]
+    noted = "begin; @0 put x 1 0 1; end; begin; attribute note done"
+    assert expect_as_with_files(noted, "all note", ranks, "t") == ["done", "end"]
+
+
+def test_a_writer_that_does_not_close_publishes_no_half_step(lab: Lab) -> None:
+    cluster = lab.up()
+    adios("write s; begin; put x 2 0 1 2; end; begin; put x 2 0 3")
+    expect(cluster.steps() == [0], "half of a step was published")
+    expect(not cluster.status()["streams"][0]["closed"], "the stream ended as if all were well")
