@@ -36,6 +36,24 @@ restored steps stay in the list until none is left waiting.
 the rewind would discard, looks at the stream again, and refuses while a writer is attached. A writer that opens and has a put acknowledged between that last
 look and the rewind, a few milliseconds, loses that put as it would to any rewind, and is told so. The manual says to stop the model first.
 
+## What a second reader found
+
+Most of it had one cause: an import and a prune believed the index, which is only as new as the last export. Random series of 28 puts, releases, rewinds, exports, imports,
+prunes and reboots, some in parts or read-only, mixed two attempts in 4 of 60, and in none of 168 after the fixes. The other cases came from reading, and each then failed in a test.
+
+| What happened | The rule now |
+|---|---|
+| Saved steps followed a new attempt's earlier ones, if those numbers had been freed before the export. The same came of `--of-attempt`, and of an old receipt after a reboot | Before it puts a step that a rewind discarded, an import looks at every number that the cluster has used since that rewind |
+| `prune` after a restore deleted the backup of the restored steps | It reads their receipts |
+| A restore's rewind checked only the last freed step, and only by its number. Consumers were told to drop results that they could not make again | Each freed step must be in the folder, sound, and of the present history |
+| A damaged file in the folder made a restore rewind | The step's copy is checked first |
+| Of rewound steps from 0.1.0, which all have fingerprint 0, only one was kept in the list | A step is known by its number too |
+| An old receipt made a rewound step count as restored once its stream was forgotten | The folder's own record then judges the receipt |
+| A lost step that 0.2.0 had saved counted as rewound by a rewind from before it was put | It stays a saved step, as in 0.3.0 |
+
+A plain import still puts steps whose rewind no export has seen, if no writer has gone on. That is how 0.3.0's manual restores a backup.
+The cluster cannot tell a writer's step from one that came from another folder, so restoring from two folders in turn needs `--skip-gaps` for the second.
+
 ## What it costs
 
 A folder used to shrink as a rewound step was replaced, and now grows until it is pruned. An export says so at the rewind.

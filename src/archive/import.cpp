@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "archive/archive.h"
+#include "archive/lineage.h"
 #include "archive/restore.h"
 #include "archive/rewound_steps.h"
 #include "archive/step_import.h"
@@ -102,12 +103,20 @@ class StreamImport {
       done_ = true;
       return {};
     }
+    if (Status looked = LookForMixture(); !looked) return looked;
     epoch_ = *epoch;
     if (const Status whole = CheckNoLoss(saved_); !whole && !std::exchange(loss_noted_, true)) {
       shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
                       whole.error());
     }
     return {};
+  }
+
+  Status LookForMixture() {
+    if (choices_.skip_gaps || saved_.steps.empty()) return {};
+    return LookAtStream(context_, name_).map([&](const StreamNow& now) {
+      mixture_ = Lineage{context_, name_, saved_, now}.FirstMixture();
+    });
   }
 
   // Where the cluster has lost a step, or is in doubt. If it may not, it says why in `loss`.
@@ -152,6 +161,7 @@ class StreamImport {
 
   Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
     if (step) return {};
+    if (mixture_ && mixture_->saved == place->first) return Fail(WouldMix(mixture_->follows));
     return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
         .map([&](std::unique_ptr<StepImport> made) {
           step = std::move(made);
@@ -185,7 +195,7 @@ class StreamImport {
   // Only the operator knows whether they are wanted. In their own cluster, an import has no other
   // purpose than to restore, so there it does not succeed without an answer.
   Status NameRewound() {
-    if (!FirstToRestore(saved_)) return {};
+    if (choices_.restore || !FirstToRestore(saved_)) return {};
     return context_.porter.Read({name_, 0}, context_.options.patience)
         .map([&](const wire::StreamImage& image) {
           const std::optional<Step> first = FirstToRestore(saved_, image.end);
@@ -227,6 +237,7 @@ class StreamImport {
   std::unique_ptr<StepImport> step_;
   std::unique_ptr<StepImport> next_;
   std::optional<Step> rewound_to_;  // By this import, last.
+  std::optional<Lineage::Mixture> mixture_;
   bool loss_noted_ = false;
   bool had_gap_ = false;
   bool done_ = false;
@@ -352,7 +363,7 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
   });
   for (auto& [name, saved] : index->streams) {
     if (!choices.restore) break;
-    if (Status taken = TakeRewound(saved, choices.attempt); !taken) {
+    if (Status taken = TakeRewound(saved, choices.attempt, choices.skip_gaps); !taken) {
       return Fail(taken.error().code, "stream {} was not restored: {}", Quoted(name),
                   taken.error().message);
     }

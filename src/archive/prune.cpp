@@ -2,6 +2,7 @@
 
 #include "archive/archive.h"
 #include "archive/files.h"
+#include "archive/rewound_steps.h"
 #include "archive/saved_step.h"
 #include "base/text.h"
 #include "launch/turn.h"
@@ -14,17 +15,24 @@ namespace fs = std::filesystem;
 
 Status PruneStream(const fs::path& folder, const std::string& name, Index::Stream& saved,
                    const Options& options) {
+  std::vector<Index::Rewound> restored;
+  std::set<fs::path> needed;
   for (const Index::Rewound& old : saved.rewound) {
-    if (old.fate == Index::Rewound::Fate::kRestored) continue;
-    // A step that is half deleted must not keep its name.
     const LiveStep step{name, old.step, old.entry.fingerprint.value()};
+    // An import does not change the index, so only its receipt may tell.
+    if (old.fate == Index::Rewound::Fate::kRestored ||
+        ImportedAgainIn(folder, name, saved, old, saved.record)) {
+      restored.push_back(old);
+      needed.insert(PlaceOf(folder, step));
+      continue;
+    }
+    // A step that is half deleted must not keep its name.
     if (ReadSaved(folder, step)) {
       if (Status moved = SetAside(folder, name, old.step); !moved) return moved;
     }
     options.tell(fmt::format("Pruned {}, of attempt {}", core::NameOf(name, old.step), old.put_in));
   }
-  saved.rewound.clear();
-  std::set<fs::path> needed;
+  saved.rewound = std::move(restored);
   for (const auto& [step, entry] : saved.steps) {
     if (entry.fingerprint) needed.insert(PlaceOf(folder, {name, step, *entry.fingerprint}));
   }

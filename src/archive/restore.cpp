@@ -3,25 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/lineage.h"
 #include "base/text.h"
-#include "core/streams/portable.h"
 
 namespace sluice::archive {
 namespace {
-
-struct StreamNow {
-  wire::StreamImage image;
-  core::Stream record;
-};
-
-Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name) {
-  Result<wire::StreamImage> image = context.porter.Read({name}, context.options.patience);
-  if (!image) return Fail(image.error());
-  if (image->record.empty()) return StreamNow{std::move(*image)};
-  return core::OpenRecord(image->record).map([&](core::Stream record) {
-    return StreamNow{std::move(*image), std::move(record)};
-  });
-}
 
 std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& now) {
   for (const auto& [step, entry] : saved.steps) {
@@ -34,8 +20,8 @@ std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& no
 }
 
 // The saved steps that a rewind to `first` would discard, if it would discard no other.
-Result<std::vector<LiveStep>> Discarded(const std::string& name, const Index::Stream& saved,
-                                        const StreamNow& now, Step first) {
+Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
+  const auto& [context, name, saved, now] = lineage;
   if (now.image.has_live_writer) return Fail(Code::kConflict, "it has a writer: stop the model");
   std::vector<LiveStep> discarded;
   for (const wire::StepImage& live : now.image.steps) {
@@ -47,9 +33,15 @@ Result<std::vector<LiveStep>> Discarded(const std::string& name, const Index::St
     discarded.push_back({name, live.step, live.fingerprint});
   }
   // Consumers would be told to discard results that they could not make again.
-  const Step end = now.record.End();
-  if (end > first && !saved.steps.contains(end - 1)) {
-    return Fail(Code::kConflict, "the folder lacks its step {}, which has been freed", end - 1);
+  const core::StepSet& freed = now.record.freed;
+  for (auto step = freed.FirstFrom(first); step; step = freed.FirstFrom(*step + 1)) {
+    if (now.record.aborted.contains(*step) || now.record.given_up.contains(*step)) continue;
+    const auto entry = saved.steps.find(*step);
+    const auto fingerprint = entry != saved.steps.end() ? entry->second.fingerprint : std::nullopt;
+    if (!fingerprint || lineage.DiscardedFrom(*step)) {
+      return Fail(Code::kConflict, "the folder lacks its step {}, which has been freed", *step);
+    }
+    discarded.push_back({name, *step, *fingerprint});
   }
   return discarded;
 }
@@ -65,8 +57,10 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
   std::set<LiveStep> sound;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
-    const Result<std::vector<LiveStep>> discarded = Discarded(name, saved, *now, *first);
+    Result<std::vector<LiveStep>> discarded = Discarded({context, name, saved, *now}, *first);
     if (!discarded) return Fail(discarded.error());
+    // It may be the folder's copy that is lost, which no rewind mends.
+    if (lost) discarded->push_back({name, *lost, saved.steps.at(*lost).fingerprint.value()});
     const std::size_t before = sound.size();
     for (const LiveStep& step : *discarded) {
       if (!sound.insert(step).second) continue;

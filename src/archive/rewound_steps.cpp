@@ -11,7 +11,7 @@ namespace {
 
 using Fate = Index::Rewound::Fate;
 
-void SetRewoundApart(Index::Stream& saved, const core::Stream& record) {
+void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record) {
   for (Index::Rewound& old : saved.rewound) {
     if (old.fate == Fate::kRestored && WasRewound(old.step, old.entry, record)) {
       old.fate = Fate::kAwaitsChoice;
@@ -22,28 +22,20 @@ void SetRewoundApart(Index::Stream& saved, const core::Stream& record) {
     // The last export saw it, so only the rewinds since then count.
     const Index::Entry seen{.attempt = std::max(entry.attempt.value_or(0), saved.record.attempt)};
     if (!entry.fingerprint || !WasRewound(step, seen, record)) return false;
+    // Release 0.2.0 did not say whether a step came after the rewinds. If so, this is its last
+    // copy.
+    if (!entry.attempt && seen.attempt == 0 && step >= end && record.loss &&
+        record.loss->Covers(step)) {
+      return false;
+    }
     if (std::ranges::none_of(saved.rewound, [&](const Index::Rewound& old) {
-          return old.entry.fingerprint == entry.fingerprint;
+          return old.step == numbered.first && old.entry.fingerprint == numbered.second.fingerprint;
         })) {
       saved.rewound.push_back({step, entry, entry.attempt.value_or(0)});
       saved.rewound.back().entry.attempt = seen.attempt;
     }
     return true;
   });
-}
-
-// The attempt in which an import has put the step again, if no rewind has reached it since.
-std::optional<core::Attempt> RestoredIn(const std::filesystem::path& folder,
-                                        const std::string& name, const Index::Stream& saved,
-                                        const Index::Rewound& old, const wire::StreamImage& image,
-                                        const core::Stream& record) {
-  const auto live = std::ranges::find(image.steps, old.step, &wire::StepImage::step);
-  if (live != image.steps.end() && live->fingerprint == old.entry.fingerprint)
-    return record.attempt;
-  const auto receipt =
-      ReadReceipt(folder, {name, old.step, old.entry.fingerprint.value()}, saved.cluster);
-  if (!receipt || WasRewound(old.step, {.attempt = receipt->attempt}, record)) return std::nullopt;
-  return receipt->attempt;
 }
 
 // Whether a writer has put steps where the rewind made room. An import puts steps in order, so the
@@ -63,13 +55,26 @@ bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record
   return attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step;
 }
 
+std::optional<core::Attempt> ImportedAgainIn(const std::filesystem::path& folder,
+                                             const std::string& name, const Index::Stream& saved,
+                                             const Index::Rewound& old,
+                                             const core::Stream& record) {
+  const auto receipt =
+      ReadReceipt(folder, {name, old.step, old.entry.fingerprint.value()}, saved.cluster);
+  if (!receipt || WasRewound(old.step, {.attempt = receipt->attempt}, record)) return std::nullopt;
+  return receipt->attempt;
+}
+
 void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
                    Index::Stream& saved, const wire::StreamImage& image,
                    const core::Stream& record) {
-  SetRewoundApart(saved, record);
+  SetRewoundApart(saved, image.end, record);
   for (Index::Rewound& old : saved.rewound) {
     if (old.fate == Fate::kRestored) continue;
-    const auto attempt = RestoredIn(folder, name, saved, old, image, record);
+    const auto live = std::ranges::find(image.steps, old.step, &wire::StepImage::step);
+    const auto attempt = live != image.steps.end() && live->fingerprint == old.entry.fingerprint
+                             ? record.attempt
+                             : ImportedAgainIn(folder, name, saved, old, record);
     if (!attempt) continue;
     old.fate = Fate::kRestored;
     old.entry.attempt = attempt;
@@ -95,12 +100,25 @@ std::optional<Step> FirstToRestore(const Index::Stream& saved, Step from) {
   return first;
 }
 
-Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt) {
+Error WouldMix(Step follows) {
+  return {
+      Code::kConflict,
+      fmt::format("the stream was rewound, and step {0} was put since, so two attempts would be "
+                  "mixed; rewind it to step {0} and export it first, or give --skip-gaps",
+                  follows)};
+}
+
+Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, bool may_mix) {
   std::map<Step, Index::Entry> taken;
   std::set<core::Attempt> attempts;
+  Step replaced_from = kMaxStep;
   for (const Index::Rewound& old : saved.rewound) {
     attempts.insert(old.put_in);
     if (attempt ? old.put_in != attempt : old.fate != Fate::kAwaitsChoice) continue;
+    if (old.fate == Fate::kReplaced && WasRewound(old.step, old.entry, saved.record)) {
+      const core::Attempt seen = old.entry.attempt.value_or(0);
+      replaced_from = std::min(replaced_from, core::FirstDiscardedSince(saved.record, seen));
+    }
     // Consumers are told of the rewind, so each is due the step again.
     taken[old.step] = {.fingerprint = old.entry.fingerprint,
                        .releases = std::vector<core::GroupReleases>(old.entry.releases.size()),
@@ -110,9 +128,15 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt) {
     return Fail(Code::kInvalidArgument, "it has no rewound step of attempt {}{}", *attempt,
                 attempts.empty() ? "" : fmt::format(", only of {}", fmt::join(attempts, ", ")));
   }
-  if (attempt) saved.steps.erase(saved.steps.lower_bound(taken.begin()->first), saved.steps.end());
+  if (attempt) {
+    const Step first = taken.begin()->first;
+    saved.steps.erase(saved.steps.lower_bound(first), saved.steps.end());
+    Step later = saved.record.freed.FirstFrom(replaced_from).value_or(first);
+    const auto kept = saved.steps.lower_bound(replaced_from);
+    if (kept != saved.steps.end()) later = std::min(later, kept->first);
+    if (later < first && !may_mix) return Fail(WouldMix(later));
+  }
   for (auto& [step, entry] : taken) saved.steps[step] = std::move(entry);
-  saved.rewound.clear();
   return {};
 }
 

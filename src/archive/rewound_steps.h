@@ -14,6 +14,13 @@ namespace sluice::archive {
 // Whether a rewind that `record` has, and `entry` came before, reaches the step.
 [[nodiscard]] bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record);
 
+// The attempt in which an import has put the step again, if no rewind has reached it since.
+[[nodiscard]] std::optional<core::Attempt> ImportedAgainIn(const std::filesystem::path& folder,
+                                                           const std::string& name,
+                                                           const Index::Stream& saved,
+                                                           const Index::Rewound& old,
+                                                           const core::Stream& record);
+
 // Moves those of `saved.steps` that have been rewound since the last export to `saved.rewound`, and
 // moves back those that an import has restored. `record` is the image's.
 void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
@@ -24,7 +31,12 @@ void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
 [[nodiscard]] std::optional<Step> FirstToRestore(const Index::Stream& saved, Step from = 0);
 
 // Adds the rewound steps that nothing has replaced to `saved.steps`. Given an attempt, it takes
-// those that were put in it instead, in place of all steps from their first on.
-[[nodiscard]] Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt);
+// those that were put in it instead, in place of all steps from their first on. Unless they
+// `may_mix`, it fails if they would then follow a step that was put since their rewind.
+[[nodiscard]] Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt,
+                                 bool may_mix = false);
+
+// Why a rewound step is not put after that one.
+[[nodiscard]] Error WouldMix(Step follows);
 
 }  // namespace sluice::archive

@@ -46,7 +46,7 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   Result<core::Stream> record =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!record) return Fail(record.error());
-  FollowRewinds(folder, name, saved, image, *record);
+  FollowRewinds(folder, name, saved, image, image.record.empty() ? saved.record : *record);
   std::map<Step, Index::Entry> entries = EntriesOf(image);
   // An import of that very step is under way.
   for (const wire::StepImage& step : image.steps) {

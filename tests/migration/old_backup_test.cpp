@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include "archive/receipts.h"
 #include "archive/rewound_steps.h"
 #include "archive/stream_record.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
+#include "support/scratch_folder.h"
 
 namespace sluice::test {
 namespace {
@@ -25,8 +27,23 @@ class OldBackup : public testing::Test {
 TEST_F(OldBackup, KeepsAStepThatTheClusterMayHaveLost) {
   record_.loss.emplace();
   EXPECT_TRUE(Updates());
-  EXPECT_TRUE(archive::TakeRewound(saved_, {}).has_value());
   EXPECT_TRUE(saved_.steps.contains(0));
+  EXPECT_TRUE(saved_.rewound.empty());  // A prune would delete it.
+}
+
+TEST_F(OldBackup, KeepsEachRewoundStepThatHasNoFingerprint) {
+  saved_.steps = {{0, {.fingerprint = 0}}, {1, {.fingerprint = 0}}};
+  EXPECT_TRUE(Updates());
+  EXPECT_EQ(saved_.rewound.size(), 2);
+}
+
+TEST_F(OldBackup, LeavesAStepRewoundWhenItsStreamIsForgotten) {
+  const ScratchFolder folder;
+  std::filesystem::create_directories(archive::FolderOf(folder.path(), "s", 0));
+  EXPECT_TRUE(archive::WriteReceipt(folder.path(), {"s", 0, 1}, saved_.cluster, 0).has_value());
+  EXPECT_TRUE(Updates());
+  EXPECT_TRUE(archive::Update(folder.path(), "s", saved_, {}).has_value());
+  EXPECT_TRUE(saved_.steps.empty());
 }
 
 TEST_F(OldBackup, ImportsARewoundStepOnlyToRestoreIt) {
