@@ -35,7 +35,7 @@ class CountingHost final : public sim::LoneHost {
     applied_ = std::max(applied_, Decode<LogIndex>(snapshot).value_or(0));
   }
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/, const Disks& /*disks*/,
-                              LogIndex first_index) override {
+                              const Lack& /*lack*/, LogIndex first_index) override {
     return Encode(first_index);
   }
 

@@ -77,7 +77,9 @@ LogIndex SafelyOnDisk(const Overview& state) {
   const auto alive = [](const Node& node) { return !node.dead && !node.removed; };
   const LogIndex through = OnDiskIn(enough, state, alive);
   if (through == 0) return 0;
-  const auto maybe_alive = [&](const Node& node) { return alive(node) || Awaited(state, node); };
+  const auto maybe_alive = [&](const Node& node) {
+    return !node.removed && !LongDead(state, node);
+  };
   return std::min({through, OnDiskOfTheAwaited(state), OnKnownDisksIn(enough, state, maybe_alive)});
 }
 
@@ -91,6 +93,13 @@ Status Apply(State& state, const OnDisk& report) {
 
   // An advance may make more nodes count.
   for (LogIndex next = SafelyOnDisk(state); next > state.on_disk; next = SafelyOnDisk(state)) {
+    // A salvage believes in a death or a new disk only if its copy knows that to be on disk.
+    const auto is_news = [&](const Node& node) {
+      const LogIndex at = node.dead && !node.removed ? node.listed_at : node.disk_since;
+      return state.on_disk < at && at <= next;
+    };
+    if (std::ranges::any_of(state.nodes, is_news))
+      state.rearranged_at = state.disk_due = state.index;
     state.on_disk = next;
     state.changes->on_disk = true;
     state.changes->room = true;
@@ -152,8 +161,12 @@ LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awai
 
 std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
 
+bool LongDead(const Overview& state, const Node& node) {
+  return node.dead && node.listed_at <= state.on_disk;
+}
+
 bool Awaited(const Overview& state, const Node& node) {
-  if (node.removed || (node.dead && node.listed_at <= state.on_disk)) return false;
+  if (node.removed || LongDead(state, node)) return false;
   return std::max(node.joined_at, node.returned_at) <= state.on_disk;
 }
 

@@ -14,6 +14,7 @@
 // - the ledger is salvaged: readers
 // - a node joins, returns or has a new disk: its vote
 // - a fragment of a step on flash moves: the deletion of its old copy, and `protected`
+// - a death or a new disk has reached disk: `protected`, since a salvage must find that out too
 // - a node is declared dead or removed: `protected`, and the removed node's exit
 #pragma once
 
@@ -52,6 +53,8 @@ enum class Awaits : std::uint8_t {
 
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 [[nodiscard]] std::size_t DisksThatMayBeLost(const Overview& state);
+// Its death is on disk.
+[[nodiscard]] bool LongDead(const Overview& state, const Node& node);
 // The disks list it as alive, so every salvage waits for it. Its death may be news to them.
 [[nodiscard]] bool Awaited(const Overview& state, const Node& node);
 // For a node that is about to be given another disk.

@@ -10,9 +10,11 @@ namespace {
 // A folder of a founding that is older still is kept apart, like any other founding's.
 constexpr std::size_t kKeptGivenUp = 16;
 
+// The state may be of a salvage that never reached enough disks, and that another has taken the
+// place of. So a new disk, like a death, counts only if it knows that to be on disk.
 bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
   return disk != kNoDisk && node < state.nodes.size() && state.nodes[node].info.id == node &&
-         state.nodes[node].info.disk == disk;
+         state.nodes[node].info.disk == disk && state.nodes[node].disk_since <= state.on_disk;
 }
 
 bool ShowsItsDisk(const Overview& state, const Node& node, const DiskIds& disks) {
@@ -27,7 +29,7 @@ bool MayHaveBeenLeftBehind(const Overview& state, const DiskIds& disks) {
   std::set<NodeId> intact;
   std::set<NodeId> lost;
   for (const Node& node : state.nodes) {
-    if (node.removed || node.dead) continue;
+    if (node.removed || LongDead(state, node)) continue;
     if (!ShowsItsDisk(state, node, disks)) lost.insert(node.domain);
     if (Awaited(state, node)) intact.insert(node.domain);
   }
@@ -39,8 +41,12 @@ std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks) {
   const bool left_behind = MayHaveBeenLeftBehind(state, disks);
   std::set<NodeId> forgetful;
   for (const auto& [id, disk] : disks) {
-    const bool dead = id < state.nodes.size() && state.nodes[id].dead;
+    const bool dead = id < state.nodes.size() && LongDead(state, state.nodes[id]);
     if (!HasItsDisk(state, id, disk) && (!dead || left_behind)) forgetful.insert(id);
+  }
+  for (const Node& node : state.nodes) {
+    const bool just_died = node.dead && !node.removed && !LongDead(state, node);
+    if (just_died && !disks.contains(node.info.id)) forgetful.insert(node.info.id);
   }
   return forgetful;
 }

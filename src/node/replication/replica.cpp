@@ -109,11 +109,15 @@ bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
 
 bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& shown) const {
   const core::DiskIds disks = IdsOf(state(), shown);
+  const bool left_behind = core::MayHaveBeenLeftBehind(state(), disks);
+  const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
+  const bool vouch = core::DisksVouch(state(), forgetful);
   return std::ranges::any_of(state().nodes, [&](const core::Node& node) {
     if (node.removed || disks.contains(node.info.id)) return false;
-    if (!HasLeftSince(node)) return node.dead && core::MayHaveBeenLeftBehind(state(), disks);
+    if (!HasLeftSince(node))
+      return node.dead && (left_behind || (!vouch && forgetful.contains(node.info.id)));
     // A removal is on disk before the file shows it, so disks that vouch would know of it.
-    return !node.dead && core::DisksVouch(state(), core::Forgetful(state(), disks));
+    return !node.dead && vouch;
   });
 }
 

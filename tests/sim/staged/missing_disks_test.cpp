@@ -149,6 +149,23 @@ TEST_P(MissingDisksTest, ADeadNodesDiskThatWasCountedOnMustLearnOfTheSalvage) {
   ExpectKept(evicted);
 }
 
+// Node 0's own folder and node 2's stand-in have a salvage that never counted, and agree on it.
+TEST_P(MissingDisksTest, ASalvageThatNeverReachedEnoughDisksIsNotTakenUpAgain) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  CutPower(All());
+  LeaveRoomForNotesOnly({1});
+  RebootSwapping({2});
+  CutPower({1});
+  world().RunFor(15s);
+  MendDisks({1});
+  RebootSwapping({0, 2});
+  EndKeepingFiles([&] { user().Release(Must(Open(*evicted.begin()))); });
+  RebootSwapping({0, 2}, {0, 2});
+  ExpectToWaitFor({1, 2});
+  RebootSwapping({0, 2});
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
 TEST_P(MissingDisksTest, AnAbsentFolderIsNotReplacedButIsMissing) {
   const Steps evicted = StartWithBacklogOnDisk(3);
   const auto set_absent = [&](const Nodes& nodes, bool absent) {
@@ -167,59 +184,64 @@ TEST_P(MissingDisksTest, AnAbsentFolderIsNotReplacedButIsMissing) {
   ExpectKept(evicted);
 }
 
-// At each turn some hosts are down, and each other has any folder that it ever had, or a new one.
-// Whenever the cluster goes on, a step is released.
+// At each turn hosts go down or reboot, and any may change between its two folders. Whenever the
+// cluster goes on, a step is released. When it does not, those folders are usually changed back.
 class AnyFoldersTest : public Mislaid {
  protected:
-  void Begin(std::uint32_t nodes, std::uint32_t parity) {
-    parity_ = parity;
-    unread_ = StartWithBacklogOnDisk(nodes);
-    ended_.clear();
-    history_ = {};
-    spares_.assign(nodes, {});
-  }
   void Pass(Duration span) {
     const auto forked = [&] {
       return std::ranges::any_of(cluster().machines(), [&](const Machine& one) {
         return one.node && !history_.Admits(one.node->ledger().state());
       });
     };
-    ASSERT_FALSE(world().RunUntil(forked, span)) << "the ledger has two histories";
+    for (const Instant end = world().Now() + span; world().Now() < end; world().RunFor(100ms)) {
+      ASSERT_FALSE(forked()) << "the ledger has two histories";
+    }
   }
-  void ChangeFolder(NodeId node) {
-    std::vector<FakeDirectory>& spares = spares_[node];
-    if (spares.empty() || world().rng().Percent(20)) spares.push_back(cluster().BlankDisk().ledger);
-    std::swap(machine(node).disk.ledger, world().rng().Pick(spares));
+  NodeId AnyNode() { return static_cast<NodeId>(world().rng().Below(All().size())); }
+  void Mishap() {
+    const NodeId node = AnyNode();
+    if (machine(node).node) world().rng().Percent(30) ? HangDisks({node}) : CutPower({node});
+  }
+  void Restart(const Nodes& nodes) {
+    Rng& rng = world().rng();
+    CutPower(nodes);
+    if (!served_ && rng.Percent(70)) {
+      CutPower(swapped_);
+      SwapFolders(swapped_);
+    }
+    swapped_.clear();
+    for (const NodeId node : nodes) {
+      if (rng.Percent(mislaid_.contains(node) ? 50 : 25)) swapped_.push_back(node);
+    }
+    SwapFolders(swapped_);
+    for (const NodeId node : All()) {
+      if (rng.Percent(90)) cluster().Start(machine(node));
+    }
   }
   void Turn() {
     Rng& rng = world().rng();
-    const bool all = rng.Percent(60);
-    for (const NodeId node : All()) {
-      if (!all && rng.Percent(65)) continue;
-      CutPower({node});
-      if (rng.Percent(30)) ChangeFolder(node);
-      if (rng.Percent(85)) cluster().Start(machine(node));
+    if (served_ && rng.Percent(35)) {
+      CutPower({AnyNode()});
+    } else {
+      Restart(!served_ || rng.Percent(80) ? All() : Nodes{AnyNode()});
+      // Often just as the salvage has been made.
+      if (rng.Percent(50)) {
+        std::ignore = world().RunUntil([&] { return Leader() != nullptr; }, 8s);
+        Mishap();
+      }
     }
-    // A host may go down, or its disk hang, at any moment of the salvage.
-    Pass(rng.Between(0s, 6s));
-    if (const auto node = static_cast<NodeId>(rng.Below(All().size())); machine(node).node) {
-      if (rng.Percent(20)) HangDisks({node});
-      if (rng.Percent(20)) CutPower({node});
-    }
-    Pass(rng.OneOf<Duration>({5s, 30s}));
+    Pass(15s);
   }
-  void ReleaseOne() {
-    if (unread_.empty()) return;
-    const Step step = unread_.extract(unread_.begin()).value();
-    const Status released = user().Wait(user().Start<void, User::ReaderPtr, Step>(
-        5s, &client::Session::Release, User::OpenReader("s"), step));
-    if (released) ended_.insert(step);
+  const Machine* Leader() {
+    const auto leads = [](const Machine& one) { return one.node && one.node->Leading(); };
+    const auto leader = std::ranges::find_if(cluster().machines(), leads);
+    return leader != cluster().machines().end() ? &*leader : nullptr;
   }
 
-  Steps unread_;
-  Steps ended_;
+  bool served_ = true;
+  Nodes swapped_;
   OneHistory history_;
-  std::vector<std::vector<FakeDirectory>> spares_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyFoldersTest, testing::Range<std::uint64_t>(1, 201));
@@ -228,21 +250,24 @@ TEST_P(AnyFoldersTest, NoSeriesOfThemMakesTwoHistoriesOrBringsAStepBack) {
   constexpr std::array kClusters{std::pair(3U, 1U), std::pair(3U, 1U), std::pair(4U, 1U),
                                  std::pair(5U, 1U), std::pair(5U, 2U)};
   const auto [nodes, parity] = kClusters[GetParam() % kClusters.size()];
-  Begin(nodes, parity);
-  for (int turn = 0; turn < 12 && !HasFailure(); ++turn) {
+  parity_ = parity;
+  Steps unread = StartWithBacklogOnDisk(nodes);
+  Steps released;
+  for (int turn = 0; turn < 16 && !HasFailure(); ++turn) {
+    user_.reset();
     Turn();
-    const auto serves = [](const Machine& one) { return one.node && one.node->Leading(); };
-    const auto leader = std::ranges::find_if(cluster().machines(), serves);
-    if (leader == cluster().machines().end()) continue;
-    const core::State& state = StateOf(leader->id);
-    for (const core::Buffer& buffer : std::views::values(state.buffers)) {
-      EXPECT_FALSE(ended_.contains(buffer.step)) << buffer.Name() << " is back";
-    }
-    for (const Step step : unread_) EXPECT_TRUE(state.FindStream("s")->live.contains(step)) << step;
+    served_ = Leader() != nullptr;
+    if (!served_) continue;
+    const auto& live = StateOf(Leader()->id).FindStream("s")->live;
+    for (const Step step : released) EXPECT_FALSE(live.contains(step)) << step << " is back";
+    for (const Step step : unread) EXPECT_TRUE(live.contains(step)) << step << " is gone";
+    if (unread.empty()) continue;
     // One that has seen nothing, and so cannot tell the ledger that it has gone back.
     user_.emplace(world(), cluster(), fmt::format("user{}", turn));
-    ReleaseOne();
-    user_.reset();
+    const Step step = unread.extract(unread.begin()).value();
+    const auto release = user().Start<void, User::ReaderPtr, Step>(5s, &client::Session::Release,
+                                                                   User::OpenReader("s"), step);
+    if (user().Wait(release)) released.insert(step);
   }
 }
 
