@@ -30,8 +30,18 @@ at most as many domains as the parity covers, so it meets one of those. My first
 | Two of four hosts are dead. Each living host's folder could go on with one dead host's. The old rule stopped waiting for the dead at half of the domains | If no more living domains are intact than the parity covers, every dead node's disk counts like any other |
 | A dead node's disk is counted on, but that node goes down again before it has written anything. A second salvage counts on the same disk, and learns nothing from it | The salvage lists that node's death as news, so nothing counts as on disk until the node has it |
 
-`AnyFoldersTest` gives each of 3 to 5 hosts any folder that it ever had, or a new one, at each of 12 turns, with hosts down and disks hung around the salvage. It and every seed of the
-simulator check that all that any replica reports on disk is of one history. Each rule above is also planted, and caught.
+`AnyFoldersTest` reboots 3 to 5 hosts for 16 turns, each with either of two folders, with hosts down and disks hung around the salvage. It and every seed of the
+simulator check that all that any replica reports on disk is of one history. Its first version passed 200 seeds, and also missed a planted hole: folders drifted so far that the cluster
+seldom served. Once a refused change was usually undone, 4 seeds of 200 brought released steps back, and after the first fix 1 of 800.
+
+| Hole | Rule |
+|---|---|
+| A salvage reached one old disk and one stand-in, so it never counted, and another went on. Later those two met again, and each was the disk that their copy listed | A salvage counts a new disk, or does without a dead node, only if its copy knows that news to be on disk. `protected` waits for one more round of writes, so that a covered loss still needs nobody |
+| The dead node whose disk had been counted on rejoined, and died again before it wrote anything. It no longer counted among the known disks | It counts until its death is on disk |
+
+One case remains, and no rule on these disks can close it. If more disks than the parity covers are replaced at once while the ledger is whole, the cluster goes on with the few that know of it. Should all the
+old folders return at a reboot at which those few are missing, they are byte for byte what a cluster that has lost one disk would have. That is a cluster that was put back. Noting each disk's id beside the cluster
+file would tell them apart, but a note that could not be rewritten would then refuse a sound salvage, so it was not built.
 
 **Cost.** If a second host stops just after another has come with a new disk, calls that wait for the disks end with `unavailable` until it is back or removed. That is two faults at once.
 
