@@ -55,14 +55,18 @@ operator. A stand-in folder beneath the mount point would count as a disk, and b
 process still has the folder open, and copies its files between its two starts. It does not move them: the cover may be a mistake, and go again. That leaves
 some room taken beneath the mount point.
 
-## A wrong guess
+## Wrong guesses
 
 I expected a missing folder to cost nothing once a new one took spills. But the ledger forgets at a restart what is on flash and not evicted, and so counted a
 kept step's share as being in memory. It could be neither rebuilt nor evicted, and the second put of `test_pressure_ends_wait_for_mount` waited for its room.
 Nodes now report such a share with `NoneInMemory`.
 
+I also took it that the ledger's own check of its log against its folder made a note in memory needless. That check goes by the note beside the cluster file. With that folder
+read-only, a test's restart dropped the later founding's memory in silence, so the memory folder has a note too.
+
 ## What is left
 
 - With a read-only folder for the cluster file, a node's first start before its mount is that of an empty node. Its stand-in counts as protecting until the mount covers it.
+- If all nodes then found anew, and their hosts reboot after the mount, that founding is left beneath the mount points and nothing names it. `status` did not say protected.
 - A power cut in the second between a first mount and the copy leaves those steps beneath the mount point.
 - A drain still gives up a released, kept step whose folder is missing from a device that is mounted. Otherwise it could never end after a purge.

@@ -219,7 +219,8 @@ Status FolderWatch::Finish() {
   if (prepared_->flash.way == Way::kStay || !flash_ || flash_->IsAtItsPath()) return {};
   const std::vector<DataFolder> found = record.FindFlash(paths_.flash_place);
   if (found.empty()) return {};
-  return CopySpillFiles(flash_->Reach(), found.front().path);
+  const DataFolder same{record.flash_folder};
+  return CopySpillFiles(flash_->Reach(), same.Exists() ? same.path : found.front().path);
 }
 
 }  // namespace sluice::launch

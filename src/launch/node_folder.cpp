@@ -41,6 +41,7 @@ namespace fs = std::filesystem;
 constexpr const char* kRecordName = "node.json";
 constexpr const char* kArrivalName = "arrival.json";
 constexpr const char* kForwardingName = "forwarding.json";
+constexpr const char* kMemoryNoteName = "note.json";
 constexpr const char* kLockName = "node.lock";
 constexpr std::string_view kNodePrefix = "node-";
 
@@ -160,6 +161,16 @@ void WriteRecordNote(const NodeRecord& record) {
 std::optional<NodeRecord> ReadRecordNote(const fs::path& cluster_file, NodeId node) {
   const auto note = ReadRecordFile(RecordNoteFor(cluster_file, node));
   return note ? std::optional(*note) : std::nullopt;
+}
+
+void WriteMemoryNote(const NodeRecord& record) {
+  if (!io::IsOwn(record.memory_folder)) return;
+  std::ignore = WriteRecordFile(fs::path(record.memory_folder) / kMemoryNoteName, record);
+}
+
+std::optional<NodeRecord> ReadMemoryNote(const fs::path& memory_folder) {
+  const auto note = ReadRecordFile(memory_folder / kMemoryNoteName);
+  return note && io::IsOwn(memory_folder) ? std::optional(*note) : std::nullopt;
 }
 
 NodeFolder NodeFolder::In(const fs::path& cluster_folder, NodeId node) {

@@ -70,6 +70,10 @@ void WriteRecordNote(const NodeRecord& record);
 [[nodiscard]] std::optional<NodeRecord> ReadRecordNote(const std::filesystem::path& cluster_file,
                                                        NodeId node);
 
+// It keeps another in its memory folder, which says what founding that is of.
+void WriteMemoryNote(const NodeRecord& record);
+[[nodiscard]] std::optional<NodeRecord> ReadMemoryNote(const std::filesystem::path& memory_folder);
+
 class NodeFolder {
  public:
   explicit NodeFolder(std::filesystem::path path) : path_(std::move(path)) {}

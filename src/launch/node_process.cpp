@@ -469,6 +469,7 @@ class NodeProcess {
       record_.founded_file = FoundedFile();
     }
     SaveOrWarn();
+    WriteMemoryNote(record_);
     DataFolder{record_.flash_folder}.NoteFounding(founding);
     if (wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
     std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);

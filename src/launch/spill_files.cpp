@@ -45,13 +45,20 @@ Status CopySpillFile(const fs::path& file, const fs::path& as) {
   return Sync(draft).and_then([&] { return RenameSpillFile(draft, as); });
 }
 
-// A file whose name is taken comes under another, since either may be the sound one.
-Status BringSpillFiles(const fs::path& from, const fs::path& into, decltype(CopySpillFile) bring) {
+enum class Original : bool { kGoes, kStays };
+
+// Files that share a name with a mark are copies of one, as when a device is mounted anew. Any other
+// whose name is taken comes under a new one, and so does one that is to go, as it may be the sound one.
+Status BringSpillFiles(const fs::path& from, const fs::path& into, Original original) {
+  const bool beside = original == Original::kGoes && from.parent_path() == into.parent_path();
+  const auto bring = beside ? RenameSpillFile : CopySpillFile;
   std::error_code error;
   for (SegmentName name : SegmentsIn(from, error)) {
     const fs::path file = from / name.ToString();
     std::error_code absent;
-    if (fs::exists(into / name.ToString(), absent)) name.mark = RandomId();
+    const bool taken = fs::exists(into / name.ToString(), absent);
+    if (taken && name.mark != 0 && original == Original::kStays) continue;
+    if (taken) name.mark = RandomId();
     if (Status brought = bring(file, into / name.ToString()); !brought) return brought;
   }
   if (error) return Fail(wire::FileError("list", from, error.value()));
@@ -61,12 +68,11 @@ Status BringSpillFiles(const fs::path& from, const fs::path& into, decltype(Copy
 }  // namespace
 
 Status MoveSpillFiles(const fs::path& from, const fs::path& into) {
-  const bool beside = from.parent_path() == into.parent_path();
-  return BringSpillFiles(from, into, beside ? RenameSpillFile : CopySpillFile);
+  return BringSpillFiles(from, into, Original::kGoes);
 }
 
 Status CopySpillFiles(const fs::path& from, const fs::path& into) {
-  return BringSpillFiles(from, into, CopySpillFile);
+  return BringSpillFiles(from, into, Original::kStays);
 }
 
 std::size_t CountSpillFiles(const fs::path& folder) {

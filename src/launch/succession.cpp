@@ -107,11 +107,20 @@ class Succession {
 
   // The node may have run from another folder since this record was written.
   Status CheckAgainstNotes() {
-    NodeRecord last = NoteOf(options_, *cluster_).value_or(NodeRecord{});
-    last.founding = wire::ReadFounding(record_.founded_file, record_.cluster_id);
-    return (Careful() ? folder_.CheckFounding(record_, last) : Status()).map([&] {
-      folder_.CatchUp(record_, last);
-    });
+    NodeRecord beside = NoteOf(options_, *cluster_).value_or(NodeRecord{});
+    beside.founding = wire::ReadFounding(record_.founded_file, record_.cluster_id);
+    const NodeRecord in_memory = ReadMemoryNote(record_.memory_folder).value_or(NodeRecord{});
+    const auto follow = [&](const NodeRecord& note, const auto& give_up) {
+      Status related = folder_.CheckFounding(record_, note);
+      if (related) folder_.CatchUp(record_, note);
+      return related || Careful() ? related : give_up();
+    };
+    return follow(in_memory, [&] { return DataFolder{record_.memory_folder}.Remove(); })
+        .and_then([&] {
+          return follow(beside, [&] {
+            return wire::WriteFounding(record_.founded_file, record_.cluster_id, record_.founding);
+          });
+        });
   }
 
   // Otherwise this may be another job, which has only been given the same name.

@@ -92,7 +92,10 @@ class Hosts:
                 for node in status["nodes"]
                 if str(self.mount_point(node["id"])) in node["folder_trouble"]
             ]
-            return bool(status["quorum"]) and troubled == sorted(hosts)
+            if status["quorum"]:
+                return troubled == sorted(hosts)
+            awaited = [host for host in hosts if str(self.mount_point(host)) in status["awaiting"]]
+            return len(awaited) == len(hosts) > 1  # More than the parity covers.
 
         return self.cluster.await_status(names)
 

@@ -36,10 +36,35 @@ def test_late_state_mount_overwrites_flash(lab: Lab, late: tuple[int, ...], note
 
     hosts.cluster.kill(*late, how=signal.SIGTERM)
     if founded_anew:
-        hosts.power_off(*late)  # Their memory is of the other founding.
-    hosts.boot(*late)
+        hosts.start(*late)
+        expect(eventually(lambda: not hosts.cluster.running()), "its memory was given up")
+    hosts.start(*late, discard=founded_anew)
     expect(hosts.await_protected()["founding"] == founding, "it is another founding")
     expect(hosts.gives(safe), "a step is gone")
+
+
+def test_a_state_mount_that_comes_while_nodes_are_stopped(lab: Lab) -> None:
+    hosts, safe = with_backlog(lab, "state")
+    hosts.power_off(*hosts.all)
+    hosts.start(*hosts.all)
+    expect(hosts.look(safe[0], wait=8) == TRY_AGAIN, "it went on without the devices")
+    hosts.cluster.kill(*hosts.all, how=signal.SIGTERM)
+    hosts.boot(*hosts.all)
+    expect(hosts.gives(safe), "a step is gone")
+
+
+def test_folders_of_an_earlier_release_are_joined_whole(lab: Lab) -> None:
+    """Each counted its files from 1, and gave them no mark, so some have the same name."""
+    hosts, safe = with_backlog(lab, "flash")
+    hosts.power_off(*hosts.all)
+    for folder in [*lab.folder.glob("device-*/sluice/*")]:
+        other = folder.with_name(folder.name.rsplit("-", 1)[0] + "-flash")
+        other.mkdir(mode=0o700)
+        for place, file in enumerate(sorted(folder.iterdir())):
+            file.rename((folder, other)[place % 2] / f"segment-{place // 2 + 1}-1000")
+    hosts.boot(*hosts.all)
+    expect(hosts.gives(safe), "a step is gone")
+    expect(len(list(lab.folder.glob("device-*/sluice/*"))) == 3, "a folder was left")
 
 
 @pytest.mark.parametrize("late", [False, True])
@@ -140,6 +165,8 @@ def test_a_folder_of_another_founding_than_its_note_is_refused(lab: Lab) -> None
     expect(eventually(lambda: not cluster.running()), "it went on")
     for host in hosts.all:
         expect(later in cluster.log_file(host).read_text(), "it does not say why")
+    hosts.start(*hosts.all, discard=True)
+    expect(hosts.await_protected()["founding"] != later, "--discard does not choose the folder")
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
