@@ -64,6 +64,9 @@ Nodes now report such a share with `NoneInMemory`.
 I also took it that the ledger's own check of its log against its folder made a note in memory needless. That check goes by the note beside the cluster file. With that folder
 read-only, a test's restart dropped the later founding's memory in silence, so the memory folder has a note too.
 
+The first version never counted a node whose flash path led nowhere. A failed device looks like that too, so `test_failed_flash_never_repaired` found that a cluster
+stayed unprotected after it had repaired around one. If no mount has changed, the node now counts again once the ledger has nothing on its flash.
+
 ## What is left
 
 - With a read-only folder for the cluster file, a node's first start before its mount is that of an empty node. Its stand-in counts as protecting until the mount covers it.

@@ -43,8 +43,7 @@ Status FolderWatch::Start() {
   if (!paths_.flash_place.empty() && DataFolder{record.flash_folder}.Exists()) {
     if (Status held = HoldFlash(record); !held) return held;
   }
-  const Sight first = Look(record);
-  trouble_ = first.state.trouble.empty() ? first.flash.trouble : first.state.trouble;
+  trouble_ = Look(record).Trouble();
   return io::Thread::Start([this] { Run(); }).map([&](io::Thread thread) {
     thread_ = std::move(thread);
   });
@@ -57,7 +56,7 @@ Status FolderWatch::HoldFlash(const NodeRecord& record) {
   });
 }
 
-std::string FolderWatch::Trouble() const {
+node::FolderTrouble FolderWatch::Trouble() const {
   const std::scoped_lock lock(mutex_);
   return trouble_;
 }
@@ -82,8 +81,8 @@ void FolderWatch::Run() {
     const Status ready =
         due ? CheckMayRestart(record).and_then([&] { return Prepare(sight, record); }) : Status();
     lock.lock();
-    trouble_ = sight.state.trouble.empty() ? sight.flash.trouble : sight.state.trouble;
-    if (!ready) trouble_ += fmt::format(". It cannot go on there: {}", ready.error().message);
+    trouble_ = sight.Trouble();
+    if (!ready) trouble_.cause += fmt::format(". It cannot go on there: {}", ready.error().message);
     if (due && ready) prepared_ = sight;
   }
 }
@@ -156,7 +155,8 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
   Finding finding;
   if (!there && !deleted) {
     const bool vacant = !flash_ || flash_->PathHasChangedMounts();
-    finding = {LeadsElsewhere(home.path), vacant ? Way::kMoveIn : Way::kStay};
+    finding = {LeadsElsewhere(home.path), vacant ? Way::kMoveIn : Way::kStay,
+               flash_ && flash_->PathIsOnItsMount()};
   } else if (!record.missing_flash.empty()) {
     finding.trouble = fmt::format(
         "{} is missing, and steps may need it: put it back, or restart the node with the "

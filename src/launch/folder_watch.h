@@ -15,6 +15,7 @@
 #include "io/threads.h"
 #include "launch/mounts.h"
 #include "launch/node_folder.h"
+#include "node/node.h"
 
 namespace sluice::launch {
 
@@ -36,8 +37,8 @@ class FolderWatch {
   ~FolderWatch() { Stop(); }
 
   [[nodiscard]] Status Start();
-  // These two are for any thread. The first is empty while all is well.
-  [[nodiscard]] std::string Trouble() const;
+  // These two are for any thread.
+  [[nodiscard]] node::FolderTrouble Trouble() const;
   [[nodiscard]] bool WantsRestart() const;
   void Stop();
   // After Stop, if the node is to keep its data. Copies spill files that only this process can
@@ -53,6 +54,7 @@ class FolderWatch {
   struct Finding {
     std::string trouble{};
     Way way = Way::kStay;
+    bool is_bad_flash = false;  // As in FolderTrouble.
     bool operator==(const Finding&) const = default;
   };
   struct Sight {
@@ -63,6 +65,10 @@ class FolderWatch {
 
     [[nodiscard]] bool CallsForRestart() const {
       return state.way != Way::kStay || flash.way != Way::kStay;
+    }
+    [[nodiscard]] node::FolderTrouble Trouble() const {
+      const Finding& worst = state.trouble.empty() ? flash : state;
+      return {worst.trouble, worst.is_bad_flash};
     }
     bool operator==(const Sight&) const = default;
   };
@@ -88,7 +94,7 @@ class FolderWatch {
   mutable std::mutex mutex_;
   std::condition_variable woken_;
   bool stopping_ = false;
-  std::string trouble_;
+  node::FolderTrouble trouble_;
   std::optional<Sight> prepared_;
   io::Thread thread_;
 };

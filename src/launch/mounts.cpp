@@ -37,27 +37,27 @@ std::map<std::string, std::string> MountPointsById() {
   return points;
 }
 
-// Empty if it has been unmounted.
-std::string MountPointUnder(const io::Descriptor& open) {
+std::string MountIdOf(const io::Descriptor& open) {
   std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", open.get()));
   std::string word;
   while (facts >> word && word != "mnt_id:") {
   }
   facts >> word;
-  return MountPointsById()[word];
+  return word;
 }
 
 io::Descriptor PointAt(const fs::path& path) {
   return io::Descriptor(::open(path.c_str(), O_PATH | O_CLOEXEC));
 }
 
+std::string MountIdOf(const fs::path& path) {
+  const io::Descriptor found = PointAt(path);
+  return found || !path.has_relative_path() ? MountIdOf(found) : MountIdOf(path.parent_path());
+}
+
 }  // namespace
 
-std::string MountPointOf(const fs::path& path) {
-  const io::Descriptor found = PointAt(path);
-  return found || !path.has_relative_path() ? MountPointUnder(found)
-                                            : MountPointOf(path.parent_path());
-}
+std::string MountPointOf(const fs::path& path) { return MountPointsById()[MountIdOf(path)]; }
 
 bool IsMounted(const std::string& mount_point) {
   const auto points = MountPointsById();
@@ -71,8 +71,10 @@ bool HeldFolder::IsAtItsPath() const { return io::LeadsTo(path_, folder_); }
 bool HeldFolder::WasDeleted() const { return io::WasDeleted(folder_); }
 
 bool HeldFolder::PathHasChangedMounts() const {
-  return MountPointOf(path_) != MountPointUnder(folder_);
+  return MountPointOf(path_) != MountPointsById()[MountIdOf(folder_)];
 }
+
+bool HeldFolder::PathIsOnItsMount() const { return MountIdOf(path_) == MountIdOf(folder_); }
 
 fs::path HeldFolder::Reach() const { return fmt::format("/proc/self/fd/{}/.", folder_.get()); }
 

@@ -23,6 +23,8 @@ class HeldFolder {
   [[nodiscard]] bool WasDeleted() const;
   // Whether the path now has another mount point, or this one's device has been unmounted.
   [[nodiscard]] bool PathHasChangedMounts() const;
+  // False also if another file system covers it on the same mount point.
+  [[nodiscard]] bool PathIsOnItsMount() const;
   // Leads to it wherever it is, within this process.
   [[nodiscard]] std::filesystem::path Reach() const;
 

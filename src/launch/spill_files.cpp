@@ -47,8 +47,9 @@ Status CopySpillFile(const fs::path& file, const fs::path& as) {
 
 enum class Original : bool { kGoes, kStays };
 
-// Files that share a name with a mark are copies of one, as when a device is mounted anew. Any other
-// whose name is taken comes under a new one, and so does one that is to go, as it may be the sound one.
+// Files that share a name with a mark are copies of one, as when a device is mounted anew. Any
+// other whose name is taken comes under a new one, and so does one that is to go, as it may be the
+// sound one.
 Status BringSpillFiles(const fs::path& from, const fs::path& into, Original original) {
   const bool beside = original == Original::kGoes && from.parent_path() == into.parent_path();
   const auto bring = beside ? RenameSpillFile : CopySpillFile;

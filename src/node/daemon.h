@@ -49,7 +49,7 @@ class Daemon {
     // See NodeIo for these three.
     std::function<void(FoundingId)> on_founded;
     std::function<void()> on_flash_given_up;
-    std::function<std::string()> folder_trouble;
+    std::function<FolderTrouble()> folder_trouble;
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.
   };
 

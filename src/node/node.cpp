@@ -5,6 +5,7 @@
 
 #include "core/ledger.h"
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "core/steps/views.h"
 #include "migration/migration.h"
 #include "node/gateway/control_port.h"
@@ -269,6 +270,15 @@ class StagingNode final : public Node {
     if (io_.on_founded) io_.disk_loop->Post(std::bind_front(io_.on_founded, founding));
   }
 
+  [[nodiscard]] std::string TroubleToReport() const {
+    const FolderTrouble trouble = io_.folder_trouble();
+    const auto counts_on_it = [this](const auto& entry) {
+      return core::OnFlash(entry.second, self_.id()) > 0;
+    };
+    const bool over = trouble.is_bad_flash && std::ranges::none_of(state().buffers, counts_on_it);
+    return over ? "" : trouble.cause;
+  }
+
   wire::Report ReportFor(const wire::Probe& probe) {
     if (!replica_checker_.differs()) keeper_.Audit();
     const bool sound = !replica_checker_.differs() && keeper_.Sound();
@@ -279,7 +289,7 @@ class StagingNode final : public Node {
     report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
     report.as_of = state().index;
     report.missing = Lacking().Nodes();
-    report.folder_trouble = io_.folder_trouble();
+    report.folder_trouble = TroubleToReport();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;
@@ -343,7 +353,7 @@ class StagingNode final : public Node {
   }
 
   void TendFolders(Instant now) {
-    if (const std::string trouble = io_.folder_trouble(); trouble.empty()) {
+    if (const std::string trouble = io_.folder_trouble().cause; trouble.empty()) {
       folder_warnings_.Reset();
     } else if (folder_warnings_.Due(now, kWarningPeriod)) {
       spdlog::error("{}", trouble);

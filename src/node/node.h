@@ -50,6 +50,13 @@ struct NodeConfig {
   bool some_flash_is_missing = false;
 };
 
+// Why a node's paths do not lead to its folders, so that it protects nothing.
+struct FolderTrouble {
+  std::string cause{};  // Empty if they do.
+  // No mount has changed, so its flash may have failed. That ends once no step counts on it.
+  bool is_bad_flash = false;
+};
+
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
 struct NodeIo {
   io::Loop* control = nullptr;
@@ -71,8 +78,7 @@ struct NodeIo {
   std::function<void(FoundingId)> on_founded;
   // Called on the disk's loop, once no step needs the flash that was missing at the start.
   std::function<void()> on_flash_given_up;
-  // Why its paths do not lead to its folders, so that it protects nothing. Empty if they do.
-  std::function<std::string()> folder_trouble = [] { return std::string(); };
+  std::function<FolderTrouble()> folder_trouble = [] { return FolderTrouble(); };
 };
 
 class Node {
