@@ -24,6 +24,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   void Start(std::uint32_t nodes, const Nodes& hung = {}) {
     Plan plan = PlanFor(nodes, 0);
     plan.flash_bytes = 8 * kMiB;
+    plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
     user_.reset();
     users_.emplace(GetParam(), std::move(plan), 0s);
@@ -184,6 +185,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   User::WriterPtr writer_;
   std::vector<ConsumerGroup> groups_{{"g", 1}};
   std::uint32_t parity_ = 1;
+  std::uint32_t data_fragments_ = 8;  // At most.
   std::uint64_t values_ = 0;
   std::uint64_t attempt_ = 0;
 };

@@ -44,9 +44,30 @@ class DurableTest : public Backlog {
     }
     return true;
   }
+
+  // No flash ever has node 7's fragments, and later that of nodes 4 to 6 is full too.
+  void StartWithFullDevices() {
+    data_fragments_ = 2;  // So that any of several nodes may adopt a fragment.
+    Start(8);
+    values_ = 4'000;  // Two stripes, so that a node has few fragments of a step.
+    FillFlash(7);
+    for (Step step = 0; step < 400 && Put(step, 10s); ++step) world().RunFor(20ms);
+    world().RunFor(2s);
+    for (const NodeId node : {4, 5, 6}) FillFlash(node);
+  }
+  bool CallsAStepWholeWronglyWithin(Duration duration) {
+    const auto wrong = [&](const core::Buffer& buffer) {
+      return buffer.flash.was_whole() && !AllOnFlash(buffer);
+    };
+    for (; duration > 0s; duration -= 500ms) {
+      world().RunFor(500ms);
+      if (std::ranges::any_of(std::views::values(StateOf(0).buffers), wrong)) return true;
+    }
+    return false;
+  }
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DurableTest, testing::Range<std::uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, DurableTest, testing::Range<std::uint64_t>(1, 9));
 
 TEST_P(DurableTest, AStepThatLeavesMemoryBesideAFullDeviceIsNotUntilThatHasWrittenIt) {
   const NodeId full = StartAndFindHolder(6);
@@ -63,7 +84,7 @@ TEST_P(DurableTest, AStepThatLeavesMemoryBesideAFullDeviceIsNotUntilThatHasWritt
   const Steps durable = DurableSteps();
   EXPECT_TRUE(std::ranges::includes(durable, early));
   CutPower(All());
-  machine(GetParam()).disk = cluster().BlankDisk();
+  machine(GetParam() % 6).disk = cluster().BlankDisk();
   PowerUp();
   for (const Step step : durable) EXPECT_TRUE(Ok(Read(step))) << step;
 }
@@ -86,6 +107,27 @@ TEST_P(DurableTest, AStepIsNotWhileANodeWritesALostCopyAgain) {
   }
   world().RunFor(5s);
   EXPECT_TRUE(std::ranges::includes(DurableSteps(), durable));
+}
+
+// A share's evicted bytes pass to whichever of its fragments moves last, which may be an adopted one
+// that no flash has ever had.
+TEST_P(DurableTest, AStepHasNotBeenOnFlashBecauseAnAdopterDiesToo) {
+  StartWithFullDevices();
+  for (const NodeId node : {7, 6}) {
+    machine(node).process->Pause();
+    ASSERT_FALSE(CallsAStepWholeWronglyWithin(10s));
+  }
+}
+
+// They stay behind likewise, when another fragment is taken back.
+TEST_P(DurableTest, AStepHasNotBeenOnFlashBecauseANodeTakesItsPartBack) {
+  StartWithFullDevices();
+  for (const NodeId node : {3, 7}) {
+    machine(node).process->Pause();
+    ASSERT_FALSE(CallsAStepWholeWronglyWithin(10s));
+  }
+  machine(3).process->Resume();
+  ASSERT_FALSE(CallsAStepWholeWronglyWithin(10s));
 }
 
 }  // namespace
