@@ -13,15 +13,20 @@ constexpr Duration kMissedAfter = kLongestLeaseGap * 3 / 2;
 
 }  // namespace
 
+// An answer only halts the wait for a turn. If it began the wait anew, a client that met a working
+// gateway now and then might never have one.
 void VoterCalls::NoteGatewaysAnswer(const wire::Pong& pong) {
   Learn(pong);
   until_missed_ = pong.healthy ? kMissedAfter + std::clamp<Timeout>(pong.slack, 0ms, 1min) : 0ms;
-  if (pong.healthy) until_turn_ = lifeline_.spread * (loop_.Random() % 1024) / 1024;
+  if (pong.healthy) until_turn_ = std::min<Duration>(until_turn_, lifeline_.spread);
 }
 
 void VoterCalls::Learn(const wire::Pong& pong) {
   if (!pong.healthy && !lifeline_.voters.empty()) return;
-  lifeline_ = {pong.lifeline.voters, std::clamp<Timeout>(pong.lifeline.spread, 0ms, 1h)};
+  lifeline_.voters = pong.lifeline.voters;
+  const Timeout spread = std::clamp<Timeout>(pong.lifeline.spread, 0ms, 1h);
+  if (std::exchange(lifeline_.spread, spread) == spread) return;
+  until_turn_ = Duration(spread) * (loop_.Random() % 1024) / 1024;
 }
 
 bool VoterCalls::Due(Duration awake) {
