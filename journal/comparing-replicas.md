@@ -37,7 +37,33 @@ over 100 µs, so it was not timed in place.
 
 While it reloads it may still send its state to a node that is catching up. That node's join causes another comparison.
 
-**A tie can go to the damaged replica.** A model tried it in the simulator, by changing one replica's state while another node was down. With
-3 nodes the damaged state replaced the sound one in 3 of 6 placements, and with 4 or 6 nodes in none of 42. Two replicas alone cannot show which of them is right. Leaving
-a tie unjudged would stop the cluster until the third is back, and that one may take its state from either. It was not built. No signal, partition or fault of a disk
-is known to damage a replica so, and it has not been shown on real processes.
+## Ties
+
+With one of three voters down, a tie went to the first hash in the log, and a damaged state [replaced the sound one](bugs/k05_tie_goes_to_damaged_replica.md) in 3 of 6 placements. Now nobody answers during a tie.
+
+1. Each voter reads its copy on disk, which is a checksummed snapshot and the entries since, and applies the feed's newer entries. That undoes any damage since the snapshot. It takes memory for a second ledger meanwhile.
+2. If the snapshot has the damage too, they still differ, and wait for a third voter.
+3. A third that had to take a snapshot from one of them only repeats its word, so its vote says that it is a copy, and counts for nothing.
+4. Then only an operator knows which host's memory failed. Once that node is stopped and declared dead, the other's state stands.
+
+| Option | Why not |
+|---|---|
+| Keep the last snapshot that all agreed on, so that step 1 always decides | Every node would hold two more snapshots, for a fault that has never been seen |
+| Hand out no snapshot during a tie | The third could then never get its vote back |
+| End the tie by restarting the node that is trusted | A restart may take the other's snapshot |
+
+In step 4, a crash of the sound node for 5 s looks like the operator's word. And a third that copies a state, and is then restarted, takes that for its own. Each needs a flipped bit, a voter down, a snapshot written within
+about a second of the flip, a third too far behind for the feed, and then that further fault.
+
+## Why wrong answers from bad memory cannot be ended
+
+A model wrote this argument, and nobody has checked it yet.
+
+1. An answer is right if every bit on its way was. That way ends in places that have only one copy: the gateway's reply before it is sent, and the client's plan after it is decoded. A command likewise has one copy until its entry is
+   checksummed, and damage there reaches every replica alike.
+2. A check reads its input at one time, and the user reads it at a later one. A bit can flip in between, so any further check leaves a last stretch that is unchecked.
+3. The second in which a damaged replica answers could be closed by asking two nodes for every answer and comparing them. That doubles the gateways' work, needs both at one index, and gives no answer while either is slow. By 1 and 2
+   it would shorten the exposure, and not end it. It was not built.
+4. The bytes of a step are different, since the producer's checksums travel with them to the reader. But a damaged record can still name the wrong place for right bytes.
+
+So Sluice relies on memory that corrects its errors, as the model does. Comparing replicas keeps a fault from spreading or lasting.

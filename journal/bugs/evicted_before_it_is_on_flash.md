@@ -1,13 +1,13 @@
 # evicted_before_it_is_on_flash
 
-**Found by** a model, testing the store. It is open.
+**Found by** a model, testing the store.
 
-**How it shows.** Two of six nodes' flash was full. Complete steps left the other four nodes' memory, though those two had written nothing of them. The manual of
+**How it showed.** Two of six nodes' flash was full. Complete steps left the other four nodes' memory, though those two had written nothing of them. The manual of
 0.2.0 said that a complete step never leaves memory before it is on flash.
 
 **Cause.** Eviction prefers steps that every node has copied, but takes any of which some node has.
 
-**Why it is open.** The first of these was built and run, and the others were weighed by reading the code.
+**Holding eviction back is no fix.** The first of these was built and run, and the others were weighed by reading the code.
 
 | Option | Outcome |
 |---|---|
@@ -19,6 +19,9 @@
 So with one full device, a step can be on every node's flash before it leaves memory, or puts can go on, but not both.
 
 The eviction loses nothing. A node gives up only what its own flash has synced, so every fragment is still held, and a step that is partly on flash would not have
-outlived a reboot in memory either. What misleads is to take "has left memory" for "is on flash". A step's bytes on flash in `status` are exact.
+outlived a reboot in memory either. What misleads is to take "has left memory" for "is on flash".
 
-**Test.** `test_evicted_before_it_is_on_flash`, which is expected to fail.
+**Fix.** Status [says whether each step is `durable`](../durability.md), and the manual promises a reboot's survival by that flag alone. Eviction is as it was.
+
+**Tests.** `test_evicted_before_it_is_on_flash` asked that no step leave memory early, which is no longer the aim. It now asks that some do, that none of those is durable, that they become so when the devices have room, and that they then outlast
+a reboot. `DurableTest` does the same in the simulator.

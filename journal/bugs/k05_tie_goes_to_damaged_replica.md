@@ -1,13 +1,15 @@
 # k05_tie_goes_to_damaged_replica
 
-**Open. No fix was built.**
-
 **Found by** a model, reading [how replicas are compared](../comparing-replicas.md).
 
-**How it shows.** Only in the simulator, where a test changes one replica's memory while the third voter is down. No signal, partition or fault of a disk is known to do that.
+**How it showed.** Only in the simulator, where a test changes one replica's memory while the third voter is down. The damaged state replaced the sound one. No signal, partition or fault of a disk is known to do that.
 
-**Cause.** Two hashes differ, and the tie goes to the first in the log. Two replicas alone cannot show which is right.
+**Cause.** Two hashes differed, and the tie went to the first in the log.
 
-**What a fix needs.** A third opinion. Each could replay its copy on disk, which helps unless that was written after the damage.
+**Fix.** Both stop answering and replay their copies on disk. If they still differ, they [wait for a third](../comparing-replicas.md#ties) that has not copied either.
 
-**Test.** `Referee.ATieDoesNotGoToTheDamagedReplica`, which expects its last check to fail.
+My first version let an outvoted replica vote as a witness until it had reloaded, which began a new tie in 3 of 6 placements.
+
+**Tests.** The three of `Tie`, in six placements each.
+
+**What is left.** A damaged replica answers until the next comparison. That [cannot be ended](../comparing-replicas.md#why-wrong-answers-from-bad-memory-cannot-be-ended), and is one of the manual's limits.

@@ -1,0 +1,58 @@
+# Renewing a lease through the voters
+
+**Problem.** A lease was renewed only through one gateway. A client whose gateway fell silent tried others in turn, and waited longer for each, so every lease gained 4 s
+while a node was silent. That was both too much and too little. A dead producer was [reported 4 s late](bugs/k23_silent_node_delays_loss.md), and with 7 of 12 nodes paused, 1 to 3 of 200
+running ranks were [called lost](bugs/live_rank_blamed_among_paused_nodes.md).
+
+**Rule.** A rank is blamed only if it had a working way to be heard.
+
+**Choice.** When its gateway misses an answer, or says that it has no leader, a client sends its renewal to all voters at once. The leader is one of them. The fixed gain fell from 4 s to 0.5 s,
+and the leader no longer tracks which node renewed which lease, or which nodes are shunned.
+
+## What it costs with many ranks
+
+One dead gateway is harmless. The danger is a fault that strands most clients together, such as a lost switch or a time with no leader. 131,072 clients that each dialled five voters twice a second would keep
+those from electing anyone. So the leader tells clients a **spread** of 0.2 ms for each client that it knows. A client calls at a random moment within it, and no more often, which holds a voter
+to about 5,000 calls a second. While any node is silent or dead, leases last that much longer.
+
+| Clients | Spread | With a node silent, a dead rank is lost after the fill timeout, or at least |
+|---|---|---|
+| 200, on 12 nodes | 0.04 s | 2.6 s. It was up to 6 s |
+| 4,608, on 64 nodes | 0.9 s | 3.5 s. It was up to 6.2 s |
+| 131,072, on 1,000 nodes | 26 s | 31 s. It was up to 9 s |
+
+Those are arithmetic. The last row is the price: such a job hears `producer_lost` no sooner than with the default fill timeout of 30 s. A step that lacks the rank still turns `incomplete` at its own fill timeout.
+
+`VoterCalls.NeverSwampTheVoters` counts the messages from all ranks to the busiest voter, in its busiest second. These ran in the simulator on 64 nodes, with `RANKS` and `NODES` set. A call is about three messages.
+
+| Ranks | No fault | One gateway is silent | Only the voters run |
+|---|---|---|---|
+| 2,000 | 4 | 7 | 10,288 |
+| 8,000 | 16 | 23 | 17,162 |
+MEASURED
+| 131,072 | 284 | 386 | Not finished |
+
+A silent gateway costs the voters next to nothing, since its 2,200 clients have found another before their turns come. The last run was stopped after 36 minutes and 37 GB, probably because the fake network keeps a
+record of every connection. It ran before the last two corrections below, which do not touch its first two columns. The simulator charges nothing for a handshake, so what 5,000 calls a second cost a real voter was not measured.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Always renew through two nodes | No. It doubles every client's connections, and two silent nodes bring the fault back |
+| Call the voters with no spread | Not built. See above |
+| Keep the connections to the voters open | Not built. A voter has places for some thousands of clients |
+| Call only when the lease is about to lapse | Not built. A client does not know a fill timeout that another rank has just declared, and all would still call together in a long outage |
+| Call some nodes at random | Not built. It spreads the load, but promises nothing |
+| A gain of 0.75 s | Built. Two tests that want a dead rank within 3 s failed, and the real fault was the next section's first |
+
+## What the first version got wrong
+
+I assumed that a gateway which calls itself healthy passes renewals on. The staged tests showed otherwise.
+
+| Case | Cause | Correction |
+|---|---|---|
+| Non-voters that hear the leader, but cannot reach it. Ranks were blamed in 5 seeds of 5 | A node guessed that it was unheard from getting two summonses in a row | The leader's pulse lists the nodes that it does not hear |
+| 6,000 ranks, and only the voters run | A gateway's heartbeats went up through silent relays, and its answer to a summons had only the last 100 ms of renewals | That answer repeats the renewals of all its present clients |
+| A leader that restarts every 2 s | The 0.5 s were added to each new leader's wait too, so a dead rank was reported 0.2 s past its bound | A new leader waits only the lease and the spread |
+| 16,384 ranks, and only the voters run | A client that briefly met a gateway drew a new turn | An answer only halts its wait |
