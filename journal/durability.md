@@ -36,4 +36,4 @@ A ledger of 0.3.0 has only the sums, so its conversion starts from those. A node
 
 ## Pinning the seeds
 
-`DurableTest` has one test for each way. My first three versions passed with the old inference put back: stripes of 6+1 on eight nodes leave one possible adopter. With 2+1, the old inference fails 1 and 3 of the first 4 seeds.
+`DurableTest` has one test for each way. My first four versions passed with the old inference put back: stripes of 6+1 on eight nodes leave one possible adopter. With 2+1, the old inference fails 1 and 3 of the first 4 seeds.

@@ -6,10 +6,10 @@ These seeds fail at d29dff0, or did shortly before. Replay one with `sluice_sim 
 
 | Seed | What fails | What is known |
 |---|---|---|
-| 13135 | A node stays `recovering`, so the cluster is never protected | It follows a flash that fails for long, full disks, and reboots of all hosts in a row |
+| 13135 | A node stays `recovering`, so the cluster is never protected | The simulator's own fault, since mended: its time limit ran during power cuts, and it printed an old status |
 | 52608 | A repair is stuck, though a node has room | A node was lost during a drain, and the folders of the ledger's copies were failing |
 | 5036510 | A drain is stuck while flash is full | Perhaps the files take room that the ledger does not count |
-| 5043206, 5118276 | A step "was on flash", and is on none | `reached_flash` was set falsely. No copy was deleted |
+| 5043206, 5118276 | A step "was on flash", and is on none | `reached_flash` was set falsely. No copy was deleted. [Since fixed](durability.md) |
 | 307964 | Past the parity, a put with index lists never ends within its 500 ms | Nothing more |
 
 A directed trial also blamed a live rank in 7 of 150 seeds, when 7 or 8 of 12 nodes were paused for 9 s under a fill timeout of 2 s.

@@ -5,6 +5,8 @@
 **Choice.** That run was the check's mistake. But reading the lease's path showed three real ways to blame a live client, and the leader now
 counts only silence that it could have heard through.
 
+The first of the three fixes has since given way to [renewing through the voters](renewing-through-voters.md).
+
 ## The run
 
 The producer's last line is 3.22 s before the reader's `producer_lost`, and its lease was 3 s. That line is where the recorder may kill itself. The supervisor,

@@ -53,6 +53,6 @@ I assumed that a gateway which calls itself healthy passes renewals on. The stag
 | Case | Cause | Correction |
 |---|---|---|
 | Non-voters that hear the leader, but cannot reach it. Ranks were blamed in 5 seeds of 5 | A node guessed that it was unheard from getting two summonses in a row | The leader's pulse lists the nodes that it does not hear |
-| 6,000 ranks, and only the voters run | A gateway's heartbeats went up through silent relays, and its answer to a summons had only the last 100 ms of renewals | That answer repeats the renewals of all its present clients |
+| 6,000 ranks, and only the voters run | By reading: a gateway's heartbeats went up through silent relays, and its answer to a summons had only the last 100 ms of renewals | That answer repeats the renewals of all its present clients |
 | A leader that restarts every 2 s | The 0.5 s were added to each new leader's wait too, so a dead rank was reported 0.2 s past its bound | A new leader waits only the lease and the spread |
 | 16,384 ranks, and only the voters run | A client that briefly met a gateway drew a new turn | An answer only halts its wait |

@@ -78,6 +78,17 @@ void ExpectSameGroup(const core::Group& group, const v2::Group& old) {
   }
 }
 
+void ExpectSameStage(const core::FlashRecord& flash, const migration::old::core::Buffer& old) {
+  EXPECT_EQ(flash.sent(), old.spill_order != 0);
+  EXPECT_EQ(flash.offered(), old.OfferedForEviction());
+  EXPECT_EQ(flash.was_whole(), old.reached_flash && flash.sent());
+  EXPECT_EQ(flash.needs_left_copies(), old.needs_left_copies);
+  for (const auto& [node, share] : old.shares) {
+    EXPECT_EQ(flash.PartOf(node) == core::PartOnFlash::kSynced,
+              flash.sent() && share.spilled == share.bytes && !old.unsynced.contains(node));
+  }
+}
+
 class EarlierLog : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3));
 
@@ -119,6 +130,7 @@ TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
 TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   namespace v3 = migration::old::core;
   std::size_t steps = 0;
+  std::size_t on_flash = 0;
   std::size_t withheld = 0;
   std::size_t dormant = 0;
   for (const Log& log : Logs(3)) {
@@ -153,6 +165,8 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
       ExpectSame(is.placements, was.placements);
       ExpectSame(is.groups, was.groups);
+      ExpectSameStage(is.flash, was);
+      on_flash += is.flash.sent() ? 1 : 0;
     }
     EXPECT_EQ(state.buffers.size() + withheld - withheld_before, old.state().buffers.size());
     steps += state.buffers.size();
@@ -169,6 +183,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     }
   }
   EXPECT_GT(steps, 50);
+  EXPECT_GT(on_flash, 0);
   EXPECT_GT(withheld, 0);
   EXPECT_GT(dormant, 50);
 }

@@ -109,8 +109,8 @@ TEST_P(DurableTest, AStepIsNotWhileANodeWritesALostCopyAgain) {
   EXPECT_TRUE(std::ranges::includes(DurableSteps(), durable));
 }
 
-// A share's evicted bytes pass to whichever of its fragments moves last, which may be an adopted one
-// that no flash has ever had.
+// A share's evicted bytes pass to whichever of its fragments moves last, which may be an adopted
+// one that no flash has ever had.
 TEST_P(DurableTest, AStepHasNotBeenOnFlashBecauseAnAdopterDiesToo) {
   StartWithFullDevices();
   for (const NodeId node : {7, 6}) {
