@@ -29,10 +29,10 @@ Those are arithmetic. The last row is the price: such a job hears `producer_lost
 |---|---|---|---|
 | 2,000 | 4 | 7 | 10,288 |
 | 8,000 | 16 | 23 | 17,162 |
-MEASURED
+| 16,384 | 42 | 48 | 15,956 |
 | 131,072 | 284 | 386 | Not finished |
 
-A silent gateway costs the voters next to nothing, since its 2,200 clients have found another before their turns come. The last run was stopped after 36 minutes and 37 GB, probably because the fake network keeps a
+The runs of 2,000 and 8,000 came before the last correction below. A silent gateway costs the voters next to nothing, since its clients, 2,200 in the largest run, have found another before their turns come. The last run was stopped after 36 minutes and 37 GB, probably because the fake network keeps a
 record of every connection. It ran before the last two corrections below, which do not touch its first two columns. The simulator charges nothing for a handshake, so what 5,000 calls a second cost a real voter was not measured.
 
 ## Options
@@ -55,4 +55,4 @@ I assumed that a gateway which calls itself healthy passes renewals on. The stag
 | Non-voters that hear the leader, but cannot reach it. Ranks were blamed in 5 seeds of 5 | A node guessed that it was unheard from getting two summonses in a row | The leader's pulse lists the nodes that it does not hear |
 | 6,000 ranks, and only the voters run | By reading: a gateway's heartbeats went up through silent relays, and its answer to a summons had only the last 100 ms of renewals | That answer repeats the renewals of all its present clients |
 | A leader that restarts every 2 s | The 0.5 s were added to each new leader's wait too, so a dead rank was reported 0.2 s past its bound | A new leader waits only the lease and the spread |
-| 16,384 ranks, and only the voters run | A client that briefly met a gateway drew a new turn | An answer only halts its wait |
+| 16,384 ranks, and only the voters run: 2 were blamed, and none after the correction, in one seed | A client that briefly met a gateway drew a new turn | An answer only halts its wait |
