@@ -25,7 +25,7 @@ endef
 # $(call compile_tests,folder,options)
 define compile_tests
 $(call configure,test,$(1),-DBUILD_TESTING=ON $(2))
-cmake --build $(1)
+cmake --build $(1) -- -k 0
 endef
 
 # $(call run_tests,folder)
