@@ -83,7 +83,8 @@ class CourierTest : public testing::Test {
   Peers peers_{self_, state_, [this](wire::PeerMessage message) {
                  proposed_ = std::get<wire::Upward>(std::move(message)).batches;
                }};
-  Replica replica_{self_, unused_, peers_, feed_, {}};
+  Impasse impasse_{self_, state_, peers_};
+  Replica replica_{self_, unused_, peers_, feed_, impasse_, {}};
   Feed feed_{self_, state_, peers_, replica_};
   Uplink uplink_{self_, state_, peers_, feed_};
   Proposer proposer_{self_, state_, uplink_, feed_};

@@ -40,6 +40,7 @@ class ListedStore final : public store::Store {
   void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void HurrySpills(bool /*hurry*/) override {}
+  void GiveUpMissingFlash() override {}
   std::uint64_t LendToLedger(std::uint64_t /*arena_bytes*/,
                              std::uint64_t /*index_bytes*/) override {
     return 0;
@@ -103,7 +104,8 @@ class RestingKeeper : public testing::Test {
   core::Ledger unused_;
   std::vector<wire::PeerMessage> to_self_;
   Peers peers_{self_, state_, [this](auto message) { to_self_.push_back(std::move(message)); }};
-  Replica replica_{self_, unused_, peers_, feed_, {}};
+  Impasse impasse_{self_, state_, peers_};
+  Replica replica_{self_, unused_, peers_, feed_, impasse_, {}};
   Feed feed_{self_, state_, peers_, replica_};
   Uplink uplink_{self_, state_, peers_, feed_};
   Proposer proposer_{self_, state_, uplink_, feed_};
