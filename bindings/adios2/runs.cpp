@@ -74,7 +74,7 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, c
                                          : client.NewAttemptIfRead(stream, run.step, patience);
             }
             const std::uint32_t next = core::AttemptOf(image.epoch) + 1;
-            const core::Rewind own{
+            const wire::Rewind own{
                 .first = run.step, .token = TokenOf(run, next), .spares_steps = true};
             return porter.Rewind(stream, own, patience).map([&] { return next; });
           });
@@ -104,7 +104,7 @@ Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Se
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
-          const core::Rewind own{
+          const wire::Rewind own{
               .first = run.step, .token = TokenOf(run, next.attempt), .keeps_mark = true};
           return client::Porter(client).Rewind(stream, own, patience);
         });

@@ -138,14 +138,14 @@ class StreamImport {
     return true;
   }
 
-  // As in core::ImportStream.
+  // As in wire::ImportStream.
   [[nodiscard]] std::uint64_t Source() const {
     const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
     return saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch);
   }
 
   // The cluster that the record is from has told its consumers, or will.
-  [[nodiscard]] core::ImportStream RecordToImport() const {
+  [[nodiscard]] wire::ImportStream RecordToImport() const {
     core::Stream record = saved_.record;
     // The number of an unfinished step is free here, and the next to have it is not given up.
     core::ForgetGiveUpsIf(record, [&](Step step) {
@@ -216,7 +216,7 @@ class StreamImport {
     if (saved_.record.closed() && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
       const Result<core::Epoch> closed = context_.porter.Import(
-          name_, epoch_.value(), core::CloseImported{std::max(end, saved_.record.End())},
+          name_, epoch_.value(), wire::CloseImported{std::max(end, saved_.record.End())},
           context_.options.patience);
       if (!closed && EndsTheImport(closed.error())) return Fail(closed.error());
       if (!closed) {

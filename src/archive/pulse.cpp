@@ -8,7 +8,7 @@ constexpr Timeout kPeriod = Pulse::kFillTimeout / 10;
 }  // namespace
 
 Pulse::Beat::Beat(Pulse& pulse, const std::string& stream, core::Epoch epoch,
-                  core::ContinueImport command)
+                  wire::ContinueImport command)
     : pulse_(pulse) {
   const std::scoped_lock lock(pulse.mutex_);
   place_ = pulse.signs_.insert(pulse.signs_.end(), {stream, epoch, command});

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/porter.h"
+#include "wire/commands.h"
 
 namespace sluice::archive {
 
@@ -16,7 +17,7 @@ class Pulse {
   struct Sign {
     std::string stream;
     core::Epoch epoch = 0;
-    core::ContinueImport command;
+    wire::ContinueImport command;
   };
 
  public:
@@ -26,7 +27,7 @@ class Pulse {
   // Signs are sent for one step, as long as this lasts.
   class Beat {
    public:
-    Beat(Pulse& pulse, const std::string& stream, core::Epoch epoch, core::ContinueImport command);
+    Beat(Pulse& pulse, const std::string& stream, core::Epoch epoch, wire::ContinueImport command);
     Beat(const Beat&) = delete;
     Beat& operator=(const Beat&) = delete;
     ~Beat();

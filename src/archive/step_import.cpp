@@ -53,7 +53,7 @@ StepImport::StepImport(Context& context, const std::string& stream, core::Epoch 
 
 Status StepImport::SendDeclaration() const {
   const auto settings = core::PutSettings::Of(manifest_.declaration);
-  core::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
+  wire::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
                           declaration_, entry_.releases,       largest_to_come_};
   import.export_may_fit = context_.export_may_fit;
   return context_.porter.Read({stream_, step_}, options_.patience)
@@ -69,7 +69,7 @@ Status StepImport::SendDeclaration() const {
 Status StepImport::Declare() {
   return SendDeclaration().map([&] {
     beat_.emplace(context_.pulse, stream_, epoch_,
-                  core::ContinueImport{step_, manifest_.fingerprint});
+                  wire::ContinueImport{step_, manifest_.fingerprint});
   });
 }
 
@@ -107,7 +107,7 @@ Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
 
 void StepImport::Abort() const {
   std::ignore = context_.porter.Import(
-      stream_, epoch_, core::AbortImport{step_, manifest_.fingerprint}, options_.patience);
+      stream_, epoch_, wire::AbortImport{step_, manifest_.fingerprint}, options_.patience);
 }
 
 Status StepImport::Put(const std::function<void()>& before_seal) {
@@ -204,7 +204,7 @@ Status StepImport::LeaveReceipts() {
   receipt_ = WriteReceipt(context_.folder, {stream_, step_, manifest_.fingerprint},
                           context_.cluster, core::AttemptOf(epoch_));
   if (source_ == 0) return {};
-  const core::ContinueImport receipt{step_, manifest_.fingerprint, source_};
+  const wire::ContinueImport receipt{step_, manifest_.fingerprint, source_};
   return context_.porter.Import(stream_, epoch_, receipt, options_.patience).map([](core::Epoch) {
   });
 }

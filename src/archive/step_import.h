@@ -35,7 +35,7 @@ class StepImport {
     const client::Porter porter{client};
     Crew crew{options};
     Pulse pulse{porter};
-    bool export_may_fit = false;  // As in core::ImportStep.
+    bool export_may_fit = false;  // As in wire::ImportStep.
   };
 
   // Fails if the export lacks the step.

@@ -105,7 +105,7 @@ Pending<void> StartRelease(const std::shared_ptr<StepHandle>& step, Mode mode, T
                            });
 }
 
-Status Administer(Driver& driver, std::string_view stream, core::StreamCommand::Action action,
+Status Administer(Driver& driver, std::string_view stream, wire::StreamCommand::Action action,
                   Timeout timeout) {
   return driver.Run<void>(timeout, [&](Session& session, Tries& tries) {
     return session.Administer(tries, std::string(stream), std::move(action));
@@ -304,14 +304,14 @@ Status Client::Declare(std::string_view stream, Step step, const Declaration& de
   return client::Porter(*this).Declare(std::string(stream), step, declaration, {}, timeout);
 }
 Status Client::CloseStream(std::string_view stream, Timeout timeout) const {
-  return client::Administer(*driver_, stream, core::CloseStream{}, timeout);
+  return client::Administer(*driver_, stream, wire::CloseStream{}, timeout);
 }
 Status Client::Abort(std::string_view stream, Step step, Timeout timeout) const {
-  return client::Administer(*driver_, stream, core::Abort{step}, timeout);
+  return client::Administer(*driver_, stream, wire::Abort{step}, timeout);
 }
 Status Client::Retire(std::string_view stream, std::string_view group, std::optional<Rank> rank,
                       Timeout timeout) const {
-  return client::Administer(*driver_, stream, core::Retire{{std::string(group), rank}}, timeout);
+  return client::Administer(*driver_, stream, wire::Retire{{std::string(group), rank}}, timeout);
 }
 Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) const {
   return NewAttempt(stream, first, timeout).map([](std::uint32_t) {});

@@ -147,10 +147,10 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     outcome = co_await running;
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {
-      const Result<core::Outcome> synced = co_await Sync(tries, stream);
+      const Result<wire::Outcome> synced = co_await Sync(tries, stream);
       if (!synced) co_return Fail(synced.error());
-      auto checking = Insist<core::Outcome>(tries, check);
-      const Result<core::Outcome> checked = co_await checking;
+      auto checking = Insist<wire::Outcome>(tries, check);
+      const Result<wire::Outcome> checked = co_await checking;
       if (!checked) co_return Fail(checked.error());
       index = checked->index;
       if (!checked->error) {
@@ -185,8 +185,8 @@ Session::Steps<void> Session::AwaitEnd(Tries& tries, Generation generation,
   for (;;) {
     co_await absences;
     absences = {};
-    auto asked = Ask<core::Outcome>(tries.Left(), check);
-    const Result<core::Outcome> answer = co_await asked;
+    auto asked = Ask<wire::Outcome>(tries.Left(), check);
+    const Result<wire::Outcome> answer = co_await asked;
     if (answer && answer->error && answer->error->code == Code::kAlreadyFreed) {
       index = answer->index;
       co_return Fail(*answer->error);

@@ -14,9 +14,9 @@ using core::Attachment;
 // No lease is shorter.
 constexpr Duration kLeastLease = 4 * kLongestLeaseGap;
 
-core::StreamCommand WithdrawalOf(const WriterState& writer) {
+wire::StreamCommand WithdrawalOf(const WriterState& writer) {
   return {writer.stream, writer.epoch,
-          core::WithdrawWriter{writer.participant, writer.token, writer.opened_at}};
+          wire::WithdrawWriter{writer.participant, writer.token, writer.opened_at}};
 }
 
 bool MayHaveLapsed(const WriterState& writer, Duration silence) {
@@ -26,9 +26,9 @@ bool MayHaveLapsed(const WriterState& writer, Duration silence) {
 
 }  // namespace
 
-core::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state) const {
+wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state) const {
   return {writer.stream, writer.epoch,
-          core::SetWriter{.participant = writer.participant,
+          wire::SetWriter{.participant = writer.participant,
                           .token = writer.token,
                           .session = id_,
                           .state = state,
@@ -47,17 +47,17 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
   auto writer = std::make_shared<WriterState>(WriterState{
       .stream = stream, .participant = participant, .token = Draw<Token>(), .terms = terms});
   Withdrawal withdrawal(*this);
-  core::Outcome look;
-  Result<core::Outcome> opened;
+  wire::Outcome look;
+  Result<wire::Outcome> opened;
   for (bool stands = false; !stands;) {
-    auto attaching = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
+    auto attaching = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
       return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
         look = now;
         writer->epoch = epoch;
         writer->opened_at = now.index;
         withdrawal.command = WithdrawalOf(*writer);
-        core::StreamCommand open = SetWriter(*writer, Attachment::kAttached);
-        std::get<core::SetWriter>(open.action).tentative = now.closed;
+        wire::StreamCommand open = SetWriter(*writer, Attachment::kAttached);
+        std::get<wire::SetWriter>(open.action).tentative = now.closed;
         return open;
       });
     });
@@ -84,14 +84,14 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
                   .participant = participant,
                   .token = core::TokenWithoutLease(stream, participant),
                   .terms = terms});
-  auto looking = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
+  auto looking = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
     return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
       writer->epoch = epoch;
       writer->life = now.life;
-      return core::Barrier{};
+      return wire::Barrier{};
     });
   });
-  const Result<core::Outcome> looked = co_await looking;
+  const Result<wire::Outcome> looked = co_await looking;
   if (!looked) co_return Fail(looked.error());
   attendance_.Add(writer->token, stream);
   co_return writer;
@@ -101,7 +101,7 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
 // successor is waiting for.
 io::Signal<bool> Session::TellAlive(const Tries& tries, const WriterState& fenced) {
   return TellBriefly(tries, {fenced.stream, fenced.epoch,
-                             core::SetLost{fenced.participant, fenced.token, false}, fenced.life});
+                             wire::SetLost{fenced.participant, fenced.token, false}, fenced.life});
 }
 
 void Session::UndoOpen(WriterState& unseen) {
@@ -114,7 +114,7 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   Turn turn(loop_, *writer);
   co_await turn.reached;
   auto submitted = Submit(tries, SetWriter(*writer, state));
-  const Result<core::Outcome> outcome = co_await submitted;
+  const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome && outcome.error().code != Code::kFenced) co_return Fail(outcome.error());
   if (!outcome && !writer->closed) {
     auto told = TellAlive(tries, *writer);
@@ -130,8 +130,8 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
 void Session::Abandon(WriterState& writer) {
   if (writer.ended) return;
   NoteEnded(writer);
-  core::StreamCommand drop = SetWriter(writer, Attachment::kAttached);
-  std::get<core::SetWriter>(drop.action).dropped = true;
+  wire::StreamCommand drop = SetWriter(writer, Attachment::kAttached);
+  std::get<wire::SetWriter>(drop.action).dropped = true;
   SayGoodbye(std::move(drop));
 }
 
@@ -154,10 +154,10 @@ void Session::OnHeardAgain(Duration silence) {
   }
 }
 
-Session::Steps<core::Outcome> Session::Reclaim(Tries& tries, WriterPtr writer) {
+Session::Steps<wire::Outcome> Session::Reclaim(Tries& tries, WriterPtr writer) {
   for (;;) {
     auto claimed = Submit(tries, SetWriter(*writer, Attachment::kAttached));
-    Result<core::Outcome> outcome = co_await claimed;
+    Result<wire::Outcome> outcome = co_await claimed;
     if (outcome) co_return outcome;
     const bool again = co_await tries.Retry(outcome.error());
     if (!again || writer->ended) co_return outcome;

@@ -26,7 +26,7 @@ Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadSt
   co_return image;
 }
 
-Session::Steps<core::Outcome> Session::Import(Tries& tries, core::StreamCommand command) {
+Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
   tries.Concern(command.stream);
   return Submit(tries, std::move(command));
 }
@@ -45,16 +45,16 @@ Result<Covering> Porter::CoveringOf(const OpenStep& step, const std::string& arr
 }
 
 Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
-                                   core::Import::Action action, Timeout timeout) const {
+                                   wire::Import::Action action, Timeout timeout) const {
   const auto import = [&](Session& session, Tries& tries) {
-    return session.Import(tries, {stream, epoch, core::Import{std::move(action)}});
+    return session.Import(tries, {stream, epoch, wire::Import{std::move(action)}});
   };
-  return driver_->Run<core::Outcome>(timeout, import).map([](const core::Outcome& outcome) {
+  return driver_->Run<wire::Outcome>(timeout, import).map([](const wire::Outcome& outcome) {
     return outcome.epoch;
   });
 }
 
-Status Porter::Rewind(const std::string& stream, const core::Rewind& rewind,
+Status Porter::Rewind(const std::string& stream, const wire::Rewind& rewind,
                       Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
     return session.Administer(tries, stream, rewind);
@@ -63,7 +63,7 @@ Status Porter::Rewind(const std::string& stream, const core::Rewind& rewind,
 
 Status Porter::Mark(const std::string& stream, Bytes note, Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.Administer(tries, stream, core::Mark{std::move(note)});
+    return session.Administer(tries, stream, wire::Mark{std::move(note)});
   });
 }
 
@@ -87,7 +87,7 @@ Result<Writer> Porter::OpenWithoutLease(const std::string& stream, Rank particip
 Status Porter::Declare(const std::string& stream, Step step, const Declaration& declaration,
                        std::optional<Step> first_step, Timeout timeout) const {
   return Schema::Of(declaration).and_then([&](const std::shared_ptr<const Schema>& schema) {
-    const core::Declare declare{
+    const wire::Declare declare{
         .step = step, .declaration = {{schema->digest(), declaration}}, .first_step = first_step};
     return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
       return session.Administer(tries, stream, declare);

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "client/lists/covering.h"
-#include "protocol/stream_commands.h"
 #include "sluice/client.h"
+#include "wire/commands.h"
 #include "wire/export_messages.h"
 
 namespace sluice::client {
@@ -21,11 +21,11 @@ class Porter {
                                                    Timeout timeout);
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
-                                           core::Import::Action action, Timeout timeout) const;
+                                           wire::Import::Action action, Timeout timeout) const;
   // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
-  [[nodiscard]] Status Rewind(const std::string& stream, const core::Rewind& rewind,
+  [[nodiscard]] Status Rewind(const std::string& stream, const wire::Rewind& rewind,
                               Timeout timeout) const;
-  // In the client's attempt. See core::Mark.
+  // In the client's attempt. See wire::Mark.
   [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;
   // It takes no rank from the stream's own writers, and is neither closed nor detached.
   [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,

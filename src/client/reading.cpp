@@ -14,14 +14,14 @@ constexpr Duration kForeseenLasts = 20ms;
 // Even a Next that will not wait for a step gives an earlier one the time for its round trip.
 constexpr Timeout kLeastWaitForTurn = 250ms;
 
-core::StreamCommand UnpinOf(const StepState& step) {
-  core::Unpin unpin{step.pin};
+wire::StreamCommand UnpinOf(const StepState& step) {
+  wire::Unpin unpin{step.pin};
   unpin.pin.serial = std::numeric_limits<std::uint32_t>::max();
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }
 
-core::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
-  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.lost_from}, reader.life};
+wire::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
+  return {reader.stream, taken.epoch, wire::Confirm{reader.consumer, taken.lost_from}, reader.life};
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
@@ -110,19 +110,19 @@ class Place {
 
 }  // namespace
 
-Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
+Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
   const std::pair consumer(reader.stream, reader.consumer);
   if (!reader.heard && unconfirmed_.contains(consumer)) {
     auto confirming = Submit(tries, ConfirmationOf(reader, unconfirmed_.at(consumer)));
-    const Result<core::Outcome> confirmed = co_await confirming;
+    const Result<wire::Outcome> confirmed = co_await confirming;
     if (!confirmed) co_return confirmed;
     unconfirmed_.erase(consumer);
   }
-  const core::StreamCommand resume{
+  const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
-      core::Resume{reader.consumer, !reader.heard}};
+      wire::Resume{reader.consumer, !reader.heard}};
   auto submitted = Submit(tries, resume);
-  const Result<core::Outcome> outcome = co_await submitted;
+  const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
@@ -135,7 +135,7 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
   auto submitted = Submit(tries, ConfirmationOf(reader, taken));
-  const Result<core::Outcome> outcome = co_await submitted;
+  const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome) co_return Fail(outcome.error());
   if (core::EraOf(outcome->epoch) == core::EraOf(taken.epoch) && core::AttemptOf(taken.epoch) > 0) {
     if (outcome->epoch < taken.epoch) co_return Fail(core::Forgotten(reader.stream));
@@ -148,20 +148,20 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
 Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   if (reader.taken == reader.confirmed) co_return false;
-  const core::StreamCommand postpone{reader.stream, reader.taken.epoch,
-                                     core::Postpone{reader.consumer, reader.taken.lost_from},
+  const wire::StreamCommand postpone{reader.stream, reader.taken.epoch,
+                                     wire::Postpone{reader.consumer, reader.taken.lost_from},
                                      reader.life};
   auto submitted = Submit(tries, postpone);
-  const Result<core::Outcome> outcome = co_await submitted;
+  const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([](const auto&) { return true; });
 }
 
 Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
-  return WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const core::Outcome& now) {
-    return core::StreamCommand{
+  return WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
+    return wire::StreamCommand{
         reader.stream, now.epoch,
-        core::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
+        wire::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
   }));
 }
 
@@ -195,7 +195,7 @@ Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
 Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
   if (!reader->heard) {
-    const Result<core::Outcome> resumed = co_await Resume(tries, *reader);
+    const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
     if (!resumed) co_return Fail(resumed.error());
   }
   const Status confirmed = co_await Confirm(tries, *reader);
@@ -217,7 +217,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     open.resumes = !step && !reader->resumed;
     open.waited = tries.Spent();
     open.life = reader->life;
-    withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
+    withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
@@ -226,7 +226,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       const bool again = co_await tries.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
-        const Result<core::Outcome> resumed = co_await Resume(tries, *reader);
+        const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
         if (!resumed) co_return Fail(resumed.error());
         // The salvage may have lost the stream's record, or the entry that forgot an earlier one.
         if (reader->life && (answer.error().step || reader->life > resumed->life)) {
@@ -265,7 +265,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
 io::Signal<bool> Session::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
                                         bool incomplete) {
   return TellBriefly(tries, {open.stream, open.epoch,
-                             core::Delivered{step, open.pin.consumer, incomplete}, open.life});
+                             wire::Delivered{step, open.pin.consumer, incomplete}, open.life});
 }
 
 Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
@@ -363,7 +363,7 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   tries.Concern(reader->stream, step);
   // The caller may take news of a rewind meanwhile.
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
-  const Result<core::Outcome> now = co_await Resume(tries, *reader);
+  const Result<wire::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
   const bool was_open = reader->opened.contains(step);
   const bool was_unbound = !reader->life;
@@ -390,13 +390,13 @@ Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
 Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
                                         Step step, LogIndex as_of,
                                         std::optional<core::Attempt> read_in) {
-  const core::Release release{step,  reader.consumer, reader.incomplete.contains(step),
+  const wire::Release release{step,  reader.consumer, reader.incomplete.contains(step),
                               as_of, reader.blind,    read_in};
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
-  auto submitted = Submit(tries, core::StreamCommand{reader.stream, epoch, release, reader.life});
-  const Result<core::Outcome> outcome = co_await submitted;
+  auto submitted = Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
+  const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);
@@ -407,7 +407,7 @@ Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
   auto submitted = Submit(tries, UnpinOf(*step));
-  const Result<core::Outcome> outcome = co_await submitted;
+  const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { step->pinned = false; });
 }
 

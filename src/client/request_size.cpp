@@ -13,7 +13,7 @@ std::size_t ItemsOf(const std::vector<Attribute>& attributes) {
   return items;
 }
 
-std::size_t ItemsOf(const core::Declare& declare) {
+std::size_t ItemsOf(const wire::Declare& declare) {
   const auto& named = declare.declaration;
   if (!named || !named->body) return 0;
   std::size_t items = ItemsOf(named->body->attributes);
@@ -25,10 +25,10 @@ std::size_t ItemsOf(const core::Declare& declare) {
 
 std::size_t ItemsOf(const wire::Request::What& request) {
   if (const auto* begin = std::get_if<wire::Begin>(&request)) return ItemsOf(begin->declare);
-  const auto* command = std::get_if<core::StreamCommand>(&request);
+  const auto* command = std::get_if<wire::StreamCommand>(&request);
   if (command == nullptr) return 0;
-  if (const auto* declare = std::get_if<core::Declare>(&command->action)) return ItemsOf(*declare);
-  const auto* commit = std::get_if<core::Commit>(&command->action);
+  if (const auto* declare = std::get_if<wire::Declare>(&command->action)) return ItemsOf(*declare);
+  const auto* commit = std::get_if<wire::Commit>(&command->action);
   if (commit == nullptr || !commit->layout || !commit->layout->body) return 0;
   // So many bytes of each take about as much room as an array, once they are opened.
   std::size_t items = commit->layout->body->outline.size() / 8;

@@ -98,36 +98,36 @@ Session::Steps<void> Session::Connect(Tries& tries) {
 }
 
 Session::Steps<void> Session::Administer(Tries& tries, const std::string& stream,
-                                         core::StreamCommand::Action action) {
+                                         wire::StreamCommand::Action action) {
   return WithoutValue(Order(tries, stream, std::move(action)));
 }
 
 Session::Steps<core::Attempt> Session::Rewind(Tries& tries, std::string stream, Step first,
                                               bool spares_steps) {
   auto ordering =
-      Order(tries, std::move(stream), core::Rewind{.first = first, .spares_steps = spares_steps});
+      Order(tries, std::move(stream), wire::Rewind{.first = first, .spares_steps = spares_steps});
   const Result<core::Epoch> ended = co_await ordering;
   co_return ended.map([](core::Epoch epoch) { return core::AttemptOf(epoch) + 1; });
 }
 
 Session::Steps<core::Epoch> Session::Order(Tries& tries, std::string stream,
-                                           core::StreamCommand::Action action) {
+                                           wire::StreamCommand::Action action) {
   tries.Concern(stream);
-  auto* const rewind = std::get_if<core::Rewind>(&action);
+  auto* const rewind = std::get_if<wire::Rewind>(&action);
   if (rewind != nullptr && rewind->token == Token{}) rewind->token = Draw<Token>();
-  const bool writes = rewind == nullptr && !std::holds_alternative<core::Retire>(action);
+  const bool writes = rewind == nullptr && !std::holds_alternative<wire::Retire>(action);
   Result<core::Epoch> epoch;
-  auto deciding = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
+  auto deciding = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
     std::visit(
         [&](auto& held) {
           if constexpr (requires { held.as_of; }) held.as_of = now.index;
         },
         action);
     epoch = writes ? EpochToWriteIn(stream, now.epoch) : now.epoch;
-    return epoch.map([&](core::Epoch in) { return core::StreamCommand{stream, in, action}; });
+    return epoch.map([&](core::Epoch in) { return wire::StreamCommand{stream, in, action}; });
   });
-  const Result<core::Outcome> decided = co_await deciding;
-  co_return decided.and_then([&](const core::Outcome&) { return epoch; });
+  const Result<wire::Outcome> decided = co_await deciding;
+  co_return decided.and_then([&](const wire::Outcome&) { return epoch; });
 }
 
 // The ledger refuses an earlier attempt, as it does a writer from before the rewind.
@@ -140,16 +140,16 @@ Result<core::Epoch> Session::EpochToWriteIn(const std::string& stream, core::Epo
 }
 
 Session::Steps<void> Session::ForgetStreams(Tries& tries) {
-  return WithoutValue(Decide(tries, core::Barrier{}, [](const core::Outcome& now) {
-    return core::ForgetStreams{now.index};
+  return WithoutValue(Decide(tries, wire::Barrier{}, [](const wire::Outcome& now) {
+    return wire::ForgetStreams{now.index};
   }));
 }
 
 Session::Steps<void> Session::Dismiss(Tries& tries, std::uint32_t node, bool drain) {
   return WithoutValue(
-      Decide(tries, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
-        if (drain) return core::Drain{node, gateway_.map_version()};
-        return core::Remove{node, gateway_.map_version()};
+      Decide(tries, wire::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
+        if (drain) return wire::Drain{node, gateway_.map_version()};
+        return wire::Remove{node, gateway_.map_version()};
       }));
 }
 
@@ -168,13 +168,13 @@ Session::Steps<void> Session::RemoveUnlessNeeded(Tries& tries, std::uint32_t nod
   co_return co_await dismissed;
 }
 
-Session::Steps<core::Outcome> Session::Decide(Tries& tries, wire::Request::What look,
+Session::Steps<wire::Outcome> Session::Decide(Tries& tries, wire::Request::What look,
                                               Decision decision) {
   for (;;) {
     auto looked = Submit(tries, look);
-    Result<core::Outcome> outcome = co_await looked;
+    Result<wire::Outcome> outcome = co_await looked;
     if (!outcome) co_return Fail(outcome.error());
-    auto* const sync = std::get_if<core::StreamCommand>(&look);
+    auto* const sync = std::get_if<wire::StreamCommand>(&look);
     if (sync != nullptr) {
       sync->epoch = outcome->epoch;
       met_.Note(sync->stream, sync->epoch);
@@ -222,36 +222,36 @@ Session::Steps<ClusterStatus> Session::GetStatus(Tries& tries) {
   co_return status;
 }
 
-Session::Steps<core::Outcome> Session::Submit(Tries& tries, wire::Request::What what) {
-  auto asked = Insist<core::Outcome>(tries, std::move(what));
-  Result<core::Outcome> outcome = co_await asked;
+Session::Steps<wire::Outcome> Session::Submit(Tries& tries, wire::Request::What what) {
+  auto asked = Insist<wire::Outcome>(tries, std::move(what));
+  Result<wire::Outcome> outcome = co_await asked;
   if (outcome && outcome->error) co_return Fail(std::move(*outcome->error));
   co_return outcome;
 }
 
-void Session::SayGoodbye(core::StreamCommand command, std::function<void(bool)> done) {
+void Session::SayGoodbye(wire::StreamCommand command, std::function<void(bool)> done) {
   RunUnattended([&](Tries& tries) { return Submit(tries, std::move(command)); }, std::move(done));
 }
 
-io::Signal<bool> Session::TellBriefly(const Tries& tries, core::StreamCommand command) {
+io::Signal<bool> Session::TellBriefly(const Tries& tries, wire::StreamCommand command) {
   io::Signal<bool> taken;
   SayGoodbye(std::move(command), taken.Setter());
   loop_.After(std::min(tries.Left(), kBriefPatience), [end = taken.Setter()] { end(true); });
   return taken;
 }
 
-void Session::RunUnattended(const std::function<Steps<core::Outcome>(Tries&)>& make,
+void Session::RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& make,
                             std::function<void(bool)> done) {
   // It may end before Run returns, so its place is given up by a task of its own.
   const auto place = goodbyes_.emplace(goodbyes_.end());
-  *place = Run<core::Outcome>(
-      kForever, make, [this, place, done = std::move(done)](const Result<core::Outcome>& outcome) {
+  *place = Run<wire::Outcome>(
+      kForever, make, [this, place, done = std::move(done)](const Result<wire::Outcome>& outcome) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
         if (done) done(outcome.has_value());
       });
 }
 
-Session::Steps<core::Outcome> Session::Sync(Tries& tries, const std::string& stream) {
+Session::Steps<wire::Outcome> Session::Sync(Tries& tries, const std::string& stream) {
   return Submit(tries, SyncOf(stream));
 }
 

@@ -114,7 +114,7 @@ class Session {
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
   Steps<void> Administer(Tries& tries, const std::string& stream,
-                         core::StreamCommand::Action action);
+                         wire::StreamCommand::Action action);
   Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
                               bool spares_steps = false);
   Steps<void> ForgetStreams(Tries& tries);
@@ -127,7 +127,7 @@ class Session {
 
   // porter.cpp
   Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
-  Steps<core::Outcome> Import(Tries& tries, core::StreamCommand command);
+  Steps<wire::Outcome> Import(Tries& tries, wire::StreamCommand command);
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
@@ -156,45 +156,45 @@ class Session {
   template <class Answer>
   Steps<Answer> Insist(Tries& tries, wire::Request::What what);
   // Tries until the ledger has applied it. An outcome with an error is returned as that error.
-  Steps<core::Outcome> Submit(Tries& tries, wire::Request::What what);
+  Steps<wire::Outcome> Submit(Tries& tries, wire::Request::What what);
   // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
   // lease that the command would end.
-  void SayGoodbye(core::StreamCommand command, std::function<void(bool)> done = {});
-  void RunUnattended(const std::function<Steps<core::Outcome>(Tries&)>& make,
+  void SayGoodbye(wire::StreamCommand command, std::function<void(bool)> done = {});
+  void RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& make,
                      std::function<void(bool)> done);
   // SayGoodbye, for a call that has its answer whatever becomes of the command, and so waits only
   // briefly. False if the command was refused in that time.
-  io::Signal<bool> TellBriefly(const Tries& tries, core::StreamCommand command);
-  [[nodiscard]] core::StreamCommand SyncOf(const std::string& stream) const {
-    return {stream, met_.LastEpochOf(stream), core::Sync{}};
+  io::Signal<bool> TellBriefly(const Tries& tries, wire::StreamCommand command);
+  [[nodiscard]] wire::StreamCommand SyncOf(const std::string& stream) const {
+    return {stream, met_.LastEpochOf(stream), wire::Sync{}};
   }
   // Waits for the gateway to catch up with the ledger.
-  Steps<core::Outcome> Sync(Tries& tries, const std::string& stream);
+  Steps<wire::Outcome> Sync(Tries& tries, const std::string& stream);
 
   // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
   // or the ledger has no room for it.
-  using Decision = std::function<Result<wire::Request::What>(const core::Outcome& now)>;
-  Steps<core::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
+  using Decision = std::function<Result<wire::Request::What>(const wire::Outcome& now)>;
+  Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
   // Administer. It gives the epoch that the action ended or took effect in.
-  Steps<core::Epoch> Order(Tries& tries, std::string stream, core::StreamCommand::Action action);
+  Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);
   // The epoch for a producer's command, on a stream that is in `present`.
   [[nodiscard]] Result<core::Epoch> EpochToWriteIn(const std::string& stream,
                                                    core::Epoch present) const;
 
   // leasing.cpp
-  [[nodiscard]] core::StreamCommand SetWriter(const WriterState& writer,
+  [[nodiscard]] wire::StreamCommand SetWriter(const WriterState& writer,
                                               core::Attachment state) const;
   io::Signal<bool> TellAlive(const Tries& tries, const WriterState& fenced);
   void NoteEnded(WriterState& writer);
   // The leader may have heard no renewal for that long.
   void OnHeardAgain(Duration silence);
-  Steps<core::Outcome> Reclaim(Tries& tries, WriterPtr writer);
+  Steps<wire::Outcome> Reclaim(Tries& tries, WriterPtr writer);
 
   // writing.cpp
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
-  Steps<void> Commit(Tries& tries, WriterState& writer, PutCall& call, core::Commit& commit,
+  Steps<void> Commit(Tries& tries, WriterState& writer, PutCall& call, wire::Commit& commit,
                      const PutContents& contents);
 
   // Open, for as long as no other call changes what the reader knows.
@@ -208,7 +208,7 @@ class Session {
   [[nodiscard]] std::uint64_t FingerprintOf(std::uint64_t noted, core::Epoch put_in,
                                             Generation generation) const;
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
-  Steps<core::Outcome> Resume(Tries& tries, ReaderState& reader);
+  Steps<wire::Outcome> Resume(Tries& tries, ReaderState& reader);
   // Once it has `enough` matches, and all those of a patch, it leaves the rest.
   Steps<core::Plan> Locate(Tries& tries, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {}, std::size_t enough = SIZE_MAX);
@@ -254,8 +254,8 @@ class Session {
   // Checks that no index list of the step, with this put in it, overlaps anything else. Lost lists
   // are left out, since nobody can read what was put against them either.
   Steps<void> CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
-                         const core::Commit& commit, const PutContents& contents,
-                         const core::Outcome& asked);
+                         const wire::Commit& commit, const PutContents& contents,
+                         const wire::Outcome& asked);
   Steps<core::Plan> Inspect(Tries& tries, wire::Inspect inspect, Generation generation);
   // Leaves out those that are lost.
   Steps<std::vector<Table>> ReadTables(Tries& tries, const Lookup& lookup,
@@ -308,7 +308,7 @@ class Session::Withdrawal {
     if (command) io::Survive([this] { session_.SayGoodbye(std::move(*command)); });
   }
 
-  std::optional<core::StreamCommand> command;
+  std::optional<wire::StreamCommand> command;
 
  private:
   Session& session_;

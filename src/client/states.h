@@ -12,7 +12,7 @@
 #include "client/past_plans.h"
 #include "client/past_put.h"
 #include "client/pieces.h"
-#include "protocol/commands.h"
+#include "wire/commands.h"
 
 namespace sluice::client {
 
@@ -102,7 +102,7 @@ struct Foreseen {
 struct StepState {
   std::shared_ptr<ReaderState> reader;
   core::Epoch epoch = 0;
-  core::Pin pin;
+  wire::Pin pin;
   LogIndex index = 0;
   std::shared_ptr<const Schema> schema;
   bool pinned = true;
@@ -124,7 +124,7 @@ struct PutCall {
   std::vector<Source> pieces;
   bool seal = true;
   bool watched = true;                    // The caller sees the result before making its next call.
-  std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
+  std::optional<wire::Commit> offered{};  // What a try may have committed, without its placement.
   Status valid{};                         // What was found wrong before the call reached the loop.
   std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
   bool lists_lost = false;                // of those that it could read.

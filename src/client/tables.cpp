@@ -49,8 +49,8 @@ Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Tries& tries, StepState
 }
 
 Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
-                                         const core::Commit& commit, const PutContents& contents,
-                                         const core::Outcome& asked) {
+                                         const wire::Commit& commit, const PutContents& contents,
+                                         const wire::Outcome& asked) {
   LogIndex index = asked.index;
   const Lookup lookup{
       writer.stream, index, [&](core::Layout wanted, const auto& /*layouts*/) {

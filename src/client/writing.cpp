@@ -82,7 +82,7 @@ Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer
 }
 
 // In place of StoreFor, for a put that can only be a repeat.
-Session::Steps<void> DigestFor(core::Commit& commit, transfer::DataPath& path,
+Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
                                transfer::PutJob job) {
   io::Signal<Result<Digest>> done;
   const auto transfer = path.DigestOnly(std::move(job), done.Setter());
@@ -189,7 +189,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     co_return co_await Store(tries, writer, call);
   }
 
-  core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
+  wire::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
@@ -247,7 +247,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
 }
 
 Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall& call,
-                                     core::Commit& commit, const PutContents& contents) {
+                                     wire::Commit& commit, const PutContents& contents) {
   commit.author = writer.author();
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
@@ -256,8 +256,8 @@ Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall&
     commit.checked = call.checked_cut;
     commit.lists_lost = call.lists_lost;
     auto submitted =
-        Submit(tries, core::StreamCommand{writer.stream, writer.epoch, commit, writer.life});
-    const Result<core::Outcome> outcome = co_await submitted;
+        Submit(tries, wire::StreamCommand{writer.stream, writer.epoch, commit, writer.life});
+    const Result<wire::Outcome> outcome = co_await submitted;
     if (!outcome) co_return Fail(outcome.error());
     if (outcome->needs_body) continue;
     if (!outcome->to_check) break;

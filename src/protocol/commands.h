@@ -25,7 +25,7 @@ namespace sluice::core {
 // Its outcome tells the stream's epoch. The command's is the last that its client was told, or 0.
 struct Sync {};
 
-// From a client, about one stream.
+// About one stream. Clients send those of wire/commands.h, which the gateway translates.
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,

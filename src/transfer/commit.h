@@ -2,13 +2,13 @@
 #pragma once
 
 #include "io/coroutine.h"
-#include "protocol/put_commands.h"
 #include "transfer/transfer.h"
+#include "wire/commands.h"
 
 namespace sluice::transfer {
 
 // Stores the job's bytes, and notes in `commit` what they were and which nodes have them.
-inline io::Coroutine<Status> StoreFor(core::Commit& commit, DataPath& path, PutJob job) {
+inline io::Coroutine<Status> StoreFor(wire::Commit& commit, DataPath& path, PutJob job) {
   io::Signal<Result<StoredPut>> done;
   const auto transfer = path.Put(std::move(job), done.Setter());
   Result<StoredPut> stored = co_await done;

@@ -5,8 +5,9 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/commands.h"
+#include "protocol/history_commands.h"
 #include "sluice/cluster_status.h"
+#include "wire/commands.h"
 #include "wire/export_messages.h"
 #include "wire/lifeline.h"
 #include "wire/put_messages.h"
@@ -46,10 +47,10 @@ struct AcceptLoss {
 
 struct Request {
   using Growable = void;
-  // The ledger's own commands are answered by a core::Outcome.
-  using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
-                            core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
-                            ListSteps, core::ForgetStreams, ReadStream, CheckLoss, AcceptLoss>;
+  // Commands are answered by an Outcome.
+  using What = std::variant<Ping, Cancel, StreamCommand, Begin, Open, Locate, Survey, Barrier,
+                            Drain, Remove, Disown, Inspect, Observe, ListSteps, ForgetStreams,
+                            ReadStream, CheckLoss, AcceptLoss>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;
@@ -59,7 +60,7 @@ struct Request {
 // changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using Growable = void;
-  using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
+  using What = std::variant<Pong, Error, Outcome, Grant, Opened, core::Plan, ClusterStatus,
                             ClusterMap, Shunning, StepList, StreamImage>;
   std::uint64_t id = 0;
   What what;

@@ -1,4 +1,4 @@
-// What an export or an import asks of its gateway, besides commands to the ledger.
+// What an export or an import asks of its gateway, besides commands.
 #pragma once
 
 #include <optional>

@@ -1,11 +1,11 @@
-// What a producer asks of its gateway, besides commands to the ledger.
+// What a producer asks of its gateway, besides commands.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "protocol/plan.h"
-#include "protocol/put_commands.h"
+#include "wire/commands.h"
 
 namespace sluice::wire {
 
@@ -28,7 +28,7 @@ struct Outline {
 struct Begin {
   std::string stream;
   core::Epoch epoch = 0;
-  core::Declare declare;
+  Declare declare;
   Rank participant = 0;
   std::optional<Parcel> parcel{};
   std::optional<Outline> outline{};  // None for an empty put, or if the arrays are not yet known.
@@ -36,7 +36,7 @@ struct Begin {
   core::Author author{};
 };
 struct Grant {
-  bool needs_body = false;  // As in core::Outcome.
+  bool needs_body = false;  // As in Outcome.
   // The put can add nothing. Only a repeat can succeed, so no bytes need be sent.
   bool repeat_only = false;
   Generation generation{};
@@ -59,7 +59,7 @@ struct Inspect {
 };
 
 // A try will never be committed. Left to linger, its fragments would take the room that was
-// reserved for the next try. Answered by a core::Outcome.
+// reserved for the next try. Answered by an Outcome.
 struct Disown {
   Generation generation{};
   PutId put{};

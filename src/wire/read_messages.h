@@ -1,4 +1,4 @@
-// What a consumer asks of its gateway, besides commands to the ledger.
+// What a consumer asks of its gateway, besides commands.
 #pragma once
 
 #include <optional>
@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/plan.h"
-#include "protocol/read_commands.h"
+#include "wire/commands.h"
 
 namespace sluice::wire {
 
@@ -16,7 +16,7 @@ namespace sluice::wire {
 struct Open {
   std::string stream;
   core::Epoch epoch = 0;
-  core::Pin pin;
+  Pin pin;
   // If set, the step is not the pin's but the consumer's oldest unreleased one, apart from these.
   std::optional<std::set<Step>> next_after;
   // Already reported: each is worth another fill timeout's wait, unless it has been given up.
@@ -40,7 +40,7 @@ struct Opened {
   Generation generation{};
   core::SharedValues shared{};
   std::vector<std::vector<Rank>> released{};  // Only for an observer: by group.
-  bool notable = false;                       // The ledger is to be sent a core::Delivered.
+  bool notable = false;                       // The ledger is to be sent a Delivered.
   std::uint64_t fingerprint = 0;              // 0 for a step that an earlier release declared.
   core::Life life = 0;
 };
@@ -62,7 +62,7 @@ struct StepList {
   std::vector<Step> complete;
 };
 
-// Fragments of the step are absent. Answered by a core::Outcome, which has an error if that proves
+// Fragments of the step are absent. Answered by an Outcome, which has an error if that proves
 // no loss, however many they are: kAlreadyFreed if the step has ended in any way.
 struct CheckLoss {
   Generation generation{};
@@ -72,7 +72,7 @@ struct CheckLoss {
 struct Locate {
   std::string stream;
   core::Epoch epoch = 0;
-  core::Pin pin;
+  Pin pin;
   LogIndex index = 0;  // A replica that lagged behind this would pass a put off as a hole.
   core::Layout wanted;
   std::vector<Digest> past_layouts{};          // Of an earlier plan that covered `wanted`.

@@ -69,7 +69,7 @@ Corpus<wire::Reply> Replies() {
   return {{{1, core::Plan{}},
            {2, status},
            {3, wire::Opened{0, 0, {{}, declaration}}},
-           {4, core::Outcome{Error{}}},
+           {4, wire::Outcome{Error{}}},
            {0, ClusterMap{}}}};
 }
 

@@ -60,7 +60,7 @@ Script Operator::Remove(NodeId node) {
 }
 
 Script Operator::Rewind(std::string stream, Step first) {
-  auto rewinding = Administer("rewind", stream, core::Rewind{first});
+  auto rewinding = Administer("rewind", stream, wire::Rewind{first});
   const Status rewound = co_await rewinding;
   // An earlier try may have got there first.
   if (rewound || rewound.error().code != Code::kRewound) caller_.Expect(rewound);
@@ -68,14 +68,14 @@ Script Operator::Rewind(std::string stream, Step first) {
 }
 
 Script Operator::Abort(std::string stream, Step step) {
-  auto aborting = Administer("abort", stream, core::Abort{step});
+  auto aborting = Administer("abort", stream, wire::Abort{step});
   const Status aborted = co_await aborting;
   caller_.Expect(aborted);
   co_return {};
 }
 
 Script Operator::Retire(std::string stream, core::Retiree who) {
-  auto retiring = Administer("retire", stream, core::Retire{who});
+  auto retiring = Administer("retire", stream, wire::Retire{who});
   const Status retired = co_await retiring;
   // A stream that has no step just now names no consumers.
   if (retired || retired.error().code != Code::kInvalidArgument) caller_.Expect(retired);
@@ -83,7 +83,7 @@ Script Operator::Retire(std::string stream, core::Retiree who) {
 }
 
 io::Coroutine<Status> Operator::Administer(const char* what, std::string stream,
-                                           core::StreamCommand::Action action) {
+                                           wire::StreamCommand::Action action) {
   const auto ask = [&](client::Tries& tries) {
     return caller_.session().Administer(tries, stream, action);
   };

@@ -31,7 +31,7 @@ class Operator {
   // These two try until the answer is final.
   Script Insist(const char* what, Order order);
   io::Coroutine<Status> Administer(const char* what, std::string stream,
-                                   core::StreamCommand::Action action);
+                                   wire::StreamCommand::Action action);
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);
 
   Caller caller_;

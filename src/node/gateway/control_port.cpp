@@ -6,6 +6,7 @@
 #include "core/membership/membership.h"
 #include "io/silence.h"
 #include "node/gateway/plan_room.h"
+#include "node/gateway/translation.h"
 #include "node/memory_shares.h"
 
 namespace sluice::node {
@@ -199,8 +200,7 @@ class ControlPort::Connection final : public io::Receiver {
   void Serve(std::uint64_t id, What what, Instant deadline) {
     if (unattested_ && core::HasPassed(parts_.state, *unattested_)) unattested_.reset();
     // A call that may wait for other clients must not keep their requests out meanwhile.
-    constexpr bool kIsCommand =
-        std::is_same_v<What, core::Command> || std::is_same_v<What, core::StreamCommand>;
+    constexpr bool kIsCommand = std::is_same_v<What, wire::StreamCommand>;
     Gateway::Answer answer = AnswerTo(std::move(what), deadline);
     Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer),
           kIsCommand ? std::move(room_) : nullptr);
@@ -210,7 +210,11 @@ class ControlPort::Connection final : public io::Receiver {
     return parts_.gateway.Serve(std::move(begin), deadline, std::move(room_));
   }
   Gateway::Answer AnswerTo(auto what, Instant deadline) {
-    return parts_.gateway.Serve(std::move(what), deadline);
+    if constexpr (requires { ForLedger(std::move(what)); }) {
+      return parts_.gateway.Serve(ForLedger(std::move(what)), deadline);
+    } else {
+      return parts_.gateway.Serve(std::move(what), deadline);
+    }
   }
 
   Gateway::Answer Attested(Gateway::Answer answer, Instant deadline) {

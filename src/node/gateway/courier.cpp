@@ -1,6 +1,7 @@
 #include "node/gateway/courier.h"
 
 #include "core/membership/membership.h"
+#include "node/gateway/translation.h"
 #include "transfer/commit.h"
 
 namespace sluice::node {
@@ -27,7 +28,7 @@ Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
 
 io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffer& buffer) {
   const wire::Parcel& parcel = *begin.parcel;
-  core::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
+  wire::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
   commit.as_of = state_.index;
   commit.declared = buffer.declared.low;
   commit.shared = parcel.shared;
@@ -54,8 +55,9 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   if (commit.contents == parcel.contents) {
     commit.layout = {parcel.layout};
     io::Signal<core::Outcome> applied;
-    proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit), begin.life},
-                      applied.Setter());
+    proposer_.Propose(
+        ForLedger(wire::StreamCommand{begin.stream, begin.epoch, std::move(commit), begin.life}),
+        applied.Setter());
     const core::Outcome outcome = co_await applied;
     if (!outcome.error && !outcome.needs_body && !outcome.to_check) co_return true;
   }

@@ -5,6 +5,7 @@
 #include "core/membership/disk_copies.h"
 #include "core/steps/verdicts.h"
 #include "node/gateway/plan_room.h"
+#include "node/gateway/translation.h"
 
 namespace sluice::node {
 namespace {
@@ -25,7 +26,7 @@ const std::string kDiskSleepers;
 std::string OutageSleepers() { return {'\0'}; }
 std::string TickSleepers() { return {'\0', 't'}; }
 
-bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
+bool Holds(const core::Buffer& buffer, const wire::Pin& pin) {
   const auto found = buffer.pins.find({pin.consumer, pin.token});
   return found != buffer.pins.end() && found->second.serial >= pin.serial;
 }
@@ -55,8 +56,8 @@ class Gateway::TentativePin {
 
   core::Command Take(const wire::Open& open) {
     if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != open.pin.step) End();
-    unpin_ = {open.stream, open.epoch, core::Unpin{open.pin}};
-    return core::StreamCommand{open.stream, open.epoch, open.pin, open.life};
+    unpin_ = {open.stream, open.epoch, core::Unpin{ForLedger(open.pin)}};
+    return core::StreamCommand{open.stream, open.epoch, ForLedger(open.pin), open.life};
   }
   void Keep() { unpin_.reset(); }
   // The command that ends it, for a caller that will await that.
@@ -83,7 +84,7 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
-  co_return co_await applied;
+  co_return ForClient(co_await applied);
 }
 
 Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant deadline) {
@@ -102,7 +103,7 @@ Gateway::Answer Gateway::SubmitToLast(core::Command command, std::string stream,
   auto applied = Submit(std::move(command));
   const core::Outcome outcome = co_await applied;
   const LogIndex entry = outcome.error ? 0 : lookups_.EntryAwaited(stream, awaits);
-  auto lasting = OnceOnDisk(entry, outcome, outcome.index, deadline);
+  auto lasting = OnceOnDisk(entry, ForClient(outcome), outcome.index, deadline);
   co_return co_await lasting;
 }
 
@@ -173,7 +174,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
     const LogIndex in_use = agreed ? lookups_.EntryAwaited(begin.stream, core::Awaits::kUse) : 0;
     if (state_.on_disk < in_use) {
-      auto lasting = OnceOnDisk(in_use, core::Outcome(), state_.index, deadline);
+      auto lasting = OnceOnDisk(in_use, wire::Outcome(), state_.index, deadline);
       wire::Reply::What answer = co_await lasting;
       if (std::holds_alternative<Error>(answer)) co_return answer;
       continue;
@@ -353,7 +354,7 @@ Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {
   auto synced = CatchUp();
   core::Outcome outcome = co_await synced;
   if (Status proven = lookups_.CheckLoss(check.generation); !proven) outcome.error = proven.error();
-  co_return outcome;
+  co_return ForClient(std::move(outcome));
 }
 
 Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
@@ -371,7 +372,8 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   while (found && !locate.pin.consumer.observes() && !Holds(**found, locate.pin)) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
-    auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin, locate.life});
+    auto pinned = Submit(
+        core::StreamCommand{locate.stream, locate.epoch, ForLedger(locate.pin), locate.life});
     core::Outcome outcome = co_await pinned;
     if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
     found = lookups_.BufferFor(locate);
@@ -408,7 +410,7 @@ Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
   auto applied = Submit(core::BufferCommand{disown.generation, core::Fence{disown.put}});
-  co_return co_await applied;
+  co_return ForClient(co_await applied);
 }
 
 void Gateway::NoteAwaited(const std::string& stream) {

@@ -129,7 +129,7 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) con
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Locate& locate) const {
-  const core::Pin& pin = locate.pin;
+  const wire::Pin& pin = locate.pin;
   return SearchStream(
       state_, locate.stream, locate.epoch, locate.life, pin.step, [&](const auto& stream) {
         return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);

@@ -100,7 +100,7 @@ TEST_P(AcceptedLossTest, ConsentInAdvanceWaitsItsTimeAndDeletesNoFile) {
     }
     world().RunFor(10s);
     ExpectLost(evicted);
-    user().Administer("s", core::Rewind{0});
+    user().Administer("s", wire::Rewind{0});
     RestartSwapping(1);
     RebootSwapping({});
     EXPECT_TRUE(user().GetStatus().keeps_lost_files);
@@ -192,7 +192,7 @@ class OtherHistoryTest : public Mislaid {
     for (const NodeId node : All()) machine(node).disk = backup[node];
     RebootSwapping({});
     user_.emplace(world(), cluster(), "newcomer");
-    for (int i = 0; i < 50; ++i) user().Administer("other", core::Rewind{0});
+    for (int i = 0; i < 50; ++i) user().Administer("other", wire::Rewind{0});
     return evicted;
   }
 };

@@ -15,12 +15,12 @@ class Dormancy : public testing::Test {
     const auto listed = [](const StreamStatus& stream) { return stream.name == "s"; };
     while (std::ranges::any_of(other_.GetStatus().streams, listed)) {
       for (int more = 0; more < 50; ++more) {
-        other_.Administer(fmt::format("other{}", ++others_), core::CloseStream{});
+        other_.Administer(fmt::format("other{}", ++others_), wire::CloseStream{});
       }
     }
   }
   void Forget() {
-    other_.Administer("s", core::CloseStream{});
+    other_.Administer("s", wire::CloseStream{});
     CrowdOut();
     Must(other_.Wait(other_.Start(User::kPatience, &Session::ForgetStreams)));
   }
@@ -66,10 +66,10 @@ TEST_F(Dormancy, KeepsTheRanksOfAStreamThatHasHadNoStep) {
 
 TEST_F(Dormancy, LetsAGroupBeRetired) {
   user_.Put(user_.OpenWriter("s"), 0);
-  user_.Administer("s", core::CloseStream{});
+  user_.Administer("s", wire::CloseStream{});
   Release(0);
   CrowdOut();
-  user_.Administer("s", core::Retire{{"g"}});
+  user_.Administer("s", wire::Retire{{"g"}});
   EXPECT_TRUE(FailsWith(Next(), Code::kAborted));
 }
 
@@ -136,7 +136,7 @@ TEST_F(Dormancy, AndForgettingStopOnlyTheReadersThatHadSomethingOfTheStream) {
   other_.Put(other_.OpenWriter("s"), 0);
   Must(user_.Release(released, 0));
   ASSERT_FALSE(user_.Wait(user_.StartOpen(waited, 1, 0s)));
-  other_.Administer("s", core::Rewind{1});
+  other_.Administer("s", wire::Rewind{1});
   ASSERT_FALSE(user_.Wait(user_.StartOpen(rewound, 1, 0s)));
   Forget();
   other_.Put(other_.OpenWriter("s"), 0);

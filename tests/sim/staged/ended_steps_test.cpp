@@ -46,12 +46,12 @@ TEST_P(EndedStepsTest, AGetOfAFreedOneEndsAtOnce) {
 }
 
 TEST_P(EndedStepsTest, AGetOfAnAbortedOneSaysSo) {
-  const Status got = GetWhile([](User& other) { other.Administer("s", core::Abort{0}); });
+  const Status got = GetWhile([](User& other) { other.Administer("s", wire::Abort{0}); });
   EXPECT_TRUE(FailsWith(got, Code::kAborted));
 }
 
 TEST_P(EndedStepsTest, AGetOfARewoundOneSaysSo) {
-  const Status got = GetWhile([](User& other) { other.Administer("s", core::Rewind{0}); });
+  const Status got = GetWhile([](User& other) { other.Administer("s", wire::Rewind{0}); });
   EXPECT_TRUE(FailsWith(got, Code::kRewound));
 }
 

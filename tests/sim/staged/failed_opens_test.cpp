@@ -70,7 +70,7 @@ TEST_P(FailedOpens, OfAWriterMakeNoStream) {
 TEST_P(FailedOpens, OfAWriterLeaveAClosedStreamClosed) {
   AtEachMoment(
       [](Users&, User& other) {
-        other.Administer("s", core::CloseStream{});
+        other.Administer("s", wire::CloseStream{});
         return true;
       },
       OpenWriter,
@@ -132,7 +132,7 @@ TEST(OpensOfAClosedStream, LeaveItClosedIfTheyFailAndAreMissedIfTheySucceed) {
     Users users;
     User other = users.Connect("other");
     User user = users.Connect("user");
-    other.Administer("s", core::CloseStream{});
+    other.Administer("s", wire::CloseStream{});
     const auto call = user.StartOpenWriter("s", 0, 1s);
     users.Pass(moment);
     const bool undisturbed = call.done();

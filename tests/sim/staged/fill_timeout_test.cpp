@@ -171,7 +171,7 @@ TEST_P(FillTimeout, SparesARankThatIsHeldUpInAnotherStreamAndThenComputes) {
   Begin();
   Put(prompt_, prompt_writer_, 0, StepOf(2));
   Run(2 * kFill);
-  const Call<void> freed = consumer_.Start(kForever, &Session::Administer, "other", core::Abort{0});
+  const Call<void> freed = consumer_.Start(kForever, &Session::Administer, "other", wire::Abort{0});
   Run(3 * kFill - 1s);
   ASSERT_TRUE(held.done());
   const Call<void> last = StartPut(late_, writer, 0, StepOf(2));
@@ -253,7 +253,7 @@ TEST_F(Ranks, ThatSealAsTheirReaderIsToldDoNotKeepItFromGivingUp) {
     Put(prompt_, prompt_writer_, step, declaration);
     users_.Pass(2s);
     const Call<void> seal =
-        late_.Start(kForever, &Session::Administer, "s", core::Commit{step, 1, true});
+        late_.Start(kForever, &Session::Administer, "s", wire::Commit{step, 1, true});
     users_.Pass(20us * step);
     const Call<User::StepPtr> open = consumer_.StartOpen(reader_, step);
     Must(late_.Wait(seal));
@@ -279,7 +279,7 @@ TEST_F(Ranks, ThatNeverPauseAreStillRewound) {
     return false;
   };
   ASSERT_FALSE(users_.world.RunUntil(keep_putting, 20ms));
-  const Call<void> rewind = prompt_.Start(kForever, &Session::Administer, "s", core::Rewind{0});
+  const Call<void> rewind = prompt_.Start(kForever, &Session::Administer, "s", wire::Rewind{0});
   ASSERT_TRUE(users_.world.RunUntil([&] { return keep_putting() || rewind.done(); }, 100ms));
   EXPECT_TRUE(test::Ok(rewind.result->value()));
 }

@@ -108,7 +108,7 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
   for (const Step step : {1, 0, 2}) user().Put(swapping, step);
   EXPECT_TRUE(Ok(Hear(User::OpenReader("swapped"))));
 
-  user().Administer("anew", core::Rewind{0});
+  user().Administer("anew", wire::Rewind{0});
   user().Put(user().OpenWriter("anew"), 3);
   EXPECT_TRUE(FailsWith(user().Release(User::OpenReader("anew"), 3), Code::kRewound));
   const User::ReaderPtr restarted = User::OpenReader("anew");
@@ -170,7 +170,7 @@ TEST_P(FoundingsTest, AnObserverIsToldOfALossUntilTheStreamIsRewound) {
   Reboot(All());
   NewUser();
   EXPECT_TRUE(FailsWith(ObserveLatest(), Code::kDataLost));
-  user().Administer("s", core::Rewind{0});
+  user().Administer("s", wire::Rewind{0});
   EXPECT_TRUE(FailsWith(ObserveLatest(), Code::kNotYet));
 }
 

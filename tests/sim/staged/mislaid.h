@@ -48,7 +48,7 @@ class Mislaid : public Backlog {
       CutPower({1, 2});
       PowerUp({1, 2});
       world().RunFor(10s);
-      user().Administer("other", core::Rewind{0});
+      user().Administer("other", wire::Rewind{0});
     }
   }
   // So that an ended step would be readable, if the ledger had it. It leaves the power off.

@@ -60,7 +60,7 @@ TEST_P(MissingDisksTest, AStepThatOnlyTheySawEndDoesNotComeBack) {
   HangDisks({0});
   EndKeepingFiles([&] {
     user().Release(Must(Open(*evicted.begin())));
-    user().Administer("s", core::Abort{*evicted.rbegin()});
+    user().Administer("s", wire::Abort{*evicted.rbegin()});
   });
   RebootSwapping({1, 2});
   ExpectNeverRead(ended);

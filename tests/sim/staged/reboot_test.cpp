@@ -54,9 +54,9 @@ TEST_P(RebootTest, AStepThatWasEndedJustBeforeDoesNotComeBack) {
   const Step second = *std::next(evicted.begin());
   const Step last = *evicted.rbegin();
   end_and_reboot(first, [&] { user().Release(Must(Open(first))); });
-  end_and_reboot(second, [&] { user().Administer("s", core::Abort{second}); });
+  end_and_reboot(second, [&] { user().Administer("s", wire::Abort{second}); });
   for (Step step = last; step < kBacklog; ++step) ended.insert(step);
-  end_and_reboot(last, [&] { user().Administer("s", core::Rewind{last}); });
+  end_and_reboot(last, [&] { user().Administer("s", wire::Rewind{last}); });
 }
 
 TEST_P(RebootTest, AStepThatWasOpenCanStillBeReadAndReleased) {
@@ -221,7 +221,7 @@ TEST_P(RebootTest, AStepThatWasWrittenLateIsNotPassedOverInSilence) {
   world().RunFor(2s);
   Must(Put(1));
   Reboot(All());
-  user().Administer("s", core::Rewind{3});
+  user().Administer("s", wire::Rewind{3});
   EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kDataLost, "from step 1 on"));
 }
 
@@ -267,7 +267,7 @@ TEST_P(RebootTest, AnOldReadersReleaseOfALaterStepCountsOrFails) {
     if (closed) user().Close(writer_);
     world().RunFor(2s);
     Reboot(All());
-    if (!closed) user().Administer("s", core::Rewind{1});
+    if (!closed) user().Administer("s", wire::Rewind{1});
     writer_ = user().OpenWriter("s");
     Must(Put(1));
     const Status released = user().Wait(user().Start<void, User::ReaderPtr, Step>(
@@ -421,7 +421,7 @@ TEST_P(RebootTest, NoReaderIsToldThatAStepIsOverUntilThatIsOnDisk) {
   HangDisks({0, 1});
   EXPECT_FALSE(user().Wait(StartRelease(Must(Open(released)), 1s)));
   EXPECT_FALSE(user().Wait(user().Start(1s, &client::Session::Administer, "s",
-                                        core::StreamCommand::Action(core::Abort{aborted}))));
+                                        wire::StreamCommand::Action(wire::Abort{aborted}))));
   EXPECT_TRUE(FailsWith(Open(released), Code::kUnavailable, "disk"));
   EXPECT_TRUE(FailsWith(observe(released), Code::kUnavailable, "disk"));
   EXPECT_TRUE(FailsWith(Get(open), Code::kUnavailable, "disk"));

@@ -62,7 +62,7 @@ class Tie : public testing::TestWithParam<NodeId> {
   }
   static bool Answers(const Machine& machine) { return machine.node->View().has_quorum; }
   void Compare() {
-    const auto call = user_->Start(1s, &client::Session::Administer, "s", core::Rewind{0});
+    const auto call = user_->Start(1s, &client::Session::Administer, "s", wire::Rewind{0});
     users_.Pass(10s);
   }
   // After a failed write, the copy on disk is written anew from memory.
@@ -84,7 +84,7 @@ class Tie : public testing::TestWithParam<NodeId> {
       EXPECT_FALSE(Damaged(*machine)) << machine->id;
       EXPECT_TRUE(Answers(*machine)) << machine->id;
     }
-    user_->Administer("t", core::Rewind{0});
+    user_->Administer("t", wire::Rewind{0});
   }
 
   Users users_;
@@ -148,7 +148,7 @@ TEST(ReplicaChecker, AReplicaThatDecidesDifferentlyStopsAnsweringWithinAPulse) {
     const Machine& machine = users.cluster.machines()[odd];
     StateOf(machine).streams.at("s").freed.Add(1);
     const auto declared = user.Start(User::kPatience, &client::Session::Administer, "s",
-                                     core::Declare{1, {{writer->schema->digest()}}});
+                                     wire::Declare{1, {{writer->schema->digest()}}});
     const auto answers = [&] { return machine.node->View().has_quorum; };
     ASSERT_TRUE(users.world.RunUntil([&] { return !answers(); }, 2 * kPulsePeriod)) << odd;
     ASSERT_TRUE(users.world.RunUntil(answers, 500ms)) << odd;

@@ -179,7 +179,7 @@ TEST_F(ReplacedRank, IsRefusedOnceTheOldOneHasTriedToGoOnUntilItIsRestarted) {
 TEST_F(ReplacedRank, ThatWasASecondCopyIsForgottenByARewind) {
   next_.OpenWriter("s", 1);
   ASSERT_TRUE(FailsWith(Finish(hung_, old_), Code::kFenced));
-  next_.Administer("s", core::Rewind{});
+  next_.Administer("s", wire::Rewind{});
   EXPECT_TRUE(Finish(first_, first_.OpenWriter("s", 0), 100ms));
   EXPECT_TRUE(Finish(next_, next_.OpenWriter("s", 1), 100ms));
 }

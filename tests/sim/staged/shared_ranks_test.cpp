@@ -112,7 +112,7 @@ class ReopenedRank : public OneRank {
     const User::WriterPtr second = model_.OpenWriter("s", 1);
     for (const User::WriterPtr& writer : {writer_, second}) model_.Put(writer, 0, 2);
     for (const User::WriterPtr& writer : {writer_, second}) model_.Detach(writer);
-    other_.Administer("s", core::CloseStream{});
+    other_.Administer("s", wire::CloseStream{});
     reopener_ = model_.OpenWriter("s");
   }
 
@@ -181,7 +181,7 @@ TEST_F(OneRank, HoldsUpNoEarlierCallWithAPutThatHasPassed) {
 }
 
 TEST_F(OneRank, PutsWithNoTimeToAStreamThatWasJustClosed) {
-  other_.Administer("s", core::CloseStream{});
+  other_.Administer("s", wire::CloseStream{});
   EXPECT_TRUE(model_.Wait(model_.StartPut(writer_, 0, User::EmptyStep(), 0s)));
 }
 

@@ -16,7 +16,7 @@ class SharedReader : public testing::Test {
   }
 
   void RestartModel() {
-    model_.Administer("s", core::Rewind{0});
+    model_.Administer("s", wire::Rewind{0});
     model_.Put(model_.OpenWriter("s"), 0);
   }
   void LoseTheLedger() {
@@ -73,7 +73,7 @@ TEST_F(SharedReader, GivesStepsInTheOrderOfItsCallsAndThenTheEnd) {
   users_.world.network().Isolate("user");
   const auto first = StartNext();
   model_.Put(model_.OpenWriter("s"), 1);
-  model_.Administer("s", core::CloseStream{});
+  model_.Administer("s", wire::CloseStream{});
   for (int failure = 0; failure < 30; ++failure) {
     users_.Pass(100ms);
     users_.world.network().Reset("user");
@@ -102,7 +102,7 @@ TEST_F(SharedReader, EndsALaterCallByItsOwnTimeoutAndGoesOnPastADroppedOne) {
 TEST_F(SharedReader, HearsOfARewindThatADroppedCallKeptFromAWaitingOne) {
   const auto dropped = StartNext();
   const auto waiting = StartNext();
-  model_.Administer("s", core::Rewind{0});
+  model_.Administer("s", wire::Rewind{0});
   user_.session().UndoOpen(*reader_, user_.Wait(dropped));
   model_.Put(model_.OpenWriter("s"), 0);
 
@@ -114,7 +114,7 @@ TEST_F(SharedReader, OffersADroppedCallsStepToAWaitingOne) {
   const auto waiting = StartNext();
   users_.Pass(1s);
   user_.session().UndoOpen(*reader_, first_);
-  model_.Administer("s", core::CloseStream{});
+  model_.Administer("s", wire::CloseStream{});
 
   EXPECT_EQ(StepOf(waiting), 0);
 }
@@ -172,7 +172,7 @@ TEST_F(SharedReader, HearsOfALossBeforeTheRewindPastItThoughItsFirstCallWasDropp
   auto dropped = user_.StartOpen(reader);
   ASSERT_TRUE(users_.world.RunUntil([&] { return reader->heard.has_value(); }, User::kPatience));
   dropped.operation.reset();
-  user_.Administer("s", core::Rewind{5, Token{5}});
+  user_.Administer("s", wire::Rewind{5, Token{5}});
 
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kDataLost));
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kRewound));
@@ -180,7 +180,7 @@ TEST_F(SharedReader, HearsOfALossBeforeTheRewindPastItThoughItsFirstCallWasDropp
 }
 
 TEST_F(SharedReader, HearsOfALossBeforeAnEarlierRewindThatADroppedCallHadLearntOf) {
-  model_.Administer("s", core::Rewind{0});
+  model_.Administer("s", wire::Rewind{0});
   user_.session().UndoOpen(*reader_, user_.Wait(StartNext()));
   users_.Pass(1s);
   LoseTheLedger();
