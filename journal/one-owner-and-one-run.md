@@ -26,7 +26,8 @@ open was applied, and an open that looked earlier must look again.
 ## Opens that fail
 
 A failed open used to give the rank back. That needs the line of earlier writers, and a writer that was told `fenced` would have been unfenced. Now the withdrawal restores only
-how the rank stood: closed, detached, unopened, or lost if it had a writer. This narrows a promise. An open that fails can stop the writer that it was meant to replace.
+how the rank stood: closed, detached, unopened, or lost. A rank whose writer was running is lost after a lease. At first it was lost at once, and the history check found readers told so
+while the producer was only repeating its open. This narrows a promise. An open that fails can stop the writer that it was meant to replace.
 
 ## Telling a second copy from a restart
 

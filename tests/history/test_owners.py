@@ -24,7 +24,7 @@ class OwnersTest(DoctoredHistory):
 
     def test_owner_is_fenced(self) -> None:
         self.calls["p0 close"] |= {"code": "fenced", "message": FENCED}
-        self.assert_violates("answers_are_allowed")
+        self.assert_violates("answers_are_allowed", "errors_have_a_cause")
 
     def test_second_run_is_taken(self) -> None:
         self.calls["rival"]["code"] = "ok"

@@ -11,19 +11,27 @@
 
 namespace sluice::core {
 
+// How an open found its rank.
+enum class Replaced : std::uint8_t { kRunning, kDetached, kClosed, kLost };
+
+// A session that nobody renews, so that the writer's lease lapses in its own time.
+[[nodiscard]] inline SessionId NobodyFor(Token writer) {
+  return SessionId{~static_cast<std::uint64_t>(writer)};
+}
+
 struct WriterLease {
   Token token{};
-  SessionId session{};  // None if no client renews it.
+  SessionId session{};
   Attachment state = Attachment::kAttached;
   std::string host{};
   LogIndex opened_at = 0;  // The entry in which its open was applied.
   Tenure tenure = 0;
   std::uint32_t process = 0;
   RunName run{};
-  std::optional<Attachment> replaced{};  // How its open found the rank.
+  std::optional<Replaced> replaced{};
 
   [[nodiscard]] bool renewed() const {
-    return state == Attachment::kAttached && session != SessionId{};
+    return state == Attachment::kAttached && token != Token{} && session != NobodyFor(token);
   }
 };
 
@@ -41,7 +49,7 @@ struct Leases {
     Tenure tenure = 0;
     std::uint32_t process = 0;
     std::uint8_t run = 0;
-    std::optional<Attachment> replaced{};
+    std::optional<Replaced> replaced{};
   };
   struct Page {
     std::vector<Entry> entries;  // In the order of their ranks.

@@ -59,11 +59,12 @@ void Vacate(Stream& stream, Rank rank) {
     stream.writers.former.tenures.Set(rank, rank + 1, lease.tenure);
     return RemoveLease(stream, rank);
   }
-  lease.token = {};
-  lease.session = {};
-  lease.state = *lease.replaced;
+  lease.session = NobodyFor(std::exchange(lease.token, {}));
+  lease.state = Attachment::kAttached;
+  if (lease.replaced == Replaced::kDetached) lease.state = Attachment::kDetached;
+  if (lease.replaced == Replaced::kClosed) lease.state = Attachment::kClosed;
   SetLease(stream, rank, lease);
-  MarkLost(stream, rank, lease.state == Attachment::kAttached);
+  MarkLost(stream, rank, lease.replaced == Replaced::kLost);
 }
 
 void MarkLost(Stream& stream, Rank rank, bool lost) {
@@ -81,6 +82,14 @@ std::optional<WriterLease> HolderOf(const Stream& stream, Rank rank) {
   if (std::optional<WriterLease> lease = stream.writers.leases.Find(rank)) return lease;
   const std::optional<Attachment> state = FormerStateOf(stream, rank);
   return state ? std::optional(WriterLease{.state = *state}) : std::nullopt;
+}
+
+std::optional<Replaced> StandingOf(const Stream& stream, Rank rank) {
+  const std::optional<Attachment> state = StateOf(stream, rank);
+  if (!state) return std::nullopt;
+  if (state == Attachment::kDetached) return Replaced::kDetached;
+  if (state == Attachment::kClosed) return Replaced::kClosed;
+  return stream.writers.lost.contains(rank) ? Replaced::kLost : Replaced::kRunning;
 }
 
 Tenure TenureOf(const Stream& stream, Rank rank) {

@@ -10,13 +10,14 @@ namespace sluice::core {
 
 // Gives the rank to this writer.
 void SetLease(Stream& stream, Rank rank, const WriterLease& lease);
-// For a writer whose open is withdrawn. The rank stands as before, but is lost if it had a writer
-// that had not ended, since that one is fenced.
+// For a writer whose open is withdrawn. The rank stands as before. But a writer that was running
+// stays fenced, so the rank will be lost as if that one had been dropped.
 void Vacate(Stream& stream, Rank rank);
 void MarkLost(Stream& stream, Rank rank, bool lost);
 
 // The rank's lease, or the one that it would get back. None if no writer has opened it.
 [[nodiscard]] std::optional<WriterLease> HolderOf(const Stream& stream, Rank rank);
+[[nodiscard]] std::optional<Replaced> StandingOf(const Stream& stream, Rank rank);
 [[nodiscard]] Tenure TenureOf(const Stream& stream, Rank rank);
 // Fails with kFenced if the rank has been opened since. Tenure 0 takes no rank, and passes.
 [[nodiscard]] Status CheckOwner(const std::string& name, const Stream& stream, Rank rank,

@@ -88,7 +88,7 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
   NoteFirstStep(stream, open.first_step);
   context.tenure = std::max<Tenure>(TenureOf(stream, rank) + 1, 1);
   WriterLease lease = LeaseFor(open, context.state.index, context.tenure);
-  if (const auto earlier = writers.leases.Find(rank)) lease.replaced = earlier->state;
+  lease.replaced = StandingOf(stream, rank);
   Attach(context, rank, lease, open.tentative);
   return {};
 }
@@ -99,7 +99,7 @@ Status Advance(StreamContext& context, WriterLease lease, const SetWriter& chang
   const Rank rank = change.participant;
   context.tenure = lease.tenure;
   if (change.dropped) {
-    lease.session = {};
+    lease.session = NobodyFor(lease.token);
     stream.writers.leases.Set(rank, lease);
   }
   if (change.state <= lease.state) return {};

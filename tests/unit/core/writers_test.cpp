@@ -65,8 +65,30 @@ TEST_F(Writers, TwoWithdrawnOpensLeaveTheRankLostAndTheStreamClosedInAnyOrder) {
 
     SCOPED_TRACE(testing::PrintToString(order));
     ASSERT_TRUE(Owner() == dead.token || Owner() == Token{});
+    if (stream().writers.missed.empty()) rig_.Advance(Declaration{}.fill_timeout + 1s);
     ASSERT_TRUE(stream().writers.missed.contains(0) && stream().closed());
   } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(Writers, AWithdrawalLeavesALostRankLostAndGivesAnotherItsLease) {
+  Apply(core::SetLost{0, Open(0).token});
+  rig_.clients.sessions = {Open(1).session};
+  for (const Rank rank : {0, 1}) Apply(WithdrawalOf(Open(rank)));
+  rig_.Advance(Declaration{}.fill_timeout - 1s);
+  EXPECT_EQ(stream().writers.missed, std::set<Rank>{0});
+  rig_.Advance(2s);
+  EXPECT_EQ(stream().writers.missed, (std::set<Rank>{0, 1}));
+}
+
+TEST_F(Writers, ThatAreDroppedAreEachLostInTheirOwnTime) {
+  std::array writers{Open(1), Open(0)};
+  rig_.clients.sessions = {writers[0].session, writers[1].session};
+  for (const Rank rank : {0, 1}) {
+    writers[1 - rank].dropped = true;
+    Apply(writers[1 - rank]);
+    rig_.Advance(Declaration{}.fill_timeout - 1s);
+    EXPECT_EQ(stream().writers.missed.size(), rank);
+  }
 }
 
 TEST_F(Writers, AWithdrawalSparesTheOpensThatSucceeded) {
