@@ -1,19 +1,55 @@
 # Keeping CI within its time
 
-**Problem.** `.ci/run` took 63 minutes on 32 cores: about 20 for the plain build and tests, 5 for the linters, 13 under AddressSanitizer and
-25 under ThreadSanitizer. Every test ran nine at a time, since some start a whole cluster and have limits in real time.
+**Problem.** `.ci/run` took 46 minutes on 32 cores, and must take under 25 from a fresh clone, checking no less. Its five stages ran in turn. Each of three builds
+compiled the same headers some 600 times, and real tests ran nine at a time, though they mostly sleep. An earlier change had brought it down from 63 minutes,
+by leaving the tests that have one thread out of ThreadSanitizer's build.
 
-**Choice.** The 979 of 2,060 tests that have one thread and a simulated clock run first, on all cores. ThreadSanitizer neither builds nor runs them.
+All figures here are from a machine that other work kept at a load of 15 to 125. CPU seconds vary by about 10% there, and wall seconds by far more.
 
-| Change | Why nothing is lost | What it saves |
-|---|---|---|
-| No simulated tests or replays of the fuzzers' inputs under ThreadSanitizer | A race takes two threads. Each GoogleTest among them passes with `pthread_create` and `fork` replaced by `abort`, and the simulator forks only to run a seed | About 100 files and 2,000 of a build's 6,350 CPU seconds at `-O1`, and tests that take 310 CPU seconds without a sanitizer |
-| Elsewhere they run on every core, before the others | Load cannot change simulated time, and they no longer share the machine with tests in real time | Their 520 CPU seconds are spread over 32 cores, not 9. The longest takes 58 s |
-| The installation and Slurm tests start before the 263 of reported bugs | The same tests, as many at once | They no longer run alone at the end |
+## Compiling
 
-The CPU times are from a loaded machine. They suggest about 48 minutes in all, which is an estimate and not a run.
+CPU seconds of GCC 12 at `-O3`, for four batches of files. Each column adds one change to the one before it.
+
+| Files | Each alone | In one batch | spdlog compiled | fmt compiled | Not taken: `-O1` |
+|---|---|---|---|---|---|
+| 6 of `node/health` | 39 | 21 | 13 | 11 | 9 |
+| 8 of `core/steps` | 44 | 17 | 17 | 15 | 12 |
+| 8 staged tests | 178 | 40 | 32 | 27 | 23 |
+| 2 cluster tests | 20 | 14 | 14 | 9 | 6 |
+
+The first column is from a later measurement, without the assembler, in which the batches took 17, 16, 44 and 11.
+
+| Other change | Gain by itself |
+|---|---|
+| The golden test fills its examples in place. It had built a `std::vector` of every part of the ledger, and copied each, which made 102,000 symbols | Its batch fell from 151 s to 47, and from 315 s and 4.8 GiB to 100 s and 2.2 GiB under AddressSanitizer. The golden files are the same |
+| Layers do not wait for those that they link. pip builds with make, where a layer of one or two batches left the other cores idle | `python.install` fell from 90 s to 56 |
 
 | Option | Why not |
 |---|---|
-| More tests on real processes at once, or builds and linters beside them | They sleep most of the time, so it would save over 10 minutes. But one limit that is missed under load refuses a sound change |
-| Real clusters under only one sanitizer | They are the only tests with the daemon's threads, and the only ones with its sockets and mapped files |
+| A precompiled header of the standard library, Boost, fmt and GoogleTest | After batching it gains nothing: the four batches took 64 s with it and 63 without, and it takes 7 to 12 s to make for each set of flags |
+| Tests at `-O1` | It saves a fifth of their time, but the linker would take their copies of the product's templates, so the shipped ones would be tested less |
+| The golden test alone, at `-O0` | 204 s for 304 under AddressSanitizer. The first guess, that the codec made it slow, was wrong: that had under a tenth of the symbols |
+| The codec instantiated once for each message | Not tried. Eight batches each encode `ControlMessage` and `Batch`, and four decode `Reply`. The estimate is 5% of a build |
+
+Compiled fmt and spdlog are not instrumented by the sanitizers. Sluice's own formatters and its log sink still are.
+
+## Linting
+
+clang-tidy sees each file alone, since some checks and the analyser look only at the main file. A typical file takes 7 to 14 s, of which 5 or 6 are parsing, 2 to 5 the analyser,
+and 1 or 2 all other checks. The costliest of those are `readability-function-size` and `readability-identifier-naming`, at 0.6 to 1 s and 0.3 s. A precompiled header saved
+9% and 26% on two files, but needs a copy for each set of flags. Compiled fmt saved 0 to 10%. So nothing was changed, and lint fills the cores that the tests leave idle.
+
+## The schedule
+
+| Change | Why |
+|---|---|
+| Three tests at once for every four cores, simulated and real in one pool | The real tests took 263 s at 24 at once, for 600 s at nine. Two cores still run one at a time |
+| The longest start first, by [a list](../tests/order/order.cmake) and a cost for each folder | A fresh clone has no timings. `VanishedMachine.CostsLittleAmong1000` takes 107 s, which is then hidden, so it was left whole |
+| The sanitizers' builds run from the start at niceness 10, and lint at 19 once the plain build is done | They fill the ends of builds, and the time that tests sleep. With as many compilers as cores for both builds, the machine's memory in use reached 97 GiB, so the sanitizers get half |
+| A run of the history checker counts as 3 cores, 6 under AddressSanitizer and 10 under ThreadSanitizer | There one run was measured at 13. With all eight at once, at a load of 90, three broke rules of timing. With two at once, all passed at a load of 60 to 100 |
+| `demo` keeps the configuration that it finds, and lint has a folder of its own | Both had changed `build` under the tests |
+
+One test depended on time. `ParallelPathTest.APutHasTheSameBytesAndDigestOnAnyNumberOfThreads` wanted a receipt from each of five nodes, but a put moves fragments away from a node
+that answers late. It now wants exactly one receipt for each node of the placement. The one failure of `history.disasters` was [a bug](bugs/goodbye_overruns_wait.md).
+
+Real clusters still run under both sanitizers. They are the only tests with the daemon's threads, and the only ones with its sockets and mapped files.
