@@ -74,11 +74,13 @@ def units(sources: dict[str, str]) -> list[list[str]]:
     used = {path: set(re.findall(r"(?<![\w.>])\w+", text)) for path, text in sources.items()}
     space = {path: find(r"\nnamespace (\S+) \{", text) for path, text in sources.items()}
 
+    def clash(one: str, other: str) -> bool:
+        shared = (private[one] & used[other]) | (private[other] & used[one])
+        return space[one] != space[other] or bool(shared)
+
     def fits(path: str, unit: list[str]) -> bool:
-        return sum(sources[each].count("\n") for each in [path, *unit]) <= UNIT_LINES and not any(
-            space[path] != space[other] or private[path] & used[other] or private[other] & used[path]
-            for other in unit
-        )
+        lines = sum(sources[each].count("\n") for each in [path, *unit])
+        return lines <= UNIT_LINES and not any(clash(path, other) for other in unit)
 
     grouped: list[list[str]] = []
     for path in sorted(sources):

@@ -25,7 +25,7 @@ struct DigestInput {
 
   template <class T>
   void Add(const T& value) {
-    if constexpr (kFirstFields<T> > 0) {
+    if constexpr (kFirstFields < T >> 0) {
       boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>(
           [&](auto place) { AddField<decltype(place)::value>(value); });
     } else if constexpr (codec::kIs<T, std::vector> && !codec::ByteString<T>) {

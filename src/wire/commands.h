@@ -1,7 +1,8 @@
 // What a client asks the ledger to do, and what it is told.
 //
-// Programs that were linked long ago send these, so they may only gain fields and kinds. The ledger's
-// commands of the same names, which say what each means, may change freely: the gateway translates.
+// Programs that were linked long ago send these, so they may only gain fields and kinds. The
+// ledger's commands of the same names, which say what each means, may change freely: the gateway
+// translates.
 #pragma once
 
 #include <optional>

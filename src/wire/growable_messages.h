@@ -24,7 +24,7 @@ template <>
 inline constexpr bool kNeverGrows<wire::ReadSelection::Further> = true;
 
 // They follow the definitions of WriteGrowable and ReadGrowable.
-#define SLUICE_COMPILE_GROWABLE(Message)                    \
+#define SLUICE_COMPILE_GROWABLE(Message)                      \
   template void WriteGrowable(Writer&, const wire::Message&); \
   template void ReadGrowable(Reader&, wire::Message&)
 #define SLUICE_COMPILE_GROWABLE_MESSAGES() \

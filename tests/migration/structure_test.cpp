@@ -59,16 +59,20 @@ TEST(Structure, EveryFieldOfTheSealedStateFitsTheOneInItsPlace) {
 }
 
 TEST(DeclarationDigest, IsTheOneThatStoredStepsHave) {
-  const old::Declaration was{
-      .arrays = {{"sst", old::DType::kFloat32, {4, 300}, old::FillValue(1.5F), {"y", "x"}, "K",
-                  {old::Attribute::Of("scale", 2.0)}},
-                 {.name = "time", .shape = {1}, .shared = true}},
-      .participants = 200,
-      .consumers = {{"analysis", 3}, {"plots"}},
-      .expected_bytes = 4000,
-      .queue_limit = 2,
-      .attributes = {old::Attribute::Of("title", "ocean")},
-      .keep_newest = true};
+  const old::Declaration was{.arrays = {{"sst",
+                                         old::DType::kFloat32,
+                                         {4, 300},
+                                         old::FillValue(1.5F),
+                                         {"y", "x"},
+                                         "K",
+                                         {old::Attribute::Of("scale", 2.0)}},
+                                        {.name = "time", .shape = {1}, .shared = true}},
+                             .participants = 200,
+                             .consumers = {{"analysis", 3}, {"plots"}},
+                             .expected_bytes = 4000,
+                             .queue_limit = 2,
+                             .attributes = {old::Attribute::Of("title", "ocean")},
+                             .keep_newest = true};
   for (const old::Declaration& declaration : {was, old::Declaration{}}) {
     EXPECT_EQ(core::DigestOfDeclaration(OldValue(declaration).As<Declaration>()),
               OldValue(old::DigestOf(old::Encode(declaration))).As<Digest>());

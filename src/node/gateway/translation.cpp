@@ -1,8 +1,9 @@
 #include "node/gateway/translation.h"
-#include "base/codec.h"
 
 #include <boost/mp11/map.hpp>
 #include <boost/pfr/core.hpp>
+
+#include "base/codec.h"
 
 namespace sluice::node {
 namespace {
