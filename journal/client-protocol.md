@@ -61,7 +61,10 @@ It now covers the Hello's bytes as they were sent, so it also covers fields that
 
 CI must not build the product twice. The encoding of all messages is compiled in one file, so the test links the program's own objects with another file in its
 place. That one adds three fields to every struct, and raises the versions. Twelve ranks put and read three streams and check every byte, while all five nodes are stopped or killed and
-started as that program. No rank saw an error. The longest pause between two steps was 0.16 to 0.17 s, with nodes of 64 MiB.
+started as that program. No rank saw an error. The longest pause between two steps was 0.16 to 0.17 s, with nodes of 64 MiB,
+and up to 0.28 s at a load average of 120.
+
+To check that stand-in, I once built the product a second time, with a real field added to 15 structs of both ports. The same test passed against it, with pauses of 0.18 to 0.36 s.
 
 A full node takes longer, since it verifies its memory before it serves. That was not measured here, and calls wait 60 s by default. The test's later release has the same
 ledger format. The stores of earlier releases show that a change of format keeps the steps, but no test yet has a client that runs through one.
