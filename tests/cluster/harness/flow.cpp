@@ -93,7 +93,9 @@ std::uint64_t Slice::ValueAt(std::size_t index) const {
 const Writer& Flow::writer(Rank producer) {
   const std::lock_guard lock(mutex_);
   if (!writers_.contains(producer)) {
-    writers_.emplace(producer, Must(client_.OpenWriter(stream(), producer, kPatience)));
+    // Tests replace ranks whose writers are still open, so all are of one run.
+    writers_.emplace(producer,
+                     Must(client_.OpenWriter(stream(), producer, {.run = "flow"}, kPatience)));
   }
   return writers_.at(producer);
 }
