@@ -30,10 +30,11 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
 | [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
-| [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads |
+| [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads. In a tie both replay their disks, or wait |
 | [Commands that arrive late](late-repeats.md) | Each names the state that its client saw |
 | [Commands that act on more than their callers saw](late-commands.md) | Rewinds, declarations and releases name what they saw too, and only a delivered step counts as read |
-| [Opening an older release's ledger](migration.md) | Its log is replayed by the old rules, and then converted |
+| [Opening an earlier release's ledger](migration.md) | Each release's ledger is a sealed archive that replays its own log. Its state is converted by structure |
+| [A protocol that linked models can keep](client-protocol.md) | Numbered fields, a negotiated version, and commands that the gateway translates |
 
 ## Steps and streams
 
@@ -45,6 +46,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |
 | [Calls that fail or overlap](failed-and-concurrent-calls.md) | A failed open is withdrawn. [Attempts](attempts.md) later changed how readers are told |
 | [Calling a live producer lost](leases.md) | Only silence that the leader could have heard through counts |
+| [Renewing a lease through the voters](renewing-through-voters.md) | A rank is blamed only if it had a way to be heard |
+| [One owner for a rank, and one run for a step](one-owner-and-one-run.md) | An open fences earlier writers, and a fenced writer that still calls shows a second copy |
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
@@ -87,6 +90,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [When to evict](eviction-debt.md) | Only when it saves time, or a put would otherwise fail |
 | [Reading a backlog back](read-back.md) | Nodes read ahead into free memory |
 | [Moving fragments that are on flash](moving-on-flash.md) | The old copy stays until the new one is synced, and the move is on disk |
+| [Recording that a step is on flash](durability.md) | Each node's sync is recorded, since sums of bytes misled |
 | [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any sign of loss |
 
 ## Faults
@@ -105,9 +109,11 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Lost steps](lost-steps.md) | A node writes off what it has proven lost, and the rest of the step goes on as usual |
 | [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
 | [Repairing around a living node](shedding.md) | Others take over the fragments that its flash or its memory cannot keep |
-| [Steps that a salvage cannot vouch for](withheld-steps.md) | They are withheld until the missing disks return, and nodes with no vote keep their copies fresh |
-| [Steps that only the mislaid disks know](brought-steps.md) | Returning disks bring their records, and keepers hold on to spill files that the ledger does not know |
-| [Rival histories](rival-histories.md) | The longer one goes on, and takes the other's ends first |
+| [Steps that a salvage cannot vouch for](withheld-steps.md) | Superseded by [missing disks](missing-disks.md) |
+| [Steps that only the mislaid disks know](brought-steps.md) | Superseded by [missing disks](missing-disks.md) |
+| [Rival histories](rival-histories.md) | Superseded by [missing disks](missing-disks.md) |
+| [A missing disk is absent, not lost](missing-disks.md) | A salvage past the parity waits or asks, so the ledger has one history. This narrows "no operator" |
+| [Folders and mounts](folders-and-mounts.md) | A node writes nothing beneath a bare mount point, and follows mounts while it runs |
 | [What no survivor knows](what-no-survivor-knows.md) | Why five answers after a loss past the parity cannot be better |
 
 ## Commands, sites and languages
@@ -122,8 +128,10 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
 | [An export carries its stream](stream-records.md) | It saves the stream's record, and an import restores that |
+| [Rewound steps in an export](rewound-steps.md) | They are kept apart until the operator restores or prunes them |
 | [Fortran arrays](fortran-binding.md) | Typed dummy arguments, with strides measured in Fortran |
 | [Python arrays](python-binding.md) | The buffer protocol, with no tie to NumPy's version |
+| [Releasing in Python](releasing-in-python.md) | Only `release()` releases, and a loop that forgets it raises |
 | [ADIOS2 programs](adios2-plugin.md) | A plugin that states ADIOS2's private layouts, and checks them at run time |
 | [Long work in clients](long-work-in-clients.md) | Keeping leases and timeouts going during work on large index lists |
 | [How an export records holes](holes-in-exports.md) | In the form in which the step was put: boxes, and packed runs along a list's own axes |
@@ -140,7 +148,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A second reading](second-reading.md) | Verdicts on tests that had been eased, and on consensus and the migration |
 | [The last checks of 0.3.0](last-checks.md) | What was run on the final code, and the seeds that still fail |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
-| [Keeping CI within its time](ci-time.md) | Simulated tests run first on all cores, and not under ThreadSanitizer |
+| [Keeping CI within its time](ci-time.md) | Files compile in batches, more tests run at once, and the sanitizers' builds and the linters work beside them |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |
 | [The benchmark's own cost](benchmark-overhead.md) | Cheap values and a cheap barrier |
