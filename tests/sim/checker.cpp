@@ -10,6 +10,7 @@
 #include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
+#include "node/replication/disk_copy.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"
 #include "store/flash/segment.h"
@@ -32,6 +33,12 @@ bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
   const core::Buffer* buffer = machine.node->ledger().state().FindBuffer(id.generation);
   const auto placement = buffer != nullptr ? buffer->placements.Find(id.put) : std::nullopt;
   return !placement || placement->nodes[id.index] == machine.id;
+}
+
+// Its flash may have more of the step than its store has seen.
+bool HasYetToRead(const Machine& machine, Generation generation) {
+  return machine.paths_at_start.flash == Leads::kToBareMountPoint || machine.misses_flash ||
+         machine.node->store().Scanning(generation);
 }
 
 std::uint64_t FreeOrEvictable(const core::State& state, const Machine& machine) {
@@ -152,14 +159,50 @@ void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
   }
 }
 
+Checker::Files Checker::FilesOf(Machine& machine) const {
+  Disk& disk = machine.disk;
+  const auto copy = disk.ledger.files().find(node::DiskCopy::kName);
+  return {copy == disk.ledger.files().end() ? Bytes() : copy->second,
+          disk.flash.counts().writes + disk.new_flash.counts().writes,
+          disk.flash.UsedBytes() + disk.new_flash.UsedBytes(), sightings_[machine.id].on_flash};
+}
+
+void Checker::ExpectStandstill() {
+  standstill_.clear();
+  for (Machine& machine : cluster_.machines()) standstill_.push_back(FilesOf(machine));
+}
+
+void Checker::CheckStandstill() {
+  for (std::size_t id = 0; id < standstill_.size(); ++id) {
+    const Files& then = standstill_[id];
+    const Files now = FilesOf(cluster_.machines()[id]);
+    report_.Require(now.ledger_copy == then.ledger_copy,
+                    "n{} wrote the ledger while the cluster waited for a salvage", id);
+    // A store that finds fragments twice, as in folders that it has joined, keeps one of each.
+    report_.Require(
+        now.flash_writes == then.flash_writes || cluster_.machines()[id].has_missed_flash,
+        "n{} wrote to flash while the cluster waited for a salvage", id);
+    if (now.flash_writes != then.flash_writes) report_.Count("reached: joined folders compacted");
+    report_.Require(
+        now.flash_bytes == then.flash_bytes || std::ranges::includes(now.on_flash, then.on_flash),
+        "n{} deleted a fragment while the cluster waited for a salvage", id);
+  }
+}
+
 void Checker::EnterEra(const core::State& state) {
   era_ = state.era;
+  standstill_.clear();
   if (eras_.size() == 1) return;
   report_.Require(salvage_allowed_, "the ledger was salvaged, though it had not been lost");
   report_.Count("reached: ledger salvaged");
-  if (state.LossAcceptedAt() == state.era_began_at) report_.Count("reached: loss accepted");
-  report_.Require(state.Continues(state.vouched_since) || accepted_loss_allowed_,
+  const bool consented = cluster_.Now() >= accepts_loss_from_;
+  report_.Require(state.Continues(state.vouched_since) || consented,
                   "a salvage went on without enough disks, though nobody had accepted that");
+  if (state.LossAcceptedAt() == state.era_began_at) {
+    report_.Count("reached: loss accepted");
+    ++losses_accepted_;
+    if (consented) lasting_.clear();
+  }
   history_.survivors = lasting_;
   for (const core::Buffer& buffer : std::views::values(state.buffers)) {
     const StepName name = NameOf(buffer);
@@ -167,6 +210,8 @@ void Checker::EnterEra(const core::State& state) {
     report_.Require(name.step < history_.RewoundTo(name.stream, name.epoch),
                     "{} came back after it was rewound", buffer.Name());
     report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
+                    buffer.Name());
+    report_.Require(!history_.steps.at(name).IsReleased(), "{} came back after it was released",
                     buffer.Name());
     history_.survivors.insert(name);
   }
@@ -272,19 +317,19 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
     if (restarted && !in_memory) seen.unread.insert(id);
   }
   std::erase_if(seen.unread, [&](const FragmentId& id) {
-    const bool may_be_unread = machine.flash_has_failed || store.Scanning(id.generation);
+    const bool may_be_unread = machine.flash_has_failed || HasYetToRead(machine, id.generation);
     return !same_disk || !may_be_unread || seen.in_memory.contains(id);
   });
   for (const FragmentId& id : seen.unread) seen.in_memory.emplace(id, false);
   for (const FragmentId& id : on_flash_before) {
-    if (store.Scanning(id.generation)) seen.on_flash.insert(id);
+    if (HasYetToRead(machine, id.generation)) seen.on_flash.insert(id);
   }
 }
 
 void Checker::CheckFragments() {
   flash_harmed_ |=
       loss_allowed_ || std::ranges::any_of(cluster_.machines(), [](const Machine& one) {
-        return one.data_losses > 0 || one.flash_has_failed;
+        return one.data_losses > 0 || one.flash_has_failed || one.has_missed_flash;
       });
   for (const auto& [name, buffer] : buffers_) {
     for (const core::PlacementView placement : buffer.placements) {

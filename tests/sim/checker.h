@@ -22,7 +22,16 @@ class Checker {
   // Likewise, those that a protected cluster has just said are wholly on flash.
   void ExpectStepsOnFlashToLast(const ClusterStatus& status);
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
-  void AllowAcceptedLoss(bool allowed) { accepted_loss_allowed_ = allowed; }
+  void AllowAcceptedLoss(bool allowed) {
+    accepts_loss_from_ = allowed ? Instant::min() : Instant::max();
+  }
+  // For a job that has consented in advance, and first waits.
+  void AllowAcceptedLossFrom(Instant time) { accepts_loss_from_ = time; }
+  [[nodiscard]] std::uint64_t losses_accepted() const { return losses_accepted_; }
+  // Every host is off. Until the next salvage, no spill file or copy of the ledger may change.
+  void ExpectStandstill();
+  [[nodiscard]] bool StandsStill() const { return !standstill_.empty(); }
+  void CheckStandstill();
   // In failure domains, by the furthest ledger.
   [[nodiscard]] std::size_t disks_covered() const { return disks_covered_; }
   [[nodiscard]] Era era() const { return era_; }
@@ -47,6 +56,14 @@ class Checker {
     std::set<FragmentId> unread;  // Those on flash that this process has yet to find there.
   };
 
+  struct Files {
+    Bytes ledger_copy;
+    std::uint64_t flash_writes = 0;
+    std::uint64_t flash_bytes = 0;
+    std::set<FragmentId> on_flash;
+  };
+
+  [[nodiscard]] Files FilesOf(Machine& machine) const;
   [[nodiscard]] StepName NameOf(const core::Buffer& buffer) const;
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
@@ -72,13 +89,15 @@ class Checker {
   Report& report_;
   bool flash_harmed_ = false;  // Some fault may have taken a copy off flash.
   bool loss_allowed_ = false;
-  bool accepted_loss_allowed_ = false;
+  Instant accepts_loss_from_ = Instant::max();
+  std::uint64_t losses_accepted_ = 0;
   bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;
   // An era that reached no disk may be followed by another with the same indices.
   std::map<std::pair<Era, LogIndex>, Digest> digests_;
   OneHistory one_history_;
+  std::vector<Files> standstill_;  // By machine.
   std::set<Era> eras_;
   std::set<StepName> lasting_;
   // From the furthest that any replica has been.

@@ -2,7 +2,50 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/replication/disk_copy.h"
+
 namespace sluice::sim {
+namespace {
+
+using Use = FolderByPath::Use;
+
+bool HasFolderTrouble(const Machine& machine) {
+  const Paths& paths = machine.paths;
+  return paths != machine.paths_at_start || machine.misses_flash ||
+         paths.state == Leads::kToBareMountPoint || paths.flash == Leads::kToBareMountPoint;
+}
+
+// A process keeps hold of the folder that it started with, and so can still delete files there.
+std::unique_ptr<FolderByPath> Opened(FakeDirectory& folder, const Leads& path) {
+  return std::make_unique<FolderByPath>(
+      folder, [&path, at_start = path](Use use, const std::string& /*file*/) {
+        return at_start != Leads::kToBareMountPoint && (path == at_start || use == Use::kRemove);
+      });
+}
+
+std::unique_ptr<FolderByPath> OpenState(Machine& machine) {
+  const Leads& path = machine.paths.state;
+  if (path != Leads::kToBareMountPoint) {
+    return Opened(path == Leads::kHome ? machine.disk.ledger : machine.disk.stand_in, path);
+  }
+  return std::make_unique<FolderByPath>(machine.disk.pledges, [](Use use, const std::string& file) {
+    return use != Use::kWrite || file != node::DiskCopy::kName;
+  });
+}
+
+std::unique_ptr<FolderByPath> OpenFlash(Machine& machine) {
+  Disk& disk = machine.disk;
+  const Leads& path = machine.paths.flash;
+  if (path == Leads::kHome) disk.flash.files().merge(disk.new_flash.files());
+  if (path != Leads::kToEmptyFolder) return Opened(disk.flash, path);
+  // The old folder returns beside the new one.
+  return std::make_unique<FolderByPath>(
+      disk.new_flash, [&path](Use use, const std::string& /*file*/) {
+        return path != Leads::kToBareMountPoint || use == Use::kRemove;
+      });
+}
+
+}  // namespace
 
 Cluster::Cluster(World& world, const Plan& plan, Report& report)
     : world_(world),
@@ -58,20 +101,39 @@ Disk Cluster::BlankDisk() {
 }
 
 node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
-  return {.id = machine.id,
-          .cluster = file_,
-          .host = machine.host,
-          .control = {machine.address, kControlPort},
-          .data = {machine.address, kDataPort},
-          .ledger_bytes = plan_.ledger_bytes,
-          .lends_to_ledger = plan_.nodes % 2 == 1,
-          .flash_bytes = machine.flash_bytes,
-          .flash_bytes_per_s = machine.flash_bytes_per_s,
-          .log_slack_bytes = plan_.log_slack_bytes,
-          .tree = plan_.tree,
-          .past = past,
-          .state_dir = machine.address + "/state",
-          .disk_is_absent = machine.disk_is_absent};
+  node::Past recalled = past;
+  if (machine.noted != 0) recalled = {.foundings = {machine.noted}, .last_served = machine.noted};
+  return {
+      .id = machine.id,
+      .cluster = file_,
+      .host = machine.host,
+      .control = {machine.address, kControlPort},
+      .data = {machine.address, kDataPort},
+      .ledger_bytes = plan_.ledger_bytes,
+      .lends_to_ledger = plan_.nodes % 2 == 1,
+      .flash_bytes = machine.flash_bytes,
+      .flash_bytes_per_s = machine.flash_bytes_per_s,
+      .log_slack_bytes = plan_.log_slack_bytes,
+      .tree = plan_.tree,
+      .past = recalled,
+      .state_dir = machine.address + "/state",
+      .disk_is_absent = machine.disk_is_absent || machine.paths.state == Leads::kToBareMountPoint,
+      .flash_mark = plan_.mounts ? machine.starts : 0,
+      .some_flash_is_missing = machine.misses_flash};
+}
+
+void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {
+  machine.paths_at_start = machine.paths;
+  machine.misses_flash = io.flash != nullptr && machine.paths.flash == Leads::kToEmptyFolder;
+  machine.has_missed_flash |= machine.misses_flash;
+  machine.folders.clear();
+  io.disk = machine.folders.emplace_back(OpenState(machine)).get();
+  if (io.flash != nullptr) io.flash = machine.folders.emplace_back(OpenFlash(machine)).get();
+  io.on_founded = [&machine](FoundingId founding) { machine.noted = founding; };
+  io.on_flash_given_up = [&machine] { machine.misses_flash = false; };
+  io.folder_trouble = [&machine] {
+    return node::FolderTrouble{HasFolderTrouble(machine) ? "a path leads elsewhere" : ""};
+  };
 }
 
 void Cluster::Start(Machine& machine) {
@@ -93,18 +155,19 @@ void Cluster::Start(Machine& machine) {
     machine.gone = true;
     world_.After(1ms, [this, &machine] { Kill(machine); });
   };
-  auto started = node::Node::Start(
-      ConfigOf(machine), {.control = &control,
-                          .data = {&data},
-                          .repair = &repair,
-                          .flash_loop = &flash,
-                          .disk_loop = &disk,
-                          .arena = machine.disk.arena,
-                          .log = &machine.disk.log,
-                          .disk = &machine.disk.ledger,
-                          .flash = machine.flash_bytes > 0 ? &machine.disk.flash : nullptr,
-                          .peak_rss_bytes = [] { return std::uint64_t{0}; },
-                          .on_removed = on_removed});
+  node::NodeIo io{.control = &control,
+                  .data = {&data},
+                  .repair = &repair,
+                  .flash_loop = &flash,
+                  .disk_loop = &disk,
+                  .arena = machine.disk.arena,
+                  .log = &machine.disk.log,
+                  .disk = &machine.disk.ledger,
+                  .flash = machine.flash_bytes > 0 ? &machine.disk.flash : nullptr,
+                  .peak_rss_bytes = [] { return std::uint64_t{0}; },
+                  .on_removed = on_removed};
+  if (plan_.mounts) OpenFolders(machine, io);
+  auto started = node::Node::Start(ConfigOf(machine), std::move(io));
   if (!started) {
     return report_.Require(false, "{} cannot start: {}", machine.address, started.error().message);
   }
@@ -128,7 +191,9 @@ void Cluster::CutPower(Machine& machine) {
   Disk blank = BlankDisk();
   machine.disk.arena = std::move(blank.arena);
   machine.disk.log = std::move(blank.log);
+  machine.disk.pledges = std::move(blank.pledges);
   machine.disk.ledger.TearAppends();
+  machine.disk.stand_in.TearAppends();
 }
 
 }  // namespace sluice::sim

@@ -7,6 +7,7 @@
 #include "node/node.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
+#include "sim/mounts.h"
 #include "sim/plan.h"
 #include "sim/report.h"
 
@@ -21,6 +22,10 @@ struct Disk {
   FakeDirectory log;
   FakeDirectory flash;
   FakeDirectory ledger;  // Like flash, it outlives a reboot too.
+  // For a node that starts while its paths lead elsewhere.
+  FakeDirectory pledges{};  // In memory.
+  FakeDirectory stand_in{};
+  FakeDirectory new_flash{FakeDirectory::Kind::kDirect};
 };
 
 struct Machine {
@@ -37,7 +42,13 @@ struct Machine {
   bool flash_has_failed = false;
   bool disk_is_absent = false;  // For its next start.
   bool gone = false;            // Never to be started again.
+  Paths paths{};
+  Paths paths_at_start{};
+  bool misses_flash = false;  // It has a new flash folder, and steps may still need the old one.
+  bool has_missed_flash = false;
+  FoundingId noted = 0;  // Beside the cluster file.
 
+  std::vector<std::unique_ptr<FolderByPath>> folders{};  // Of its process.
   Process* process = nullptr;
   std::vector<FakeLoop*> loops{};
   std::unique_ptr<node::Node> node{};  // Null while it is down.
@@ -50,6 +61,7 @@ class Cluster {
   ~Cluster();
 
   [[nodiscard]] const wire::ClusterFile& file() const { return file_; }
+  [[nodiscard]] Instant Now() const { return world_.Now(); }
   [[nodiscard]] std::deque<Machine>& machines() { return machines_; }
 
   // A machine that is not yet started.
@@ -70,6 +82,8 @@ class Cluster {
 
  private:
   [[nodiscard]] node::NodeConfig ConfigOf(const Machine& machine) const;
+  // Gives the process what the machine's paths lead to.
+  static void OpenFolders(Machine& machine, node::NodeIo& io);
 
   World& world_;
   const Plan& plan_;

@@ -18,6 +18,7 @@ struct StepHistory {
   };
   struct Group {
     std::set<Rank> releasing;  // Have asked, whatever the answer.
+    std::set<Rank> released;   // Have had the step open, and been told that it is released.
     bool giving_up = false;    // One of them asked after being told that the step is incomplete.
     int opens = 0;             // That got the step, or may have waited for it as it completed.
   };
@@ -42,6 +43,12 @@ struct StepHistory {
       if (!groups[group].giving_up && groups[group].releasing.size() < ranks) return false;
     }
     return true;
+  }
+  [[nodiscard]] bool IsReleased() const {
+    return std::ranges::equal(groups, stream->declaration.consumers,
+                              [](const Group& group, const auto& declared) {
+                                return group.released.size() == declared.ranks;
+                              });
   }
 
   const StreamPlan* stream;

@@ -24,6 +24,7 @@ struct Options {
   std::uint64_t replay_every = 20;
   std::size_t max_failures = 20;
   bool only_recovery = false;
+  bool only_mounts = false;
   bool verbose = false;
 };
 
@@ -47,9 +48,14 @@ bool DwellsOnRecovery(std::uint64_t seed) {
   const std::vector<Fault> faults = Plan::Draw(rng).faults;
   const auto kinds = std::ranges::count_if(faults, [](Fault fault) {
     return fault == Fault::kRebootMost || fault == Fault::kOutlast || fault == Fault::kLoseDisk ||
-           fault == Fault::kLoseLedger;
+           fault == Fault::kLoseLedger || fault == Fault::kBootBeforeMounts;
   });
   return kinds > 0 && 5 * kinds >= std::ssize(faults);
+}
+
+bool DrawsMounts(std::uint64_t seed) {
+  Rng rng(seed);
+  return Plan::Draw(rng).mounts;
 }
 
 Report RunSeed(std::uint64_t seed, const Options& options) {
@@ -98,6 +104,7 @@ int RunSeeds(const Options& options) {
     while (more() && running.size() < options.jobs) {
       const std::uint64_t seed = options.first + drawn++;
       if (options.only_recovery && !DwellsOnRecovery(seed)) continue;
+      if (options.only_mounts && !DrawsMounts(seed)) continue;
       running.insert(Launch(seed, options));
       ++launched;
     }
@@ -138,6 +145,7 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--only-recovery", options.only_recovery,
                "Skip the seeds in which few faults reboot hosts or wipe them");
+  app.add_flag("--only-mounts", options.only_mounts, "Skip the seeds that mount no device late");
   app.add_flag("--verbose", options.verbose, "Print the plan, faults, calls and nodes' logs");
   CLI11_PARSE(app, argc, argv);
   return sluice::sim::RunSeeds(options);

@@ -102,6 +102,12 @@ Script Nemesis::Inject(Fault fault) {
       return WithStepsHeld(Drain());
     case Fault::kOutlast:
       return Outlast();
+    case Fault::kUnmount:
+      return UnmountForAWhile();
+    case Fault::kCoverFolders:
+      return Destroy(CoverFolders());
+    case Fault::kBootBeforeMounts:
+      return Destroy(BootBeforeMounts());
     case Fault::kKillRank:
       return KillRank();
     case Fault::kPauseRank:
@@ -294,6 +300,14 @@ Script Nemesis::FinishDrain(const Machine& leaving) {
   }
   draining_ = false;
   co_return {};
+}
+
+Nemesis::Victims Nemesis::Present() {
+  Victims present;
+  for (Machine& machine : cluster_.machines()) {
+    if (!machine.gone) present.push_back(&machine);
+  }
+  return present;
 }
 
 bool Nemesis::MayAddMachine() const {

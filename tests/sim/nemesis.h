@@ -33,6 +33,14 @@ class Nemesis {
  private:
   using Victims = std::vector<Machine*>;
   enum class DiskLoss : std::uint8_t { kOlder, kWhole, kMemory, kTorn, kRottenCopy };
+  // One or more reboots of all hosts, with some devices mounted late each time.
+  struct LateBoot {
+    bool operator_accepts = false;
+    bool first = true;
+    Machine* spared = nullptr;              // Its state folder is always there.
+    Victims dead{};                         // They went down well before the others.
+    std::set<std::string> mislaid_hosts{};  // That have booted without a state folder.
+  };
 
   Script Storm();
   Script AwaitBusyMoment();
@@ -92,6 +100,24 @@ class Nemesis {
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);
 
+  Script UnmountForAWhile();
+  Script CoverFolders();
+  Script BootBeforeMounts();
+  Script FallBehind(LateBoot& boot);
+  Script BootOnce(LateBoot& boot);
+  void ChooseLateMounts(LateBoot& boot);
+  Script AcceptLossOfFolders();
+  // Sleeps, and checks that a cluster which waits for a salvage changes no file.
+  Script Watch(Duration span);
+  Script MountInTurn(Victims victims);
+  void Unmount(Machine& machine, Paths paths);
+  void Mount(Machine& machine);
+  // With its memory, if it runs.
+  void StartAgain(Machine& machine);
+  // Within the parity, or past it.
+  Victims OnSomeHosts();
+
+  Victims Present();
   [[nodiscard]] bool MayAddMachine() const;
   Machine& AnyMachine();
   // The nodes of this many hosts; of a shared host, sometimes just one.
@@ -119,6 +145,7 @@ class Nemesis {
   bool destroying_ = false;
   bool changing_a_stream_ = false;
   bool draining_ = false;
+  bool unmounting_ = false;
   bool corrupted_ = false;  // Nobody may notice, so no later loss is sure to be covered.
   std::list<Script> scripts_;
 };

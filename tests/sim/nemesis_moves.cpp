@@ -90,10 +90,7 @@ Script Nemesis::RebootOnceProtected() {
   };
   co_await operator_.AwaitStatus("protection", is_protected);
   history_.holding = false;
-  Victims all;
-  for (Machine& machine : cluster_.machines()) {
-    if (!machine.gone) all.push_back(&machine);
-  }
+  const Victims all = Present();
   const Victims spoilt = rng_.Percent(50) ? OnHosts(plan_.policy.parity) : Victims();
   std::vector<Disk> older;
   for (const Machine* machine : spoilt) older.push_back(machine->disk);

@@ -59,6 +59,9 @@ enum class Fault : std::uint8_t {
   kKillRank,
   kPauseRank,
   kOutlast,  // Only with `odd_flash`, and so not counted below.
+  kUnmount,  // Likewise, these only with `mounts`.
+  kCoverFolders,
+  kBootBeforeMounts,
 };
 inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPauseRank) + 1;
 
@@ -75,6 +78,8 @@ struct Plan {
   // Some nodes have none, or little, or slow, and a fault is often followed by a reboot of all.
   bool odd_flash = false;
   std::optional<Timeout> accept_loss_after{};  // Otherwise the operator is asked.
+  // Devices come and go, and nodes note their founding beside the cluster file.
+  bool mounts = false;
   Link link;
   Duration post_jitter{};
 

@@ -337,7 +337,8 @@ Script Consumer::Read(StepPtr open) {
 
 Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   while (stage().history.holding) co_await caller().Sleep(100ms);
-  HistoryOf(step).groups[group_].releasing.insert(rank());
+  StepHistory::Group& group = HistoryOf(step).groups[group_];
+  group.releasing.insert(rank());
   const auto release = [&](Tries& a) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
   };
@@ -350,7 +351,10 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
     stage().report.Count("reached: too late to give a step up");
     co_return {};
   }
-  if (released && open) released_in_ = epoch();
+  if (released && open) {
+    released_in_ = epoch();
+    group.released.insert(rank());
+  }
   if (Expect(released) && step == resume_at()) ResumeAt(step + 1);
   co_return {};
 }
