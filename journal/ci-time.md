@@ -53,3 +53,22 @@ One test depended on time. `ParallelPathTest.APutHasTheSameBytesAndDigestOnAnyNu
 that answers late. It now wants exactly one receipt for each node of the placement. The one failure of `history.disasters` was [a bug](bugs/goodbye_overruns_wait.md).
 
 Real clusters still run under both sanitizers. They are the only tests with the daemon's threads, and the only ones with its sockets and mapped files.
+
+## Each stage
+
+No whole run has yet been timed on a quiet machine, so the 25 minutes are not shown. These come from two runs in fresh clones and from stages run alone. The first run's
+plain tests did not compile, and in the second 16 tests failed, six of them after waits of 90 or 180 s. CPU seconds leave out nodes that `sluice up` detaches.
+
+| Stage | CPU s | Wall s | Conditions |
+|---|---|---|---|
+| Set-up | 5 | 7 | Debian's packages were there, and the others came from a nearby cache |
+| `compile` | 3,040 | 465 | Second run, load 75 to 125. Alone, on 12 cores, an earlier commit took 2,360 and 245 |
+| `test` | 4,960 | 653 | Second run, load 90 to 130 |
+| `demo` | 3 | 6 | Second run |
+| `compile-asan` | 3,700 | 685 | Alone, on 10 cores, before the golden test's change |
+| `compile-tsan` | 1,440 | 216 | First run |
+| `lint` | 3,370 | 592 | First run, at niceness 19. After its findings it left out the 20 or so files that are built apart |
+| `test-asan` | 4,530 | 425 | Alone, 16 at once, load about 55 |
+| `test-tsan` | 6,960 | 393 | First run, load 60 to 105 |
+
+That is about 28,000 CPU seconds, or 15 minutes of 32 cores. The stages in the foreground should take about 18 minutes on a quiet machine, which is an estimate.
