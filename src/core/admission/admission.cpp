@@ -63,7 +63,7 @@ class Round {
     if (IsSuspended(buffer)) return false;
     const std::int64_t need = RoomToAdmit(state_, buffer);
     if (WithLoan(buffer, need, &Round::FindRoomForDue)) return true;
-    // Backlogs left it room for one loss. After that loss, they cannot leave it room for another.
+    // It does without its margin for a host's loss, if that is all it lacks.
     const std::int64_t least = RoomWithNoFurtherLoss(state_, buffer);
     return least < need && need == ReservationFor(state_, buffer) &&
            least <= FreeRoom(state_).all - BytesToBringOver(state_) &&

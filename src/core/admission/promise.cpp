@@ -136,7 +136,8 @@ std::int64_t LeastRoomFor(const State& state, const Buffer& buffer) {
 
 std::int64_t RoomWithNoFurtherLoss(const State& state, const Buffer& buffer) {
   return std::max(
-      ReservationBeforeTheLoss(state, buffer, buffer.expected_bytes + buffer.lists.room),
+      ReservationFor(PolicyInUse(state), LiveDomains(state) + 1,
+                     buffer.expected_bytes + buffer.lists.room, buffer.declaration().participants),
       TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes));
 }
 

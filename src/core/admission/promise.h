@@ -39,7 +39,7 @@ void NoteCut(const State& state, Stream& stream, const Buffer& buffer);
 [[nodiscard]] std::int64_t RoomToAdmit(const State& state, const Buffer& buffer);
 // With no precaution, on the nodes that are up.
 [[nodiscard]] std::int64_t LeastRoomFor(const State& state, const Buffer& buffer);
-// While a host is down, this is less than its reservation, which allows for the loss of another.
+// Its reservation, without the margin for stripes that narrow when a host is lost.
 [[nodiscard]] std::int64_t RoomWithNoFurtherLoss(const State& state, const Buffer& buffer);
 
 // The step for whose late ranks the ranks that have sealed it must not yet put to this buffer, if
