@@ -319,7 +319,9 @@ class Dismiss {
       if (node->state != NodeState::kDraining) {
         if (Status asked = Request(client); !asked) return asked;
       }
-      return Fail(Code::kNotYet, "node {} is still leaving, and holds {}: run this again to wait",
+      return Fail(Code::kNotYet,
+                  "node {} is still leaving, and holds {}: run this again to wait. It keeps steps "
+                  "that are striped over more hosts than stay, until they are released",
                   node_, FormatSize(node->usage.memory_used + node->usage.flash_used));
     });
   }

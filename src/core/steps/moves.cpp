@@ -157,14 +157,14 @@ bool CanTake(const Overview& state, const Buffer& buffer, const PlacementView& p
 
 NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementView& placement,
                  std::uint32_t fragment, std::uint64_t round, bool onto_flash) {
-  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
-  constexpr std::uint64_t kGuesses = 32;
+  // Scattered guesses spread repair over all nodes; walking on from the last one finds any. A node
+  // may have less room than the ledger knows, so later rounds begin at each node in turn.
+  const std::uint64_t guesses = round == 0 ? 32 : 1;
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
   std::uint64_t place = 0;
-  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
-    place =
-        tries < kGuesses ? HashOf(placement.put, std::size_t{fragment}, round, tries) : place + 1;
-    place %= state.nodes.size();
+  for (std::uint64_t tries = 0; tries < guesses + state.nodes.size(); ++tries) {
+    const std::uint64_t guess = HashOf(placement.put, std::size_t{fragment}, tries);
+    place = (tries < guesses ? guess % state.nodes.size() + round : place + 1) % state.nodes.size();
     const Node& node = state.nodes[place];
     if (node.memory_used() + bytes <= node.info.memory_bytes &&
         (!onto_flash || HasFlashFor(node, bytes)) &&
@@ -252,6 +252,11 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     domains[other.domain].room += room;
     if (other.domain == own_domain) at_home.room += room;
   }
+  // While new steps are striped too widely as well, waiting for releases would never end. Then the
+  // node begins to leave, which narrows them, and it keeps the older ones until they are released.
+  const bool new_steps_fit =
+      DataFragmentsFor(PolicyInUse(state), LiveDomains(state)) + state.policy.parity <=
+      domains.size();
   for (const Buffer& buffer : std::views::values(state.buffers)) {
     if (state.nodes[node].dead || buffer.flash.copies_left_on.contains(node)) {
       Status possible = CheckCanSync(state, buffer, state.nodes[node]);
@@ -260,6 +265,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     if (buffer.ShareOf(node).bytes == 0) continue;
     const std::size_t width = WidestStripeOn(buffer, node);
     if (width > domains.size()) {
+      if (!new_steps_fit) continue;
       return Fail(Code::kBackpressure,
                   "draining node {} would leave {} failure domains, and {} is striped over {}; add "
                   "a node first, or release such steps",

@@ -29,7 +29,8 @@ namespace sluice::core {
 [[nodiscard]] bool CanTake(const Overview& state, const Buffer& buffer,
                            const PlacementView& placement, std::uint32_t fragment, NodeId node);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
-// room, which `onto_flash` means on flash too. Each round draws afresh.
+// room, which `onto_flash` means on flash too. Within as many rounds as there are
+// nodes, each that can has had its turn.
 [[nodiscard]] NodeId AdopterOf(const Overview& state, const Buffer& buffer,
                                const PlacementView& placement, std::uint32_t fragment,
                                std::uint64_t round, bool onto_flash);

@@ -111,6 +111,22 @@ TEST(RepairRoom, AndTheRoomThatABacklogLeftAreEnoughForAnotherStreamsStep) {
   EXPECT_GE(core::FreeRoom(rig.state()).all, core::BytesToBringOver(rig.state()));
 }
 
+// A node may be unable to take it for reasons that the ledger cannot see, such as files that waste
+// the rest of its flash.
+TEST(RepairRoom, IsSoughtOnEveryNodeInTurn) {
+  constexpr NodeId kNodes = 12;
+  Rig rig({.nodes = kNodes});
+  rig.Apply("s", DeclareOf(0, StepOf(kKiB, 1)));
+  ASSERT_FALSE(rig.Apply("s", rig.Store("s", {0, 0, 0, kKiB})).error);
+  const core::Buffer& buffer = *rig.Find("s", 0);
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(buffer.placements[0].nodes[0])});
+  std::set<NodeId> asked;
+  for (std::uint64_t round = 1; round <= kNodes; ++round) {
+    asked.insert(core::AdopterOf(rig.state(), buffer, buffer.placements[0], 0, round, false));
+  }
+  EXPECT_EQ(asked.size(), kNodes - 2);  // All but the dead one, and the one with the other copy.
+}
+
 // Each node has so many mebibytes.
 core::State ClusterOf(const std::vector<std::uint64_t>& memories) {
   std::vector<core::NodeInfo> founders;
