@@ -31,7 +31,9 @@ if(NOT SLUICE_SANITIZER)
            COMMAND ${local} --disasters changes --disaster-seconds 25 --seconds 1 --faults losses --streams tiny)
   add_test(NAME history.dormant
            COMMAND ${local} --seconds 20 --faults losses --crowd --streams kept mortal mortal-pair scripted)
-  set_tests_properties(history.partitions PROPERTIES SKIP_RETURN_CODE 77)
+  add_test(NAME history.mounts
+           COMMAND ${local} --disaster-seconds 25 --seconds 6 --faults mounts --streams tiny hoarded)
+  set_tests_properties(history.mounts history.partitions PROPERTIES SKIP_RETURN_CODE 77)
 endif()
 # A run has some 70 busy processes, and judges how long their calls take.
 if(SLUICE_SANITIZER STREQUAL "thread")

@@ -22,6 +22,7 @@ from .dormancy import crowded
 from .faults import Ailments, Losses, calm
 from .host import VERBS, Host
 from .machine import MachineLog
+from .mounts import MountedCluster, Mounts
 from .nemesis import Fault, Nemesis
 from .partitions import Partitions, RoutedCluster, enter_own_network
 from .record import Record
@@ -73,7 +74,9 @@ def parse_arguments() -> argparse.Namespace:
     for name, default in CLUSTER_OPTIONS.items():
         local.add_argument(f"--{name}", dest=name, default=default, help="as for `sluice up`")
     local.add_argument("--memory", type=parse_size, default="64MiB", help="of each node")
-    local.add_argument("--faults", nargs="+", choices=(*KINDS, "partitions"), default=KINDS)
+    local.add_argument(
+        "--faults", nargs="+", choices=(*KINDS, "partitions", "mounts"), default=KINDS
+    )
     local.add_argument("--disaster-seconds", type=float, default=0, help="go past the parity first")
     local.add_argument("--disasters", choices=DECKS, default=DECKS[0])
     local.add_argument("--crowd", action="store_true", help="make idle streams go dormant")
@@ -160,18 +163,23 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
     settings = settings_from(args, nemesis.cluster.file, [])
     losses, changes = Losses(nemesis), Changes(nemesis)
     operator = Commands(nemesis, changes)
+    mounts = (
+        Mounts(nemesis, nemesis.cluster) if isinstance(nemesis.cluster, MountedCluster) else None
+    )
     if args.disaster_seconds:
         # No join without a drain, which lists it: the cluster file must name a node that survives.
         between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
         doomed = replace(settings, seconds=args.disaster_seconds, streams=DOOMED_STREAMS)
-        disasters = Disasters(nemesis, changes, between)
-        under_load(doomed, nemesis.log, partial(disasters.run, getattr(disasters, args.disasters)))
+        disasters = Disasters(nemesis, changes, mounts.deck() if mounts else between)
+        deck = mounts.disasters if mounts else getattr(disasters, args.disasters)
+        under_load(doomed, nemesis.log, partial(disasters.run, deck))
     decks: dict[str, list[Fault]] = {
         "losses": losses.deck(),
         "ailments": Ailments(nemesis).deck(),
         "membership": changes.deck(),
         "commands": operator.deck(),
         "calm": [calm],
+        "mounts": mounts.deck() if mounts else [],
     }
     if isinstance(nemesis.cluster, RoutedCluster):
         decks["partitions"] = Partitions(nemesis, nemesis.cluster).deck()
@@ -196,14 +204,15 @@ def copy_logs(cluster: LocalCluster, folder: Path) -> None:
 
 
 def run_local(args: argparse.Namespace) -> bool:
-    routed = "partitions" in args.faults
+    mounted = "mounts" in args.faults
+    routed = mounted or "partitions" in args.faults
     if routed:
-        if args.disaster_seconds or {"membership", "commands"} & set(args.faults):
-            sys.exit("partitions go only with losses, ailments and calm")
+        if (args.disaster_seconds and not mounted) or {"membership", "commands"} & set(args.faults):
+            sys.exit("partitions and mounts go only with each other, losses, ailments and calm")
         enter_own_network()
     folder = Path(tempfile.mkdtemp(prefix=f"sluice-history-{args.seed}-"))
     log = MachineLog(folder, 0)
-    kind = RoutedCluster if routed else LocalCluster
+    kind = MountedCluster if mounted else RoutedCluster if routed else LocalCluster
     cluster = kind(args.sluice, folder / "cluster", args.patience)
     cluster.found({name: vars(args)[name] for name in (*CLUSTER_OPTIONS, "memory")})
     log.write("founded", nodes=list(range(int(args.nodes))))

@@ -73,8 +73,11 @@ class LocalCluster:
             starting = pool.submit(self.up)
             while not starting.done():
                 if self.await_status(waits_for_folders, 0.5):
-                    self._run("recover", "--accept-loss", f"--cluster={self.file}")
+                    self.accept_loss()
             starting.result()
+
+    def accept_loss(self) -> None:
+        self._run("recover", "--accept-loss", f"--cluster={self.file}")
 
     def down(self) -> None:
         self._run("down", f"--dir={self.folder}", "--discard")

@@ -46,3 +46,13 @@ def _pins(record: Record) -> Iterator[tuple[Call, float]]:
             held[call.process.name] = call
         elif call.op in {"unpin", *RELEASES} and call.process.name in held:
             yield held.pop(call.process.name), call.invoked.seconds
+
+
+def durable_steps_are_on_flash(record: Record) -> Iterator[str]:
+    """`restarts` checks that they outlast reboots."""
+    for answered, status in record.events("status"):
+        for buffer in status["buffers"]:
+            written = buffer["written_bytes"]
+            complete = buffer["state"] in {"ready", "reading"}
+            if buffer["durable"] and not (complete and buffer["flash_bytes"] >= written):
+                yield f"{answered}: {buffer} is called durable"

@@ -35,6 +35,7 @@ class History:
         self.node_changes: dict[int, Event] = {}  # by the second that shows them
         self.buffers: dict[int, list[Event]] = {}
         self.unprotected: set[int] = set()
+        self.foundings: dict[int, str] = {}  # by the second that shows another than the first
         self.beacons = True
         self.ends: dict[str, float] = {}  # of processes that do not last
         self.unwatched: set[str] = set()  # Their ends are only when their deaths were noticed.
@@ -53,7 +54,9 @@ class History:
 
     def show_buffer(self, second: int, **fields: Any) -> None:
         buffer = {"stream": "s", "step": 0, "state": "ready", "written_bytes": 8, "flash_bytes": 0}
-        self.buffers[second] = [buffer | {"memory_bytes": 16, "moving_bytes": 0} | fields]
+        self.buffers[second] = [
+            buffer | {"memory_bytes": 16, "moving_bytes": 0, "durable": False} | fields
+        ]
 
     def record(self) -> Record:
         machines = {machine: self._machine_log(machine) for machine in (0, 1)}
@@ -86,6 +89,7 @@ class History:
             log[-1] |= {"protected": second not in self.unprotected, "nodes": [node]}
             log[-1] |= {"asked_ns": ns(machine, second + 0.4), "streams": [self.stream.name]}
             log[-1] |= {"buffers": self.buffers.get(second, []), **self.cover}
+            log[-1] |= {"founding": self.foundings.get(second, "first")}
         for tick in range(LAST_SECOND * 20 if self.beacons else 0):
             log.append({"type": "beacon", "ns": ns(machine, tick / 20 + 0.01)})
             log[-1] |= {"sender": 1 - machine, "sent_ns": ns(1 - machine, tick / 20)}

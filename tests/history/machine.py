@@ -28,6 +28,7 @@ BUFFER_FIELDS = (
     "memory_bytes",
     "flash_bytes",
     "moving_bytes",
+    "durable",
 )
 
 
@@ -62,6 +63,7 @@ def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
         "status",
         asked_ns=asked_ns,
         quorum=status["quorum"],
+        founding=status["founding"],
         awaiting=status["awaiting"],
         protected=status["protected"],
         losses_covered=status["losses_covered"],

@@ -51,10 +51,14 @@ class RoutedCluster(LocalCluster):
         self._run("init", f"--dir={self.folder}", f"--parity={parity}", *founders)
         self.up()
 
-    def up(self) -> None:
+    def start(self) -> None:
+        """Does not wait for the nodes."""
         for node in self.nodes:
             if node not in self._processes or self._processes[node].poll() is not None:
                 self._start(node)
+
+    def up(self) -> None:
+        self.start()
         self._run("wait", f"--cluster={self.file}", f"--wait={self._patience}")
 
     def down(self) -> None:

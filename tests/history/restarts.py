@@ -27,7 +27,7 @@ class Attempt:
     era: Era  # of its first put
     cells: dict[str, str] = field(default_factory=dict)
     owed: bool = False  # A put was acknowledged, and nobody has tried to abort it.
-    evicted: bool = False  # It was seen wholly on flash, before any disaster.
+    evicted: bool = False  # It was seen wholly on flash, or called durable, before any disaster.
     in_doubt: bool = False  # The consumer was told of a loss from this step or an earlier one on.
     lost: bool = False  # The cluster said so of this very step.
     rewound: bool = False
@@ -250,7 +250,10 @@ class Model:
                 self._resumed = era if self._may_pass_for_new(era) else self._resumed
                 self._steps[step].owed, self._resumed = True, self._resumed or era
             case "survey":
-                for number in self._steps.keys() & call.details["evicted"]:
+                for number in self._steps.keys() & {
+                    *call.details["evicted"],
+                    *call.details.get("durable", []),
+                }:
                     attempt = self._steps[number]
                     attempt.evicted |= not self._disasters.maybe(attempt.era, era)
             case "next":

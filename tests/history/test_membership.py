@@ -18,7 +18,7 @@ def status(*nodes: int, **more: Any) -> Event:
     ]
     cover = {"losses_covered": 1, "parity_fragments": 1, "failure_domain": "node"}
     healthy = {"quorum": True, "protected": True, "buffers": []}
-    return {"type": "status", "nodes": listed, **healthy, **cover, **more}
+    return {"type": "status", "nodes": listed, "founding": "first", **healthy, **cover, **more}
 
 
 class MembershipTest(unittest.TestCase):

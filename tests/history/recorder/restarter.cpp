@@ -67,13 +67,15 @@ class Restarter {
     const Result<ClusterStatus> status = writing_.GetStatus(process_.Invoke("survey"));
     const ClusterStatus seen = status && status->has_quorum ? *status : ClusterStatus{};
     std::vector<Step> evicted;
+    std::vector<Step> durable;
     for (const BufferStatus& buffer : seen.buffers) {
       const bool on_flash = buffer.memory_bytes == 0 && buffer.flash_bytes > 0;
       if (buffer.stream == stream().name && buffer.missing_count == 0 && on_flash) {
         evicted.push_back(buffer.step);
       }
+      if (buffer.stream == stream().name && buffer.durable) durable.push_back(buffer.step);
     }
-    std::ignore = process_.Return(status, {{"evicted", evicted}});
+    std::ignore = process_.Return(status, {{"evicted", evicted}, {"durable", durable}});
     return evicted.size() < kHoardedOnFlash && status && status->is_protected &&
            std::ranges::all_of(seen.nodes, [](const NodeStatus& node) {
              return node.usage.flash_used < node.usage.flash_capacity / 2;
