@@ -10,6 +10,7 @@
 #include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
+#include "core/streams/streams.h"
 #include "node/replication/disk_copy.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"
@@ -229,11 +230,12 @@ void Checker::Advance(const core::State& state) {
   }
   for (const auto& [name, stream] : state.streams) {
     CheckWriters(name, stream);
-    core::Epoch epoch = stream.era + stream.attempt_at_era;
-    for (const core::PastRewind& rewind :
-         std::span(stream.rewinds).last(stream.attempt - stream.attempt_at_era)) {
-      history_.Begin(name, ++epoch, rewind.first);
-    }
+    NoteRewinds(name, stream);
+  }
+  // In a full ledger, a stream may go dormant in the very entry that rewinds it.
+  for (const StreamPlan& stream : plan_.streams) {
+    if (state.dormant.Find(stream.name) == nullptr) continue;
+    NoteRewinds(stream.name, core::Recall(state, stream.name));
   }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {
@@ -256,6 +258,14 @@ void Checker::Advance(const core::State& state) {
   }
   index_ = state.index;
   disks_covered_ = core::DisksThatMayBeLost(state);
+}
+
+void Checker::NoteRewinds(const std::string& name, const core::Stream& stream) {
+  core::Epoch epoch = stream.era + stream.attempt_at_era;
+  for (const core::PastRewind& rewind :
+       std::span(stream.rewinds).last(stream.attempt - stream.attempt_at_era)) {
+    history_.Begin(name, ++epoch, rewind.first);
+  }
 }
 
 void Checker::CheckWriters(const std::string& name, const core::Stream& stream) {

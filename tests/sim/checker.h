@@ -70,6 +70,7 @@ class Checker {
   void EnterEra(const core::State& state);
   void CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement);
+  void NoteRewinds(const std::string& name, const core::Stream& stream);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
   void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);

@@ -243,8 +243,10 @@ Script Nemesis::AwaitSalvage(Victims wiped) {
   for (const Machine* machine : wiped) hosts.insert(machine->host);
   bool waits = false;
   const auto over_or_waits = [&](const ClusterStatus& status) {
+    // A new node that the ledger does not list may have joined in its lost entries.
     const auto is_wiped = [&](NodeId node) {
-      return std::ranges::count(wiped, node, &Machine::id) > 0;
+      return std::ranges::count(wiped, node, &Machine::id) > 0 ||
+             std::ranges::count(status.nodes, node, &NodeStatus::id) == 0;
     };
     waits = hosts.size() > checker_.disks_covered() && !plan_.accept_loss_after &&
             status.missing_nodes.size() > 1 && std::ranges::all_of(status.missing_nodes, is_wiped);
