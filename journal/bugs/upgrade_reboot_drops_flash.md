@@ -1,6 +1,6 @@
 # upgrade_reboot_drops_flash
 
-**Open: no automatic fix is possible.**
+**A limit: no automatic fix is possible.** Such a start now waits, and deletes nothing.
 
 **Found by** a model, testing upgrades.
 
@@ -19,4 +19,9 @@ before any file is deleted, and no log line names a rewind or a release. So noth
 host reboots it is worse: no copy of the ledger is left, and a spill file has neither a stream's name nor a declaration. An operator's option would
 help only the first case, for one old release, and was not built. It is a [limit in the manual](../../docs/upgrading.md#from-release-010).
 
-**Test.** `test_upgrade_reboot_drops_flash` in tests/bugs/upgrade, which is expected to fail.
+**A third look** agrees too. The surviving log cannot know what a majority did after it stopped, and clean stops leave no mark on disk that could order them.
+
+It also ran the case, which was believed to wait like any other salvage past the parity. With all four hosts rebooted it did. With three it went on unasked, and deleted all 87 spill files: a salvage made an exception for
+nodes that never had a ledger on disk, since no folder of theirs could return. But those files are the only copy of the steps, and the other logs may only be in a mistyped memory folder. The exception is deleted.
+
+**Test.** `test_upgrade_reboot_drops_flash` in tests/bugs/upgrade asked that the steps survive. It now asks that the start waits and leaves every spill file, and that an accepted loss gives `data_lost`.

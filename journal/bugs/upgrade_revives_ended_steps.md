@@ -11,6 +11,6 @@ of one for word that the step had not ended. But a spill file lasts until all it
 **Fix.** That fix is undone, since a wrong answer is worse than a loss that is reported. Only a file that holds one step alone shows that step to be
 live. The store does not say which those are, and a share's size makes one likely but never certain, since spills interleave.
 
-**Test.** None of its own: no step of 0.1.0 outlasts a salvage now, which the open `test_upgrade_reboot_drops_flash` shows.
+**Test.** None of its own: no step of 0.1.0 outlasts a salvage now, which `test_upgrade_reboot_drops_flash` shows.
 
-**Cost.** `upgrade_reboot_drops_flash` is open again.
+**Cost.** `upgrade_reboot_drops_flash` is one of the manual's limits.

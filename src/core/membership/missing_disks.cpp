@@ -64,12 +64,6 @@ bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
   return domains.empty() || domains.size() + strangers <= DisksThatMayBeLost(state);
 }
 
-bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes) {
-  return std::ranges::all_of(nodes, [&](NodeId node) {
-    return node >= state.nodes.size() || state.nodes[node].info.disk == 0;
-  });
-}
-
 void AwaitTheDead(Overview& state, const DiskIds& disks) {
   if (!MayHaveBeenLeftBehind(state, disks)) return;
   for (Node& node : state.nodes) {

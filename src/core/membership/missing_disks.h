@@ -26,8 +26,6 @@ using DiskIds = std::map<NodeId, std::uint64_t>;
 [[nodiscard]] std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks);
 // Whether the furthest of the nodes' states has every entry that was reported on disk.
 [[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
-// Whether none of them has a disk that could return, since release 0.1.0 kept no ledger there.
-[[nodiscard]] bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes);
 
 struct AcceptedLoss {
   FoundingId founding = 0;    // The new one.

@@ -124,7 +124,7 @@ bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& shown) const {
 std::set<NodeId> Replica::MissingDisks(const consensus::Disks& disks,
                                        const std::set<NodeId>& silent) const {
   std::set<NodeId> missing = core::Forgetful(state(), IdsOf(state(), disks, silent));
-  bool can_go_on = core::DisksVouch(state(), missing) || core::HadNoDisks(state(), missing);
+  bool can_go_on = core::DisksVouch(state(), missing);
   for (const auto& [node, disk] : disks) {
     if (!IsOfAnotherHistory(state(), disk)) continue;
     missing.insert(node);

@@ -9,7 +9,7 @@ import pytest
 from stored_clusters import SHORT_STREAMS, STORES, put, put_wide, unpack, values
 
 import sluice
-from lab import Lab, LocalCluster, declaration, error_of, expect, filled, open_bug, run
+from lab import Lab, LocalCluster, declaration, error_of, expect, filled, run
 from sluice import errors
 
 MADE_SINCE_0_2 = ["0.2.0-stopped", "0.2.0-killed", "0.3.0-stopped", "0.3.0-killed"]
@@ -151,15 +151,26 @@ def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     assert [version(log) for log in logs] == [3] * 4
 
 
-@open_bug("upgrade_reboot_drops_flash")
-def test_upgrade_reboot_drops_flash(lab: Lab) -> None:
-    """Steps on flash survive if most hosts reboot between 0.1.0's stop and the next start."""
+@pytest.mark.parametrize("rebooted", ["012", "0123"])
+def test_upgrade_reboot_drops_flash(lab: Lab, rebooted: str) -> None:
+    """If most hosts reboot after 0.1.0's stop, the next start waits, and deletes nothing."""
     cluster = unpack(lab, "0.1.0-stopped")
-    run("rm", "-r", *Path("/dev/shm").glob("*-[012]-memory")).must()
-    cluster.up()
-    reader = cluster.connect().reader("ocean", "g")
-    error = error_of(lambda: reader.open(EVICTED[0])["field"][:])
-    expect(error is None, error)
+    spilled = spill_files(cluster)
+    assert spilled
+    run("rm", "-r", *Path("/dev/shm").glob(f"*-[{rebooted}]-memory")).must()
+    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 10)
+    expect(started.code == 75, started)
+    expect(cluster.get(EVICTED[0], "ocean", wait=2).code == 75, "a get was answered")
+    expect(spill_files(cluster) == spilled, "spill files were changed")
+    if rebooted == "012":
+        cluster.accept_loss(0, 1, 2, 3)
+        reader = cluster.connect().reader("ocean", "g")
+        error = error_of(lambda: reader.open(EVICTED[0]))
+        expect(isinstance(error, errors.DataLostError), error)
+
+
+def spill_files(cluster: LocalCluster) -> dict[Path, int]:
+    return {file: file.stat().st_size for file in cluster.folder.glob("*/*-flash/segment-*")}
 
 
 def test_k21_repeat_refused_after_upgrade(lab: Lab) -> None:
