@@ -13,9 +13,9 @@ and the leader no longer tracks which node renewed which lease, or which nodes a
 
 One dead gateway is harmless. The danger is a fault that strands most clients together, such as a lost switch or a time with no leader. 131,072 clients that each dialled five voters twice a second would keep
 those from electing anyone. So the leader tells clients a **spread** of 0.2 ms for each client that it knows. A client calls at a random moment within it, and no more often, which holds a voter
-to about 5,000 calls a second. While any node is silent or dead, leases last that much longer.
+to about 5,000 calls a second. While any node is silent or dead, leases last that much longer, [unless few are silent](#a-few-silent-nodes).
 
-| Clients | Spread | With a node silent, a dead rank is lost after the fill timeout, or at least |
+| Clients | Spread | With many nodes silent, a dead rank is lost after the fill timeout, or at least |
 |---|---|---|
 | 200, on 12 nodes | 0.04 s | 2.6 s. It was up to 6 s |
 | 4,608, on 64 nodes | 0.9 s | 3.5 s. It was up to 6.2 s |
@@ -34,6 +34,34 @@ Those are arithmetic. The last row is the price: such a job hears `producer_lost
 
 The runs of 2,000 and 8,000 came before the last correction below. A silent gateway costs the voters next to nothing, since its clients, 2,200 in the largest run, have found another before their turns come. The last run was stopped after 36 minutes and 37 GB, probably because the fake network keeps a
 record of every connection. It ran before the last two corrections below, which do not touch its first two columns. The simulator charges nothing for a handshake, so what 5,000 calls a second cost a real voter was not measured.
+
+That test took 102 CPU seconds, and four fifths of them went on destroying its ranks, each of which sweeps all connections and events. It now leaves them standing, and takes 15.
+
+## A few silent nodes
+
+At first one silent node added the whole spread, and so did one that had been dead for days. A cluster of 1,000 nodes nearly always has one. With 131,072 clients and a fill timeout of 2 s, `producer_lost` then came after 28.8 s
+on 12 nodes, and a dead reader's pins and a fenced writer's successor waited as long. That is no "configured timeout".
+
+A client has a second way to be heard: it leaves a silent gateway after 4 s at most, and tries another. So a lease gains the shorter of the spread and 4 s for each node that has been silent since its last renewal. The same
+rank is now lost within 7 s, and by arithmetic after 9.5 s on 1,000 nodes. With over a quarter of the nodes silent the others may have no places, so the whole spread counts. `LargeJob` pins those times.
+
+| Option | Why not |
+|---|---|
+| Count no node that is long dead | A stranded client has an old map, and one that has failed three times tries every contact. So six or more dead nodes still cost such a job the whole spread, until they are removed |
+| Scale the spread by the share of silent nodes | A client draws its turn before the fault, and learns of that only from its call |
+
+The bound is not a proof for two or more nodes, since a client that has forgotten one may try it again. But its first waits are 0.1 s and not 4 s. In the simulator, 100 ranks met eight rounds of paused, killed and
+isolated nodes, with leaders favoured, and then one rank died. A spread of 26 s was had by raising the cost of a client.
+
+| Nodes | Out at once, at most | Spread | Seeds | Seeds with a live rank blamed | The dead one was reported within |
+|---|---|---|---|---|---|
+| 12 | 2 | 0.02 s | 20 | 0 | 2.9 s |
+| 12 | 7 | 0.02 s | 40 | 0 | 2.9 s |
+| 8 | 1 | 26 s | 60 | 0 | 10.5 s |
+| 12 | 3 | 26 s | 20 | 0 | 14.9 s |
+| 24 | 5 | 26 s | 40 | 0 | 23 s |
+
+The last column leaves out 26 seeds that ended with no leader.
 
 ## Options
 

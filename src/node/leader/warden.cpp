@@ -134,6 +134,7 @@ Duration Warden::SilenceOf(NodeId node) const {
 }
 
 void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands) {
+  absences_.clear();
   for (const core::Node& node : state_.nodes) {
     if (node.removed) continue;
     const Receipt receipt{node.info.id, node.info.incarnation};
@@ -147,6 +148,8 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       commands.emplace_back(core::DeclareDead{receipt});
     }
     if (SilenceOf(receipt.node) > Timeouts(state_).resend) node_silent_at_ = now_;
+    if (SilenceOf(receipt.node) > Timeouts(state_).in_touch) watch.absent_at = now_;
+    if (watch.absent_at) absences_.push_back(*watch.absent_at);
     // A dead voter keeps its seat while no other node can take it, which may be for ever.
     const bool votes =
         !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
@@ -154,6 +157,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }
+  std::ranges::sort(absences_);
 }
 
 void Warden::ReviewFills(Commands& commands) {
@@ -325,11 +329,21 @@ void Warden::ReviewSpread() {
 }
 
 // A client's silence proves nothing until it has had a working way to be heard. It needs the time
-// to reach a new leader. If a node has been silent too, it needs the time to notice, and its turn
-// to call the voters.
+// to reach a new leader. If a node has been silent too, it needs the time to notice, and to find
+// another way.
 bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
   if (node_silent_at_ <= lease.since) return now_ - lease.since > period;
-  return now_ > period + spread_ && now_ - lease.since > period + timeouts.lease_grace + spread_;
+  const Duration longer = period + TimeToBeHeard(lease, timeouts);
+  return now_ > longer && now_ - lease.since > longer + timeouts.lease_grace;
+}
+
+// It has either had its turn with the voters, or waited at each absent node and come to another
+// gateway. Those have places for the clients of a quarter of the nodes, with some to spare.
+Duration Warden::TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const {
+  const std::size_t absent = absences_.end() - std::ranges::upper_bound(absences_, lease.since);
+  if (4 * absent > state_.NodeCount()) return spread_;
+  const auto waits = static_cast<Duration::rep>(std::max<std::size_t>(absent, 1));
+  return std::min<Duration>(spread_, waits * (kMostGatewayPatience + timeouts.slack));
 }
 
 Warden::Lease& Warden::LeaseOf(SessionId session) {

@@ -46,6 +46,7 @@ class Warden {
     bool dead = false;
     Duration since{};
     std::optional<Duration> heard_at;
+    std::optional<Duration> absent_at;  // When it was last silent for longer than a detour takes.
     std::uint64_t seat = 0;
     std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
   };
@@ -79,11 +80,13 @@ class Warden {
   bool Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const;
   [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
+  [[nodiscard]] Duration TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const;
   Lease& LeaseOf(SessionId session);
 
   const core::State& state_;
   Duration now_{};
-  Duration node_silent_at_{};  // When some node, living or dead, last was.
+  Duration node_silent_at_{};       // When some node, living or dead, last was.
+  std::vector<Duration> absences_;  // Every node's `absent_at`, in order.
   Timeout spread_;
   Duration spread_needed_at_{};
   Duration next_step_review_{};

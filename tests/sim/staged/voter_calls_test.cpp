@@ -116,7 +116,8 @@ TEST(VoterCalls, NeverSwampTheVoters) {
     return text != nullptr ? std::stoi(text) : usual;
   };
   const Rank ranks = setting("RANKS", 4000);
-  Crowd crowd(1, setting("NODES", 32), ranks);
+  // Never destroyed: the end of each rank sweeps every connection and event, which takes minutes.
+  static Crowd& crowd = *new Crowd(1, setting("NODES", 32), ranks);
   const auto busiest_second = [&](const char* what, int seconds) {
     std::uint64_t most = 0;
     for (int second = 0; second < seconds; ++second) {
