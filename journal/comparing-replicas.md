@@ -52,12 +52,11 @@ With one of three voters down, a tie went to the first hash in the log, and a da
 | Hand out no snapshot during a tie | The third could then never get its vote back |
 | End the tie by restarting the node that is trusted | A restart may take the other's snapshot |
 
-In step 4, a crash of the sound node for 5 s looks like the operator's word. And a third that copies a state, and is then restarted, takes that for its own. Each needs a flipped bit, a voter down, a snapshot written within
-about a second of the flip, a third too far behind for the feed, and then that further fault.
+A further fault during step 3 can still hand the tie to the damaged state. That is [an open bug](bugs/fault_during_tie_spreads_damage.md).
 
 ## Why wrong answers from bad memory cannot be ended
 
-A model wrote this argument, and nobody has checked it yet.
+A model wrote this argument, and another has checked it.
 
 1. An answer is right if every bit on its way was. That way ends in places that have only one copy: the gateway's reply before it is sent, and the client's plan after it is decoded. A command likewise has one copy until its entry is
    checksummed, and damage there reaches every replica alike.
@@ -67,3 +66,7 @@ A model wrote this argument, and nobody has checked it yet.
 4. The bytes of a step are different, since the producer's checksums travel with them to the reader. But a damaged record can still name the wrong place for right bytes.
 
 So Sluice relies on memory that corrects its errors, as the model does. Comparing replicas keeps a fault from spreading or lasting.
+
+**The second reader** agrees that no design ends them, so that sound memory is a condition of use and no bug. But points 1 and 2 prove only that some bytes go unchecked for some microseconds. The second for which a whole
+replica is exposed could be closed, as point 3 says, and leaving it is a choice of cost. That second was also misstated: an idle ledger is not compared, so it begins only with the next command. Until then `status`, and
+gets of steps that are open already, can be answered from the damage.

@@ -37,3 +37,10 @@ A ledger of 0.3.0 has only the sums, so its conversion starts from those. A node
 ## Pinning the seeds
 
 `DurableTest` has one test for each way. My first four versions passed with the old inference put back: stripes of 6+1 on eight nodes leave one possible adopter. With 2+1, the old inference fails 1 and 3 of the first 4 seeds.
+
+## On real processes
+
+Another model ran 42 random cases on 4 to 6 nodes with devices of their own: a node was dead, paused, drained, unmounted, given a new disk or robbed of half its files, often beside a full device. At the first status with a durable
+step every host lost power, and often one its disk too. Every such step was read back, as were those of five stores of earlier releases. Real processes cannot show a missing sync, which only the simulator checks.
+
+By reading, `durable` does not look at failure domains. A step that was saved by giving a host two parts of a stripe outlasts a reboot, but not the loss of that disk. The manual says so.

@@ -10,6 +10,7 @@
 
 My first version let an outvoted replica vote as a witness until it had reloaded, which began a new tie in 3 of 6 placements.
 
-**Tests.** The three of `Tie`, in six placements each.
+**Tests.** The first three of `Tie`, in six placements each.
 
 **What is left.** A damaged replica answers until the next comparison. That [cannot be ended](../comparing-replicas.md#why-wrong-answers-from-bad-memory-cannot-be-ended), and is one of the manual's limits.
+[A further fault during a tie](fault_during_tie_spreads_damage.md) is open.

@@ -1,6 +1,6 @@
 # k07_reboot_drops_surviving_steps
 
-**Open. A fix was built and run, and is left out.**
+**A limit: every fix makes ordinary releases wait.** One was built and run, and is left out.
 
 **Found by** a model, testing the known losses.
 
@@ -30,4 +30,35 @@ In the simulator, with nine nodes and 10 seeds. The column without the wait has 
 - It could not be shown safe. 2,500 seeds and 372 staged tests pass with it. But the same 2,500 seeds also pass with the wait taken out and the steps still kept, which is wrong.
   So no seed loses a release of a step that this rule keeps, and the soak proves nothing. A mistake here gives a released step twice, where today a loss is reported.
 
-**Test.** `test_k07_reboot_drops_surviving_steps` in tests/bugs/recovery, which is expected to fail.
+## A second try, once a salvage waited for the disks
+
+A salvage now [waits](../missing-disks.md) for every living node and enough disks, and takes the furthest state. So it knows whatever any survivor has applied. The hope was that it could then keep every complete
+step, a change of one word. [This trial](../trials/surviving_steps.cpp) makes that change. Of nine nodes, the leader and two other voters reboot, with ten steps in memory and 20 seeds a row.
+
+| Before the reboot | Steps that can be read, of 200 | With the change |
+|---|---|---|
+| Steps of 4 KB are unread | 0 | 160 |
+| Steps of 64 KB, in stripes of 8+1, are unread | 0 | 0 |
+| Steps of 4 KB are released through a node that survives | 0 | 0 |
+| They are released through one of the three | 0 | 0 |
+| The same, just after the three were cut off from the rest | 0 | **106 released steps, in 19 seeds** |
+
+So the change is wrong, and no soak was run. In the last row the survivors differ from those of the first only by a moment's silence before the reboot, which any failing rack gives too.
+
+**Why every fix makes releases wait.**
+
+1. When a release is acknowledged, some set of nodes knows of it, in memory. Today that may be three voters, one of which is the gateway.
+2. If just those reboot, the rest are as they would be had there been no release. Waiting for more nodes or disks at the salvage adds nothing, since none has heard of it. The reader may have exited.
+3. A salvage must act alike in both cases. So it may keep a step after the loss of some nodes only if no release of it can be known to those nodes alone.
+4. To keep every step that is still whole, a release must therefore reach a disk, or so many of the step's holders that their loss would destroy it. To keep any at all, it must reach a node beyond some majority of the voters.
+   That is a wait in each release, and when such nodes are silent it lasts until they are declared dead.
+
+| Other idea | Why not |
+|---|---|
+| Keep the steps if the survivors heard the leader until just before | The release may lie in the last round trip, however short that is |
+| Never take a voter for a gateway, so that a survivor has applied each release | The gateway may reboot with them, and small clusters have only voters |
+| Commit releases on four voters of five | Two voters down would stop all releases, and four rebooted lose the steps again |
+
+The gain would also be small. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/limits.md#when-most-voters-reboot).
+
+**Test.** `test_k07_reboot_drops_surviving_steps` in tests/bugs/recovery asked that some step stay readable. It now asks that each is reported lost.
