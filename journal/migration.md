@@ -113,6 +113,11 @@ Ending the process is crude, but an entry is applied as it is read, so the state
 every commit twice on every node. No client can cause it: a gateway decodes a request and encodes the command anew, and the ledger's fuzz target
 now goes through the same combining and encoding. A later release's files are refused earlier, by their headers, with a plain message.
 
+A damaged message could cause it, though. The leader logs other nodes' batches unread, and only TCP's 16 bits had checked them. One that could not be decoded
+would be committed, and then stop every node, at each start too. So a batch now travels with its checksum. The leader drops one that does not match, and its node sends it again.
+Decoding each batch on the leader would also have worked, but adds to the busiest node's time for every put, and passes damage that still decodes. Neither cost was measured.
+An entry that is damaged on its way from the leader still stops the node that gets it, and those that it feeds. If that node is a voter, the entry stays in its log in memory.
+
 ### How I know
 
 [A program](trials/record_logs_3.cpp) built at f2b4145 recorded 32 logs. Of those, 27 end with dormant streams, 19 with a loan, 7 with a removed node and 2 with withheld steps, and

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/checksum.h"
 #include "protocol/node_commands.h"
 #include "wire/lifeline.h"
 #include "wire/shunning.h"
@@ -83,6 +84,8 @@ struct Propose {
   NodeId node = kNoNode;
   Token token{};  // The same when a batch is sent again, so that one leader logs it once.
   Bytes batch;
+  // Of the batch, which the leader logs unread. A damaged one in the log would stop every node.
+  Checksum checksum{};
 };
 
 }  // namespace sluice::wire

@@ -1,6 +1,6 @@
 // Messages of every kind between the nodes of a running cluster, as if from one of them. They may
 // mislead it, since nodes trust each other, but must crash no node. Only an entry that cannot be
-// decoded stops one, by design, so none is sent.
+// decoded stops the node that is fed it, by design, so none is sent.
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
@@ -25,14 +25,21 @@ using Mail = std::vector<Letter>;
 bool IsBatch(ByteView batch) { return Decode<core::Batch>(batch).has_value(); }
 
 bool HasSoundEntries(const wire::PeerMessage& message) {
-  if (const auto* upward = std::get_if<wire::Upward>(&message)) {
-    return std::ranges::all_of(upward->batches, IsBatch, &wire::Propose::batch);
-  }
   const auto* fed = std::get_if<wire::Entry>(&message);
   if (fed == nullptr || fed->entry.empty()) return true;
   const auto items = Decode<std::vector<Bytes>>(fed->entry).value_or(std::vector<Bytes>());
   return !items.empty() && items[0] == Bytes{core::kLedgerFormat} &&
          std::all_of(items.begin() + 1, items.end(), IsBatch);
+}
+
+// A batch that the fuzzer has changed into another is logged. The rest were damaged on their way.
+wire::PeerMessage AsSent(wire::PeerMessage message) {
+  if (auto* upward = std::get_if<wire::Upward>(&message)) {
+    for (wire::Propose& proposal : upward->batches) {
+      if (IsBatch(proposal.batch)) proposal.checksum = ChecksumOf(proposal.batch);
+    }
+  }
+  return message;
 }
 
 bool Accepts(const Mail& mail) {
@@ -61,7 +68,7 @@ bool Accepts(const Mail& mail) {
                              cluster.file().credentials));
     const Address address{cluster.machines()[from % kNodes].address, sim::kControlPort};
     link.Send(Encode(wire::ControlMessage(wire::Introduce{from, receiver.id, address})));
-    for (const auto& message : messages) link.Send(Encode(wire::ControlMessage(message)));
+    for (const auto& message : messages) link.Send(Encode(wire::ControlMessage(AsSent(message))));
     world.RunFor(5ms);
   }
   world.RunFor(300ms);
@@ -73,6 +80,7 @@ Corpus<Mail> Mails() {
   const Bytes batch = Encode(core::Batch{Incarnation{1}, 1, {core::Barrier{}}});
   std::vector<wire::PeerMessage> messages{
       wire::Upward{{{1, Token{1}, batch}}, {{.node = 1}}, {{.probe = {0, 1, true}, .node = 1}}},
+      wire::Upward{{{1, Token{1}, Bytes(batch.begin(), batch.end() - 1), ChecksumOf(batch)}}},
       wire::Entry{1, core::EntryOf({batch})},
       wire::Pulse{.term = 1, .leader = 0},
       wire::Complaints{{{}}},

@@ -62,6 +62,11 @@ void Leader::Receive(NodeId watcher, wire::Complaints complaints) {
 }
 
 void Leader::Take(wire::Propose proposal) {
+  if (ChecksumOf(proposal.batch) != proposal.checksum) {
+    spdlog::warn("a batch from node {} was damaged on its way, and will be sent again",
+                 proposal.node);
+    return;
+  }
   // Logging a batch twice is harmless, except that it adds load just when the feed is lagging.
   auto& taken = taken_.try_emplace(proposal.node, kRememberedBatches).first->second;
   if (std::ranges::find(taken, proposal.token) != taken.end()) return;

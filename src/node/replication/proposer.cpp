@@ -67,6 +67,7 @@ void Proposer::Flush() {
   }
   batch.commands = core::Combine(std::move(batch.commands));
   flight.proposal = {self_.id(), Token{self_.loop.Random()}, Encode(batch)};
+  flight.proposal.checksum = ChecksumOf(flight.proposal.batch);
   flight.first_sent_at = self_.loop.Now();
   Send(flight);
   FlushSoon();

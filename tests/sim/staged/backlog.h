@@ -160,7 +160,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     });
   }
   void RestartModelAt(Step step) {
-    user().Administer("s", core::Rewind{step});
+    user().Administer("s", wire::Rewind{step});
     ++attempt_;
     writer_ = user().OpenWriter("s");
     Must(Put(step));

@@ -83,9 +83,6 @@ class User {
   }
   void Close(const WriterPtr& writer) { End(writer, core::Attachment::kClosed); }
   void Detach(const WriterPtr& writer) { End(writer, core::Attachment::kDetached); }
-  void Administer(const std::string& stream, const core::Rewind& rewind) {
-    Administer(stream, wire::Rewind{rewind.first});
-  }
   void Administer(const std::string& stream, const wire::StreamCommand::Action& action) {
     test::Must(Wait(Start(kPatience, &client::Session::Administer, stream, action)));
   }
