@@ -128,3 +128,7 @@ Nine stores and an export were made by that release's own programs. My first fou
 
 I also ran 0.3.0's own programs on an upgraded store, stopped and rebooted. `up`, `down` and `import` refused, `clean` removed nothing, no ledger, arena or spill
 file changed, and the stopped store then opened whole again. The project's tests cannot run those programs, so they check the versions that those refuse.
+
+A second test made 12 stores with 0.3.0 under random puts, repeats, index lists, releases, rewinds, drains and killed nodes. Each was opened by 0.3.0 and by today's code,
+also with the upgrade killed twice, and given the same further calls. All answers were the same. After a reboot of every host, before or during the upgrade, eight of
+them gave every step that 0.3.0 gave.
