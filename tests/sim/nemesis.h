@@ -39,6 +39,7 @@ class Nemesis {
     bool first = true;
     Machine* spared = nullptr;              // Its state folder is always there.
     Victims dead{};                         // They went down well before the others.
+    Victims ahead{};                        // Their disks alone have the last entries.
     std::set<std::string> mislaid_hosts{};  // That have booted without a state folder.
   };
 

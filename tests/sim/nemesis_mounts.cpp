@@ -101,6 +101,17 @@ Script Nemesis::FallBehind(LateBoot& boot) {
   const bool hoard = !std::exchange(history_.holding, true);
   co_await io::Sleep(loop_, rng_.Between(1s, 6s));
   if (rng_.Percent(35)) {
+    boot.ahead = OnHosts(checker_.disks_covered() + 1);
+    report_.Count("fault: only the disks that will be late keep up");
+    for (Machine* machine : Present()) {
+      if (std::ranges::count(boot.ahead, machine) > 0) continue;
+      Unmount(*machine, {.state = Leads::kToBareMountPoint});
+    }
+    if (hoard) history_.holding = false;
+    co_await io::Sleep(loop_, rng_.Between(0s, 2s));
+    co_return {};
+  }
+  if (rng_.Percent(35)) {
     co_await operator_.AwaitProtection();
     boot.dead = OnHosts(1);
     std::erase(boot.dead, boot.spared);
@@ -146,8 +157,10 @@ Script Nemesis::BootOnce(LateBoot& boot) {
 void Nemesis::ChooseLateMounts(LateBoot& boot) {
   // Stand-ins that came in turn would each count, and then be hidden: more losses than are covered.
   const bool stand_ins = std::exchange(boot.first, false) && boot.dead.empty() && rng_.Percent(35);
-  for (Machine* machine : OnSomeHosts()) {
+  const Victims ahead = std::exchange(boot.ahead, {});
+  for (Machine* machine : ahead.empty() ? OnSomeHosts() : ahead) {
     Paths paths = stand_ins ? Paths{.state = Leads::kToEmptyFolder} : AnyUnmounted(rng_);
+    if (!ahead.empty() && paths.state == Leads::kHome) paths = {.state = Leads::kToBareMountPoint};
     if (machine == boot.spared) paths.state = Leads::kHome;
     if (paths.state != Leads::kHome) boot.mislaid_hosts.insert(machine->host);
     Unmount(*machine, paths);
