@@ -32,13 +32,11 @@ class Recover {
  private:
   static void Announce(const ClusterStatus& before, const ClusterStatus& after) {
     const std::vector<NodeId> missing(before.missing_nodes.begin(), before.missing_nodes.end());
-    if (!after.buffers.empty() || !after.may_lack_streams) {
-      fmt::print("The cluster goes on, and has kept its steps on flash\n");
-    } else {
-      fmt::print(
-          "The cluster goes on without what {} had. Every step is lost, and streams that began "
-          "after the surviving copy of the ledger was written are forgotten\n",
-          missing.empty() ? "the missing nodes" : launch::NameNodes(missing));
+    fmt::print("The cluster goes on without what {} had. Steps that it now holds: {}\n",
+               missing.empty() ? "the missing nodes" : launch::NameNodes(missing),
+               after.buffers.size());
+    if (after.may_lack_streams) {
+      fmt::print("Streams that no surviving copy of the ledger knew are forgotten\n");
     }
     fmt::print("Rewind each stream that reports data_lost, and start its writers again\n");
   }
