@@ -63,11 +63,16 @@ Status Store(io::Directory& directory, const char* name, bool whole, const Bytes
   return directory.Append(name, bytes).and_then([&] { return directory.Sync(name); });
 }
 
+// With its note, since a copy that is put back beside a later note counts as another disk's.
 Status SetAside(io::Directory& directory, LogIndex through) {
-  return io::ReadRecordFile(directory, kFormat).and_then([&](const io::RecordFile& file) {
-    if (file.payloads.empty()) return Status();
-    return directory.Write(fmt::format("{}{}", DiskCopy::kAsidePrefix, through), file.contents);
-  });
+  const auto copy = [&](const io::RecordFormat& format, std::string_view suffix) {
+    return io::ReadRecordFile(directory, format).and_then([&](const io::RecordFile& file) {
+      if (file.payloads.empty()) return Status();
+      return directory.Write(fmt::format("{}{}{}", DiskCopy::kAsidePrefix, through, suffix),
+                             file.contents);
+    });
+  };
+  return copy(kFormat, "").and_then([&] { return copy(kNoteFormat, ".note"); });
 }
 
 Status StoreNote(io::Directory& directory, bool whole, const auto& note) {

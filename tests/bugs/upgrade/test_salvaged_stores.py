@@ -8,7 +8,7 @@ import pytest
 from stored_clusters import HOME, ON_FLASH, put, start_with_folders, unpack_nodes, values
 
 import sluice
-from lab import Lab, Nodes, error_of, eventually
+from lab import Lab, Nodes, error_of, eventually, expect, open_bug
 from sluice import errors
 
 
@@ -97,3 +97,40 @@ def test_withheld_steps_are_not_served_without_their_disks(lab: Lab) -> None:
     for number in ON_FLASH[1:]:
         with pytest.raises(errors.DataLostError):
             client.reader("ocean", "g").open(number)["field"][:]
+
+
+def upgrade_and_then_return(lab: Lab, store: str, nodes: int) -> Nodes:
+    """The cluster goes on in its wrong folders, and then each true one joins it."""
+    cluster = unpack_nodes(lab, f"0.3.0-{store}", nodes)
+    start_with_folders(cluster, [0], wrong=range(1, nodes))
+    for node in range(1, nodes):
+        cluster.await_protected(nodes)
+        cluster.power_off(node)
+        start_with_folders(cluster, [node])
+    cluster.await_protected(nodes)
+    return cluster
+
+
+@open_bug("upgrade_leaves_withheld_steps_lost")
+def test_upgrade_leaves_withheld_steps_lost(lab: Lab) -> None:
+    """Release 0.3.0 would have handed them back by itself."""
+    client = upgrade_and_then_return(lab, "withheld", 3).connect()
+    expect(eventually(lambda: is_served(client, ON_FLASH[-1]), seconds=5), "the step stays lost")
+
+
+@pytest.mark.parametrize(("store", "nodes"), STORES[:3])
+def test_the_copies_that_were_set_aside_give_the_steps_back(
+    lab: Lab, store: str, nodes: int
+) -> None:
+    """By the steps of docs/upgrading.md."""
+    cluster = upgrade_and_then_return(lab, store, nodes)
+    cluster.power_off(*range(nodes))
+    for note in cluster.folder.glob("cluster.founded*"):
+        note.unlink()
+    shutil.rmtree(cluster.state_folder(0) / "ledger")
+    for node in range(1, nodes):
+        (note,) = cluster.state_folder(node).glob("ledger/ledger.copy-through-*.note")
+        shutil.copy(note.with_suffix(""), note.with_name("ledger.copy"))
+        shutil.copy(note, note.with_name("ledger.note"))
+    start_with_folders(cluster, range(nodes))
+    await_steps(cluster, ON_FLASH)
