@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lab import SLUICE, Lab, Nodes, expect, run
+from lab import SLUICE, Lab, Nodes, expect, open_bug, run
 
 
 def used_cluster(lab: Lab) -> Nodes:
@@ -79,3 +79,22 @@ def test_stale_end_notes_hide_loss(lab: Lab) -> None:
     cluster.found_anew()
     cluster.put(2, b"later")
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
+
+
+@pytest.mark.parametrize(
+    "discards", [False, pytest.param(True, marks=open_bug("discarded_job_holds_up_the_next"))]
+)
+def test_discarded_job_holds_up_the_next(lab: Lab, discards: bool) -> None:
+    """A job reuses the cluster file on cleared disks, after one that left nothing to wait for."""
+    cluster = lab.nodes(3)
+    for node in range(3):
+        cluster.start(node, flags=["--discard-on-exit"] if discards else [])
+    cluster.await_protected(3)
+    cluster.put(0, b"saved")
+    (cluster.sluice("export", "--to", "saved") if discards else cluster.release(0)).must()
+    cluster.await_protected(3)
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    cluster.wipe(0, 1, 2)
+    for node in range(3):
+        cluster.start(node)
+    expect(cluster.reaches(lambda now: now["quorum"], 15 if discards else 60), "it waits")

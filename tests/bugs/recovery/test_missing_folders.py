@@ -1,12 +1,14 @@
 """After a power cut, more nodes than the parity covers start with unmounted folders."""
 
+import ctypes
 import json
 import time
 from collections.abc import Iterable
 
 import pytest
 
-from lab import MIB, Lab, Nodes, declaration, eventually, expect, filled, noise
+from lab import MIB, SLUICE, Lab, Nodes, declaration, eventually, expect, filled, noise
+from sluice import errors
 
 ALL = (0, 1, 2)
 LATE = (1, 2)
@@ -249,3 +251,39 @@ def test_no_cluster_is_founded_anew_over_a_known_one(lab: Lab) -> None:
     expect(told.code == RETRY_LATER and str(cluster.state_folder(2)) in told.err, told)
     reboot(cluster, ALL)
     expect(not unreadable(cluster) and cluster.status()["founding"] == founding, "steps are gone")
+
+
+def test_python_accepts_a_loss(lab: Lab) -> None:
+    """The call does nothing to a cluster that serves, and gives up no majority."""
+    cluster = start(lab)
+    put_on_flash(cluster)
+    client = cluster.connect()
+    founding = client.status().founding
+    client.accept_loss()
+    reboot(cluster, (), started=(0,))
+    with pytest.raises(errors.UnavailableError, match="nodes 1, 2"):
+        client.accept_loss(timeout=4)
+    reboot(cluster, ())
+    expect(not unreadable(cluster), "steps on flash are gone")
+
+    reboot(cluster, LATE)
+    cluster.await_refusal(*LATE)
+    assert list(client.status().missing_nodes) == list(LATE)
+    client.accept_loss()
+    expect(client.status().founding != founding, "it is the same founding")
+    expect(cluster.get(2).code == DATA_LOST, "the loss is not reported")
+
+
+def test_c_accepts_a_loss(lab: Lab) -> None:
+    cluster = start(lab)
+    cluster.put(0, b"lost")
+    reboot(cluster, LATE)
+    cluster.await_refusal(*LATE)
+    library = ctypes.CDLL(str(SLUICE.parent.parent / "lib/libsluice.so"))
+    client = ctypes.c_void_p()
+    patience = ctypes.c_int64(60_000)
+    assert library.sluice_connect(bytes(cluster.file), patience, ctypes.byref(client)) == 0
+    expect(library.sluice_accept_loss(None, ctypes.c_int64(0)) != 0, "it took a null client")
+    expect(library.sluice_accept_loss(client, patience) == 0, "the call failed")
+    library.sluice_client_free(client)
+    expect(cluster.status()["quorum"] and cluster.get(0).code == DATA_LOST, "it did not go on")
