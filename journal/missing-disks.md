@@ -39,9 +39,9 @@ seldom served. Once a refused change was usually undone, 4 seeds of 200 brought 
 | A salvage reached one old disk and one stand-in, so it never counted, and another went on. Later those two met again, and each was the disk that their copy listed | A salvage counts a new disk, or does without a dead node, only if its copy knows that news to be on disk. `protected` waits for one more round of writes, so that a covered loss still needs nobody |
 | The dead node whose disk had been counted on rejoined, and died again before it wrote anything. It no longer counted among the known disks | It counts until its death is on disk |
 
-One case remains, and no rule on these disks can close it. If more disks than the parity covers are replaced at once while the ledger is whole, the cluster goes on with the few that know of it. Should all the
-old folders return at a reboot at which those few are missing, they are byte for byte what a cluster that has lost one disk would have. That is a cluster that was put back. Noting each disk's id beside the cluster
-file would tell them apart, but a note that could not be rewritten would then refuse a sound salvage, so it was not built.
+One case remained, which no rule on these disks can close. If more disks than the parity covers are replaced at once while the ledger is whole, the cluster goes on with the few that know of it. Should all the
+old folders return at a reboot at which those few are missing, they are byte for byte what a cluster that has lost one disk would have. The note beside the cluster file
+[now tells them apart](bugs/replaced_folders_revive_released_step.md). Where nodes cannot write that note, this is a cluster that was put back.
 
 **Cost.** If a second host stops just after another has come with a new disk, calls that wait for the disks end with `unavailable` until it is back or removed. That is two faults at once.
 

@@ -19,6 +19,7 @@
 #include "launch/flash_folder.h"
 #include "launch/folder_watch.h"
 #include "launch/guarded_directory.h"
+#include "launch/landmark_note.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -410,6 +411,7 @@ class NodeProcess {
                          .owner = options_.owner,
                          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
                          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
+                         .on_disk_counts = std::bind_front(NoteLandmark, FoundedFile()),
                          .on_flash_given_up = [this] { ForgetMissingFlash(); },
                          .folder_trouble = [this] { return watch_->Trouble(); },
                          .wants_restart = [this] { return watch_->WantsRestart(); }});
@@ -445,7 +447,8 @@ class NodeProcess {
                     .foundings = {record_.founding, noted},
                     .ended_empty = EndedEmpty(),
                     .has_left = record_.has_left,
-                    .last_served = noted};
+                    .last_served = noted,
+                    .on_disk = ReadLandmark(FoundedFile(), record_.cluster_id)};
     past.foundings.erase(0);
     return past;
   }

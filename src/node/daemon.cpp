@@ -193,6 +193,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_founded = options.on_founded;
+  node_io.on_disk_counts = options.on_disk_counts;
   node_io.on_flash_given_up = options.on_flash_given_up;
   node_io.folder_trouble = options.folder_trouble;
   std::optional<Error> refusal;

@@ -46,8 +46,9 @@ class Daemon {
     Address metrics_bind;        // Port 0: no metrics.
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
-    // See NodeIo for these three.
+    // See NodeIo for these four.
     std::function<void(FoundingId)> on_founded;
+    std::function<void(FoundingId, core::Landmark)> on_disk_counts;
     std::function<void()> on_flash_given_up;
     std::function<FolderTrouble()> folder_trouble;
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
+#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
 #include "core/steps/views.h"
@@ -92,7 +93,8 @@ class StagingNode final : public Node {
       missing_flash_.emplace(self_, state(), *store_, proposer_, keeper_);
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
-    replica_.NoteFolder(config.past.last_served);
+    replica_.NoteFolder(config.past);
+    noted_on_disk_ = config.past.on_disk;
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
@@ -133,6 +135,7 @@ class StagingNode final : public Node {
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
 
   void OnApplied(ByteView entry, core::Applied applied) {
+    if (applied.changes.on_disk) NoteDisk();  // Ahead of any later entry, on the same loop.
     disk_copy_.OnApplied(entry);
     replica_checker_.OnApplied(applied);
     step_timer_.OnChanges(applied.changes, self_.loop.Now());
@@ -270,6 +273,18 @@ class StagingNode final : public Node {
     if (io_.on_founded) io_.disk_loop->Post(std::bind_front(io_.on_founded, founding));
   }
 
+  // If more folders than the parity covers were replaced at once, nothing in them says so.
+  void NoteDisk() {
+    if (!noted_on_disk_ || noted_ == 0 || !io_.on_disk_counts) return;
+    const core::Node* const node = state().FindNode(self_.receipt());
+    if (node == nullptr || node->disk_since > state().on_disk) return;
+    if (node->disk_since != 0 || !core::HasPassed(state(), *noted_on_disk_)) {
+      io_.disk_loop->Post(
+          std::bind_front(io_.on_disk_counts, noted_, core::LandmarkOnDisk(state())));
+    }
+    noted_on_disk_.reset();
+  }
+
   [[nodiscard]] std::string TroubleToReport() const {
     const FolderTrouble trouble = io_.folder_trouble();
     const auto counts_on_it = [this](const auto& entry) {
@@ -388,6 +403,7 @@ class StagingNode final : public Node {
     proposer_.Tick();
     // Ahead of the first copy of the ledger, for which a stream's first writer waits.
     NoteFounding();
+    NoteDisk();
     disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();
@@ -443,6 +459,7 @@ class StagingNode final : public Node {
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
   FoundingId noted_ = 0;
+  std::optional<core::Landmark> noted_on_disk_;  // By an earlier process, until this one has.
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
   Pace audits_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/era.h"
+#include "protocol/history_commands.h"
 
 namespace sluice::node {
 
@@ -15,6 +16,7 @@ struct Past {
   FoundingId ended_empty = 0;        // It held no unreleased step when the node last stopped.
   bool has_left = false;       // An earlier process was removed from this cluster, and so saw it.
   FoundingId last_served = 0;  // By the record beside the cluster file alone.
+  core::Landmark on_disk{};    // Of that founding, by the same record. Usually empty.
 };
 
 }  // namespace sluice::node

@@ -23,7 +23,7 @@ bool IsBarred(const core::Overview& state, const consensus::ShownDisk& disk) {
   return served != 0 && !state.IsOrSucceeds(served) && !state.other_foundings.contains(served);
 }
 
-// Only folders that were put back can be, or those that release 0.3.0 went on without.
+// Only folders that were put back or replaced can be, or those that release 0.3.0 went on without.
 bool IsOfAnotherHistory(const core::Overview& state, const consensus::ShownDisk& disk) {
   const Lineage lineage = LineageOf(disk);
   return lineage.founding == state.founding() && !core::HasPassed(state, lineage.landmark);
@@ -86,8 +86,12 @@ Status Replica::CheckIsKin(ByteView snapshot) const {
               NameFolders({self_.info}), founding, state().founding());
 }
 
-void Replica::NoteFolder(FoundingId last_served) {
-  folder_ = {state().founding(), last_served, core::LandmarkOnDisk(state())};
+// The node may since have served from another folder, which is now the one that is missing.
+void Replica::NoteFolder(const Past& past) {
+  const bool replaced =
+      past.last_served == state().founding() && !core::HasPassed(state(), past.on_disk);
+  folder_ = {state().founding(), past.last_served,
+             replaced ? past.on_disk : core::LandmarkOnDisk(state())};
 }
 
 // The state may since have been replaced by one that a salvage has fetched.
@@ -107,13 +111,13 @@ bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
   return core::OutlastLosses(state(), nodes);
 }
 
-bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& shown) const {
-  const core::DiskIds disks = IdsOf(state(), shown);
-  const bool left_behind = core::MayHaveBeenLeftBehind(state(), disks);
-  const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
+bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
+  const core::DiskIds ids = IdsOf(state(), disks);
+  const bool left_behind = core::MayHaveBeenLeftBehind(state(), ids);
+  const std::set<NodeId> forgetful = core::Forgetful(state(), ids);
   const bool vouch = core::DisksVouch(state(), forgetful);
   return std::ranges::any_of(state().nodes, [&](const core::Node& node) {
-    if (node.removed || disks.contains(node.info.id)) return false;
+    if (node.removed || ids.contains(node.info.id)) return false;
     if (!HasLeftSince(node))
       return node.dead && (left_behind || (!vouch && forgetful.contains(node.info.id)));
     // A removal is on disk before the file shows it, so disks that vouch would know of it.

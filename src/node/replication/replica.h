@@ -7,6 +7,7 @@
 #include "core/ledger.h"
 #include "node/replication/feed.h"
 #include "node/replication/impasse.h"
+#include "node/replication/past.h"
 #include "node/replication/place_in_line.h"
 
 namespace sluice::node {
@@ -33,9 +34,8 @@ class Replica final : public consensus::Host {
 
   // Set once a snapshot has been refused.
   [[nodiscard]] const std::optional<Error>& unreadable() const { return unreadable_; }
-  // Once the ledger has what the node's folder holds, and nothing else. `last_served` is as in
-  // Past.
-  void NoteFolder(FoundingId last_served);
+  // Once the ledger has what the node's folder holds, and nothing else.
+  void NoteFolder(const Past& past);
   // Once it has caught up with a leader, whose history then takes the folder's place.
   void NoteServing() { folder_.reset(); }
 

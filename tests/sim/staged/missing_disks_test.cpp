@@ -184,10 +184,29 @@ TEST_P(MissingDisksTest, AnAbsentFolderIsNotReplacedButIsMissing) {
   ExpectKept(evicted);
 }
 
+// The old folders are then just what a cluster that has lost node 0's disk would have.
+TEST_P(MissingDisksTest, FoldersThatWereReplacedAtOnceDoNotGoOnAlone) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  cluster().notes_disks = true;
+  for (const NodeId node : {1, 2}) cluster().Kill(machine(node));
+  SwapFolders({1, 2});
+  PowerUp();
+  world().RunFor(15s);
+  EndKeepingFiles([&] { user().Release(Must(Open(*evicted.begin()))); });
+  user_.reset();
+  RebootSwapping(All());
+  user_.emplace(world(), cluster(), "newcomer");
+  ExpectToWaitFor(All());
+  RebootSwapping(All());
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
 // At each turn hosts go down or reboot, and any may change between its two folders. Whenever the
 // cluster goes on, a step is released. When it does not, those folders are usually changed back.
 class AnyFoldersTest : public Mislaid {
  protected:
+  static constexpr std::uint64_t kSeedsWithoutReplacing = 200;
+
   void Pass(Duration span) {
     const auto forked = [&] {
       return std::ranges::any_of(cluster().machines(), [&](const Machine& one) {
@@ -219,10 +238,21 @@ class AnyFoldersTest : public Mislaid {
       if (rng.Percent(90)) cluster().Start(machine(node));
     }
   }
+  // The hosts keep their memory, so the ledger stays whole.
+  void ReplaceAtOnce() {
+    swapped_.clear();
+    std::ranges::copy_if(All(), std::back_inserter(swapped_),
+                         [&](NodeId /*node*/) { return world().rng().Percent(50); });
+    for (const NodeId node : swapped_) cluster().Kill(machine(node));
+    SwapFolders(swapped_);
+    PowerUp(swapped_);
+  }
   void Turn() {
     Rng& rng = world().rng();
     if (served_ && rng.Percent(35)) {
       CutPower({AnyNode()});
+    } else if (served_ && replaces_at_once_ && rng.Percent(30)) {
+      ReplaceAtOnce();
     } else {
       Restart(!served_ || rng.Percent(80) ? All() : Nodes{AnyNode()});
       // Often just as the salvage has been made.
@@ -239,12 +269,13 @@ class AnyFoldersTest : public Mislaid {
     return leader != cluster().machines().end() ? &*leader : nullptr;
   }
 
+  const bool replaces_at_once_ = GetParam() > kSeedsWithoutReplacing;
   bool served_ = true;
   Nodes swapped_;
   OneHistory history_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyFoldersTest, testing::Range<std::uint64_t>(1, 201));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyFoldersTest, testing::Range<std::uint64_t>(1, 261));
 
 TEST_P(AnyFoldersTest, NoSeriesOfThemMakesTwoHistoriesOrBringsAStepBack) {
   constexpr std::array kClusters{std::pair(3U, 1U), std::pair(3U, 1U), std::pair(4U, 1U),
@@ -252,6 +283,7 @@ TEST_P(AnyFoldersTest, NoSeriesOfThemMakesTwoHistoriesOrBringsAStepBack) {
   const auto [nodes, parity] = kClusters[GetParam() % kClusters.size()];
   parity_ = parity;
   Steps unread = StartWithBacklogOnDisk(nodes);
+  cluster().notes_disks = true;
   Steps released;
   for (int turn = 0; turn < 16 && !HasFailure(); ++turn) {
     user_.reset();
