@@ -103,6 +103,7 @@ Disk Cluster::BlankDisk() {
 node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
   node::Past recalled = past;
   if (machine.noted != 0) recalled = {.foundings = {machine.noted}, .last_served = machine.noted};
+  recalled.on_disk = machine.noted_on_disk;
   return {
       .id = machine.id,
       .cluster = file_,
@@ -129,7 +130,9 @@ void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {
   machine.folders.clear();
   io.disk = machine.folders.emplace_back(OpenState(machine)).get();
   if (io.flash != nullptr) io.flash = machine.folders.emplace_back(OpenFlash(machine)).get();
-  io.on_founded = [&machine](FoundingId founding) { machine.noted = founding; };
+  io.on_founded = [&machine](FoundingId founding) {
+    if (std::exchange(machine.noted, founding) != founding) machine.noted_on_disk = {};
+  };
   io.on_flash_given_up = [&machine] { machine.misses_flash = false; };
   io.folder_trouble = [&machine] {
     return node::FolderTrouble{HasFolderTrouble(machine) ? "a path leads elsewhere" : ""};
@@ -167,6 +170,12 @@ void Cluster::Start(Machine& machine) {
                   .peak_rss_bytes = [] { return std::uint64_t{0}; },
                   .on_removed = on_removed};
   if (plan_.mounts) OpenFolders(machine, io);
+  if (plan_.mounts || notes_disks) {
+    io.on_disk_counts = [&machine](FoundingId founding, core::Landmark landmark) {
+      machine.noted = founding;
+      machine.noted_on_disk = landmark;
+    };
+  }
   auto started = node::Node::Start(ConfigOf(machine), std::move(io));
   if (!started) {
     return report_.Require(false, "{} cannot start: {}", machine.address, started.error().message);

@@ -46,7 +46,8 @@ struct Machine {
   Paths paths_at_start{};
   bool misses_flash = false;  // It has a new flash folder, and steps may still need the old one.
   bool has_missed_flash = false;
-  FoundingId noted = 0;  // Beside the cluster file.
+  FoundingId noted = 0;  // These two are beside the cluster file.
+  core::Landmark noted_on_disk{};
 
   std::vector<std::unique_ptr<FolderByPath>> folders{};  // Of its process.
   Process* process = nullptr;
@@ -78,7 +79,9 @@ class Cluster {
   void AcceptLossAfter(std::optional<Timeout> patience) { file_.accept_loss_after = patience; }
   [[nodiscard]] Disk BlankDisk();
 
-  node::Past past;  // For the nodes that start from now on.
+  // For the nodes that start from now on.
+  node::Past past;
+  bool notes_disks = false;  // They always do in a plan with mounts.
 
  private:
   [[nodiscard]] node::NodeConfig ConfigOf(const Machine& machine) const;
