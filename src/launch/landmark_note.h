@@ -1,5 +1,6 @@
-// The entry that a node notes beside the cluster file, in its note of the founding, once the ledger
-// counts on a disk that has replaced another. The folder that was replaced lacks that entry.
+// The entry that a node notes beside the cluster file, in its note of the founding, when its disk
+// has replaced another. Every sound salvage has that entry, and the folder that was replaced lacks
+// it.
 #pragma once
 
 #include <filesystem>

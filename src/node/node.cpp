@@ -277,12 +277,14 @@ class StagingNode final : public Node {
   void NoteDisk() {
     if (!noted_on_disk_ || noted_ == 0 || !io_.on_disk_counts) return;
     const core::Node* const node = state().FindNode(self_.receipt());
-    if (node == nullptr || node->disk_since > state().on_disk) return;
-    if (node->disk_since != 0 || !core::HasPassed(state(), *noted_on_disk_)) {
-      io_.disk_loop->Post(
-          std::bind_front(io_.on_disk_counts, noted_, core::LandmarkOnDisk(state())));
+    if (node == nullptr) return;
+    const core::Landmark on_disk = core::LandmarkOnDisk(state());
+    const bool is_news = node->disk_since != 0 && on_disk.index > noted_on_disk_->index;
+    if (is_news || !core::HasPassed(state(), *noted_on_disk_)) {
+      noted_on_disk_ = on_disk;
+      io_.disk_loop->Post(std::bind_front(io_.on_disk_counts, noted_, on_disk));
     }
-    noted_on_disk_.reset();
+    if (node->disk_since <= state().on_disk) noted_on_disk_.reset();
   }
 
   [[nodiscard]] std::string TroubleToReport() const {
@@ -459,7 +461,7 @@ class StagingNode final : public Node {
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
   FoundingId noted_ = 0;
-  std::optional<core::Landmark> noted_on_disk_;  // By an earlier process, until this one has.
+  std::optional<core::Landmark> noted_on_disk_;  // Until the ledger counts on this node's disk.
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
   Pace audits_;

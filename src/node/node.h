@@ -76,8 +76,9 @@ struct NodeIo {
   // Called on the disk's loop, once the node has caught up with a leader, and again if the founding
   // changes: to record what Past is to say.
   std::function<void(FoundingId)> on_founded;
-  // Called on the disk's loop after that, with what Past::on_disk is to say: once the ledger counts
-  // on this node's disk, if that has replaced another or the last such entry is of another history.
+  // Called on the disk's loop after that, with what Past::on_disk is to say: until the ledger
+  // counts on this node's disk, if that has replaced another or the last such entry is of another
+  // history.
   std::function<void(FoundingId, core::Landmark)> on_disk_counts;
   // Called on the disk's loop, once no step needs the flash that was missing at the start.
   std::function<void()> on_flash_given_up;

@@ -201,6 +201,25 @@ TEST_P(MissingDisksTest, FoldersThatWereReplacedAtOnceDoNotGoOnAlone) {
   ExpectKept(evicted, {*evicted.begin()});
 }
 
+// So are they if the second is replaced before it has heard that the first was.
+TEST_P(MissingDisksTest, NorDoThoseThatWereReplacedAtASalvageAndJustAfterIt) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  cluster().notes_disks = true;
+  CutPower(All());
+  SwapFolders({0});
+  for (const NodeId node : All()) cluster().Start(machine(node));
+  const Era before = StateOf(1).era;
+  ASSERT_TRUE(world().RunUntil([&] { return StateOf(1).era != before; }, 20s));
+  RestartSwapping(2);
+  EndKeepingFiles([&] { user().Release(Must(Open(*evicted.begin()))); });
+  user_.reset();
+  RebootSwapping(All());
+  user_.emplace(world(), cluster(), "newcomer");
+  ExpectToWaitFor(All());
+  RebootSwapping(All());
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
 // At each turn hosts go down or reboot, and any may change between its two folders. Whenever the
 // cluster goes on, a step is released. When it does not, those folders are usually changed back.
 class AnyFoldersTest : public Mislaid {
