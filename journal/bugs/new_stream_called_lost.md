@@ -18,5 +18,5 @@ A rewind to step 0 before a stream's first put also ends the doubt.
 **Cost.** One small synced write at such a stop, and one at the next start.
 
 **The rest** was wherever the ledger may really lack streams, as after a salvage with more lost disks than the parity covers. A new stream
-that began at step 1 and a lost one that went on there sent the same calls. [A writer can now say its first step](../one-owner-and-one-run.md#what-came-before), and after a salvage one
-that says nothing begins a new stream. `test_new_stream_called_lost_past_the_parity` and `test_first_steps.py` show both.
+that began at step 1 and a lost one that went on there sent the same calls. [A writer can now say its first step](../one-owner-and-one-run.md#what-came-before). If it says
+nothing, its readers are still told once, in words that call it a doubt, since silence could hide a real loss. `test_new_stream_called_lost_past_the_parity` and `test_first_steps.py` show both.

@@ -44,8 +44,6 @@ struct Overview {
   // See membership/lineage.h for these two.
   std::set<FoundingId> other_foundings;
   bool may_lack_streams = false;
-  // But only those that began after some copy of it was written. See streams/beginnings.h.
-  bool knows_earlier_streams = false;
   Era era = 0;
   LogIndex era_began_at = 0;
   Era salvaged_into = 0;       // The last salvage's era. Another may have begun at the same index.

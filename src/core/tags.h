@@ -63,7 +63,6 @@ struct Tags<core::State> {
     field(76, state.salvaged_into);
     field(120, state.given_up);
     field(121, state.kept_files);
-    field(150, state.knows_earlier_streams);
   }
 };
 

@@ -60,9 +60,7 @@ void Salvage(State& state, const NewEra& next) {
   state.last_generation = Generation{next.first_index};
   state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
-  if (!next.vouched && !std::exchange(state.may_lack_streams, true)) {
-    state.knows_earlier_streams = !state.streams.empty() || state.dormant.streams > 0;
-  }
+  state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
     const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
@@ -75,7 +73,6 @@ void Salvage(State& state, const NewEra& next) {
 void PutAllInDoubt(State& state, Era era) {
   state.era = state.vouched_since = era;
   state.may_lack_streams = true;
-  state.knows_earlier_streams = false;
   state.era_began_at = state.disk_due = state.index;
   ++state.map_version;
   state.changes->nodes = true;

@@ -44,6 +44,12 @@ tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step s
               NameOf(name, step));
 }
 
+// Whether all that speaks for its loss is that it began late, and its writers did not say where.
+bool MayOnlyBeNew(const Stream& stream) {
+  return stream.loss && stream.loss->first == 0 && stream.loss->resumed_at > Step{0} &&
+         stream.groups_lost_in && stream.attempt == 0 && !stream.first_step;
+}
+
 // About one `step`, or all that are in doubt. A caller's `epoch` may show that a rewind was lost.
 tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
                            std::optional<Step> step = std::nullopt, Epoch epoch = 0) {
@@ -51,6 +57,17 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
   const std::string what =
       step ? NameOf(name, *step)
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
+  if (epoch == 0 && MayOnlyBeNew(stream)) {
+    const Step resumed = stream.loss.value().resumed_at.value();
+    return Fail({Code::kDataLost,
+                 fmt::format("{} may have been lost with the ledger's copies, or the stream may be "
+                             "new: it {}. Its writers can say that nothing came before by giving "
+                             "first_step (sluice declare --first-step)",
+                             step ? what : "the beginning of stream " + Quoted(name),
+                             resumed > kMaxStep ? "was closed without a step"
+                                                : fmt::format("goes on at step {}", resumed)),
+                 step.value_or(first)});
+  }
   const std::string next =
       stream.loss && !stream.loss->Covers(kMaxStep)
           ? fmt::format("the stream goes on at step {}", *stream.loss->resumed_at)

@@ -21,15 +21,6 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step end, Step nex
   NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
 }
 
-// None if it is taken to begin wherever its writers do.
-std::optional<Step> WhereItBegan(const State& state, const Stream& stream) {
-  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) <= stream.first_step.value_or(0)) {
-    return std::nullopt;  // It was begun anew.
-  }
-  if (stream.first_step) return stream.first_step;
-  return stream.attempt == 0 && state.knows_earlier_streams ? std::nullopt : std::optional(Step{0});
-}
-
 }  // namespace
 
 void NoteFirstStep(Stream& stream, std::optional<Step> first) {
@@ -43,12 +34,13 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
     return NoteStepAfterRestore(state, stream, *stream.restored_to, step.value_or(kNotBegun));
   }
   if (!state.may_lack_streams || stream.loss) return;
-  const std::optional<Step> began = WhereItBegan(state, stream);
+  const Step began = stream.first_step.value_or(0);
+  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) <= began) return;  // It was begun anew.
   // Its second step may only have overtaken the first, so it is judged by what follows it.
-  if (!began || stream.End() > *began + 2 || step == *began + 1) return;
+  if (stream.End() > began + 2 || step == began + 1) return;
   const Step first = std::min(step.value_or(kNotBegun), stream.Lowest().value_or(kNotBegun));
-  if (first <= *began) return;
-  NoteLoss(stream, {.first = *began, .last_epoch = stream.epoch(), .resumed_at = first});
+  if (first <= began) return;
+  NoteLoss(stream, {.first = began, .last_epoch = stream.epoch(), .resumed_at = first});
   NoteUnknownGroups(stream);
 }
 

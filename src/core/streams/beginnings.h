@@ -1,11 +1,7 @@
 // What came before the first step that the ledger sees of a stream, if it may lack streams.
 //
-// | The stream's writers                | If it knows others  | If it knows none from before    |
-// |-------------------------------------|---------------------|---------------------------------|
-// | Say its first step, and begin there | Nothing             | Nothing                         |
-// | Say it, and begin later             | Those between       | Those between                   |
-// | Say nothing, and rewind it first    | All from step 0     | All from step 0                 |
-// | Say nothing                         | Nothing: it is new  | All from step 0                 |
+// The steps between where the stream began and where its writers do are in doubt. If they do not
+// say where it began, that is step 0: a new stream may then be doubted, but no loss is silent.
 #pragma once
 
 #include "core/state.h"

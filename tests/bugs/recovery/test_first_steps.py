@@ -61,8 +61,7 @@ def lost_from(cluster: Nodes, stream: str, group: str = "consumers") -> int | No
 @pytest.mark.parametrize("lost", [(1, 2), (0, 1, 2)])
 def test_a_writer_says_what_came_before(lab: Lab, lost: tuple[int, ...]) -> None:
     cluster = lose_disks(lab, *lost)
-    silent = None if len(lost) < 3 else 0
-    for first, verdict in {5: None, 2: 2, 0: 0, None: silent}.items():
+    for first, verdict in {5: None, 2: 2, 0: 0, None: 0}.items():
         with cluster.connect().writer(f"python {first}", first_step=first) as writer:
             for step in (5, 6, 7):
                 writer.put(step, filled(1), declaration(1))
@@ -73,6 +72,17 @@ def test_a_writer_says_what_came_before(lab: Lab, lost: tuple[int, ...]) -> None
         cluster.sluice("declare", f"script {first}", 5, *shape, *said).must()
         cluster.put(5, b"x", stream=f"script {first}")
         expect(lost_from(cluster, f"script {first}") == verdict, first)
+
+
+def test_a_stream_that_may_only_be_new_is_reported_once_as_a_doubt(lab: Lab) -> None:
+    cluster = lose_disks(lab, 1, 2)
+    cluster.put(5, b"x")
+    reader = cluster.connect().reader("s", "consumers", timeout=10)
+    doubt = error_of(reader.next)
+    expect(isinstance(doubt, sluice.errors.DataLostError), doubt)
+    for words in ("may have been lost", "goes on at step 5", "first_step"):
+        expect(words in str(doubt), doubt)
+    expect(error_of(reader.next) is None, "it is told again")
 
 
 def test_a_rewind_shows_that_a_stream_is_not_new(lab: Lab) -> None:

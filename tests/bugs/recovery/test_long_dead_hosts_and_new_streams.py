@@ -95,7 +95,7 @@ def test_a_good_stop_hides_no_later_loss(lab: Lab, then: str) -> None:
 
 
 def test_new_stream_called_lost_past_the_parity(lab: Lab) -> None:
-    """Nor has it after a salvage with more lost disks than the parity covers."""
+    """After an accepted loss it could have, unless its writers say where it begins."""
     cluster = finish_a_job(lab)
     cluster.power_off(0, 1, 2)
     for node in (1, 2):
@@ -103,4 +103,6 @@ def test_new_stream_called_lost_past_the_parity(lab: Lab) -> None:
     for node in range(3):
         cluster.start(node)
     cluster.accept_loss(1, 2)
+    shape = "--bytes", 3, "--participants", 1, "--consumers", 1
+    cluster.sluice("declare", "new", 1, *shape, "--first-step", 1).must()
     expect(first_of_a_new_stream(cluster) == 0, cluster.status())
