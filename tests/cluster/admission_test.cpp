@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 
+#include "client/porter.h"
 #include "cluster/harness/flow_test.h"
 
 namespace sluice::test {
@@ -47,7 +48,14 @@ class Admission : public FlowTest {
     EXPECT_TRUE(Ok(behind.get()));
   }
 
-  // Each put has a client of its own, so that none waits behind another.
+  // It has a client of its own, so that it waits behind no other put, and it fences none.
+  Status PutAsAScript(const FlowSpec& spec, Step step, Rank rank) {
+    const Flow own = NewFlow(spec);
+    return Must(client::Porter(own.client()).OpenWithoutLease(spec.stream, rank, {}, kPatience))
+        .Put(step, spec.declaration(), Slice::Produced(spec, step, rank).Sources(),
+             {.timeout = kPatience});
+  }
+
   void ExpectAnyOrderToDrain() {
     constexpr Step kSteps = 12;
     std::mt19937 random(1);
@@ -63,7 +71,7 @@ class Admission : public FlowTest {
         const Rank rank = turn % 3;
         Must(flow.Declare(step));
         if (rank == spec.producers) continue;
-        puts.push_back(InBackground([=, this] { return NewFlow(spec).Put(step, rank); }));
+        puts.push_back(InBackground([=, this] { return PutAsAScript(spec, step, rank); }));
       }
       ASSERT_TRUE(Ok(flow.Consume(0, kSteps)));
       for (std::future<Status>& put : puts) EXPECT_TRUE(Ok(put.get()));

@@ -1,8 +1,10 @@
 // Ranks that get little of a processor, or none for a while.
 #include <sched.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "cluster/harness/flow_test.h"
@@ -12,6 +14,16 @@ namespace sluice::test {
 namespace {
 
 using CrowdedHost = FlowTest;
+
+// Its standard streams aside, which it may have inherited.
+bool HasConnected(pid_t process) {
+  for (const auto& file :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process))) {
+    std::error_code closed;
+    if (std::stoi(file.path().filename()) > STDERR_FILENO && file.is_socket(closed)) return true;
+  }
+  return false;
+}
 
 // Binds the calling thread, and so the threads that it starts, to the core that it is on.
 void StayOnThisCore() {
@@ -61,8 +73,8 @@ TEST_F(CrowdedHost, AJobThatIsSuspendedPastItsTimeoutsCarriesOn) {
       run("declare s 0 --bytes 2 --participants 1 --consumers 1 --fill-timeout 1h")->Wait()));
   const auto get = run("get s 0 --consumer 0 --wait 6s -o -");
   const auto put = run("put s 1 --participant 0 --offset 0 --wait 6s /dev/null");
-  // The put attaches, and then waits for its step to be declared.
-  ASSERT_TRUE(Eventually([&] { return !GetStatus().buffers.at(0).missing.at(0).host.empty(); }));
+  // The put connects, and then waits for its step to be declared.
+  ASSERT_TRUE(Eventually([&] { return HasConnected(get->pid()) && HasConnected(put->pid()); }));
 
   std::vector<pid_t> job{get->pid(), put->pid()};
   for (NodeId node = 0; node < nodes(); ++node) job.push_back(*cluster().Pid(node));
