@@ -28,6 +28,7 @@ open was applied, and an open that looked earlier must look again.
 A failed open used to give the rank back. That needs the line of earlier writers, and a writer that was told `fenced` would have been unfenced. Now the withdrawal restores only
 how the rank stood: closed, detached, unopened, or lost. A rank whose writer was running is lost after a lease. At first it was lost at once, and the history check found readers told so
 while the producer was only repeating its open. This narrows a promise. An open that fails can stop the writer that it was meant to replace.
+A second phase would not help, since its answer can be lost as well. Fencing at the first put would let the old writer go on after the new open has returned.
 
 ## Telling a second copy from a restart
 
@@ -48,9 +49,13 @@ hears the error, and that record outlasts it. One such rank speaks for all that 
 The first design also took a renewal of the fenced writer's lease as proof of life. A paused gateway can deliver a dead process's renewal at any later time, so a node's fault
 would have turned an honest restart into `conflict`. Now a renewal only prolongs the wait, and ending a hung process lets its replacement go on.
 
+At first the ledger kept one fenced writer for each rank, the latest. So a second copy that was killed and restarted within its lease made the ledger forget the live first copy,
+and then finished its step: a reader got values of both. Keeping the earliest fails likewise when that one is the dead one. Now all are kept, and each must lapse.
+An open drops those of its own client or given name, for a client that took its rank back used to wait for itself.
+
 Names add what the fence cannot see: copies that have not yet opened a common rank. A launcher's name counts only if the launch has as many processes as the step has ranks.
 Asking also for the same number, or for ranks that equal the launcher's, would spare a model of two large launches one variable, but would leave models with a few output ranks unprotected.
-A refusal that names the variable is the smaller harm. The variables were checked against Open MPI's and Flux's manuals and Slurm's source, and tested only by setting them.
+A refusal that names the variable is the smaller harm. The variables were checked against Open MPI's and Flux's manuals and Slurm's source, and tested by setting them. Open MPI and Slurm also run for real in `tests/slurm`.
 
 **Cost.** A rank that is restarted before its old lease is lost waits about 2 s from the old process's last renewal, unless both name the same run. A lease takes 8 bytes more.
 
@@ -63,10 +68,9 @@ program always knows the first, so there is one option. For programs that say no
 
 | Default | Verdict |
 |---|---|
-| They go on with a lost stream | As before. Every new stream that counts from 1 is reported lost |
+| **They go on with a lost stream** | A new stream that counts from 1 is reported once, but no loss is silent. The message calls it a doubt, and names `first_step` |
 | They begin a new one | A script that outlives the loss of every disk passes over its lost steps in silence |
 | Refuse the put, and ask | Never wrong, but it stops every new model after a disaster |
-| **New if a copy of the ledger with other streams survived, and otherwise lost** | That copy knows every stream but those that began after it was written, and the operator who accepted the loss was told so |
+| New if a copy of the ledger with other streams survived, and otherwise lost | Built first, and taken out. That copy lacks the streams that began after it was written, and their readers passed over lost steps in silence |
 
-A rewind, an attempt's number or a handle from before still shows that the stream existed. What is left is a stream that began after the surviving copy was written,
-whose new writers go on without a rewind and say nothing. Its readers used to get `data_lost`, and now pass over its lost steps.
+A false doubt costs a reader one more call, and a writer can prevent it. Nobody can make up for a loss that was never reported.

@@ -210,3 +210,50 @@ def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site, 
     )
     assert site.outcome(second) == "COMPLETED"
     assert [file.read_text() for file in Path().glob("got-*")] == ["0123"] * 4
+
+
+# Arguments: the stream, the ranks that put, and a file to make and then wait for the removal of.
+PUTTING_RANK = """#!{python}
+import os, pathlib, sys, time, numpy as np, sluice
+rank = int(os.environ.get("PMIX_RANK") or os.environ["SLURM_PROCID"])
+if str(rank) in sys.argv[2]:
+    arrays = [sluice.Array("bytes", "uint8", (4,))]
+    layout = sluice.Declaration(arrays, participants=4, consumers={{"consumers": 1}})
+    writer = sluice.connect().writer(sys.argv[1], rank)
+    writer.put(0, {{"bytes": np.ones(1, "uint8")}}, layout, start=(rank,), timeout=10)
+    for name in sys.argv[3:]:
+        pathlib.Path(name).touch()
+        while os.path.exists(name):
+            time.sleep(0.1)
+"""
+MPIEXEC = "SLURM_OVERLAP=1 mpiexec --mca oob_tcp_if_include 10.0.0.0/24 --map-by node"
+LAUNCHES = {
+    "srun": "srun --overlap -N4 -n4 ./rank $@",
+    "srun of two parts": "srun --overlap -N1 -n2 ./rank $@ : --overlap -N1 -n2 ./rank $@",
+    "mpiexec": f"{MPIEXEC} -n 4 ./rank $@",
+    "mpiexec of two parts": f"{MPIEXEC} -n 1 ./rank $@ : -n 3 ./rank $@",
+}
+
+
+@pytest.mark.parametrize("launch", LAUNCHES)
+def test_a_launch_is_one_run(site: Site, launch: str) -> None:
+    """A second launch finishes the step of the first only once that has died."""
+    write_script("rank", PUTTING_RANK.format(python=sys.executable))
+    write_script("launch", LAUNCHES[launch])
+    job = write_script(
+        "job",
+        "srun --overlap -N3 -n3 --mpi=none sluice node --dir staging --nodes 3 --memory 64MiB &\n"
+        "sluice wait --dir staging\n"
+        "export SLUICE_CLUSTER=$PWD/staging/cluster.json\n"
+        "./launch whole 0123\n"
+        "sluice get whole 0 --consumer 0 -o whole\n"
+        "./launch halves 0 running &\n"
+        "until [ -e running ]; do sleep 0.1; done\n"
+        "if ./launch halves 123 2>refusal; then exit 1; fi\n"
+        "rm running; wait $!\n"
+        "./launch halves 123\n"
+        "sluice get halves 0 --consumer 0 -o halves",
+    )
+    assert site.outcome(site.submit("-N4", "--ntasks-per-node=4", job)) == "COMPLETED"
+    assert "is being filled by run" in Path("refusal").read_text()
+    assert Path("whole").read_bytes() == Path("halves").read_bytes() == b"\1" * 4

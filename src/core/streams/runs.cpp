@@ -1,6 +1,8 @@
 #include "core/streams/runs.h"
 
 #include <algorithm>
+#include <limits>
+#include <map>
 #include <ranges>
 
 #include "base/text.h"
@@ -29,6 +31,34 @@ Putter PutterOf(const Stream& stream, const Buffer& buffer, Rank rank, const Aut
   const RunName& run = page->runs[entry->run];
   return {NameThatCounts(run, buffer), run.launched, page->sessions[entry->session],
           entry->opened_at};
+}
+
+// For the places of Writers::fenced.
+constexpr Rank kLastPlaces = std::numeric_limits<Rank>::max() - (kMaxRanks - 1);
+
+Rank RankAt(Rank place) { return place % kMaxRanks; }
+
+std::map<Rank, WriterLease> FencedOf(const Writers& writers, Rank rank) {
+  std::map<Rank, WriterLease> found;
+  if (writers.fenced.empty()) return found;
+  const std::uint64_t end =
+      std::uint64_t{writers.fenced.pages.rbegin()->first} + Leases::kPageRanks;
+  for (std::uint64_t next = RankAt(rank); next < end; next += kMaxRanks) {
+    const auto place = static_cast<Rank>(next);
+    if (auto lease = writers.fenced.Find(place)) found.emplace(place, *std::move(lease));
+  }
+  return found;
+}
+
+void AddFenced(Writers& writers, Rank rank, const WriterLease& lease) {
+  Rank place = rank;
+  while (place < kLastPlaces && writers.fenced.Find(place)) place += kMaxRanks;
+  writers.fenced.Set(place, lease);
+}
+
+// Whether the opener is known to be of the same copy as the earlier writer.
+bool Replaces(const SetWriter& open, const WriterLease& earlier) {
+  return earlier.session == open.session || (open.run.given() && open.run.name == earlier.run.name);
 }
 
 bool IsUntouched(const Buffer& buffer) {
@@ -61,13 +91,13 @@ bool NeedsNoVerdict(const WriterLease& fenced, const Buffer& buffer, const Putte
 }
 
 Status CheckNoRival(const Writers& writers, const Buffer& buffer, Rank rank, const Putter& putter) {
-  const std::optional<WriterLease> fenced = writers.fenced.Find(rank);
-  if (fenced && !NeedsNoVerdict(*fenced, buffer, putter)) {
+  for (const auto& [place, fenced] : FencedOf(writers, rank)) {
+    if (NeedsNoVerdict(fenced, buffer, putter)) continue;
     return Fail(Code::kNotYet,
                 "{}: rank {} waits until its earlier writer, {}, has ended, since this one may be "
                 "of a second copy of the model. If it replaces that one, end that process, or give "
                 "both the same $SLUICE_RUN",
-                buffer.Name(), rank, Describe(*fenced));
+                buffer.Name(), rank, Describe(fenced));
   }
   if (!writers.clash || IsUntouched(buffer) || IsSafeInClash(*writers.clash, buffer, putter)) {
     return {};
@@ -85,7 +115,7 @@ std::optional<std::pair<Rank, WriterLease>> FindRunning(const Leases& leases, co
   for (const auto& [first, page] : leases.pages) {
     if (std::ranges::count(page.runs, run.name, &RunName::name) == 0) continue;
     for (const Leases::Entry& entry : page.entries) {
-      const Rank rank = first + entry.place;
+      const Rank rank = RankAt(first + entry.place);
       if (page.runs[entry.run].name != run.name || lost.contains(rank)) continue;
       if (WriterLease lease = page.LeaseOf(entry); lease.renewed()) return {{rank, lease}};
     }
@@ -149,6 +179,9 @@ Status CheckRunName(const std::string& name) {
 void NoteSuccession(State& state, Stream& stream, const SetWriter& open) {
   Writers& writers = stream.writers;
   const Rank rank = open.participant;
+  for (const auto& [place, earlier] : FencedOf(writers, rank)) {
+    if (Replaces(open, earlier)) writers.fenced.Erase(place);
+  }
   std::optional<WriterLease> holder = writers.leases.Find(rank);
   if (!holder || holder->session == open.session) return;
   if (writers.clash && writers.clash->ranks.Has(rank)) {
@@ -159,35 +192,39 @@ void NoteSuccession(State& state, Stream& stream, const SetWriter& open) {
   if (!holder->renewed() || writers.lost.contains(rank)) {
     return NoteDeath(state, stream, holder->run);
   }
-  if (open.run.given() && open.run.name == holder->run.name) return;
+  if (Replaces(open, *holder)) return;
   holder->opened_at = state.index;
-  writers.fenced.Set(rank, *holder);
+  AddFenced(writers, rank, *holder);
 }
 
 void NoteFencedDead(State& state, Stream& stream, Rank rank, Token token) {
-  const std::optional<WriterLease> earlier = stream.writers.fenced.Find(rank);
-  if (!earlier || earlier->token != token) return;
-  stream.writers.fenced.Erase(rank);
-  NoteDeath(state, stream, earlier->run);
+  for (const auto& [place, earlier] : FencedOf(stream.writers, rank)) {
+    if (earlier.token != token) continue;
+    stream.writers.fenced.Erase(place);
+    NoteDeath(state, stream, earlier.run);
+  }
 }
 
 // One live rank speaks for all: its error is about to end the others.
 void NoteFencedAlive(Stream& stream, Rank rank, Token token) {
   Writers& writers = stream.writers;
-  const std::optional<WriterLease> earlier = writers.fenced.Find(rank);
-  if (!earlier || earlier->token != token) return;
+  const std::map<Rank, WriterLease> fenced = FencedOf(writers, rank);
+  const auto leases = std::views::values(fenced);
+  const auto found = std::ranges::find(leases, token, &WriterLease::token);
+  if (found == leases.end()) return;
+  const WriterLease& earlier = *found;
   if (!writers.clash) {
-    writers.clash = Clash{earlier->opened_at,
+    writers.clash = Clash{earlier.opened_at,
                           {},
-                          earlier->run.name,
+                          earlier.run.name,
                           fmt::format("{} opened rank {} while {} was still running it",
                                       Describe(writers.leases.Find(rank).value_or(WriterLease{})),
-                                      rank, Describe(*earlier))};
+                                      rank, Describe(earlier))};
   }
   Clash& clash = *writers.clash;
-  for (const auto& [taken, lease] : std::exchange(writers.fenced, {}).All()) {
+  for (const auto& [place, lease] : std::exchange(writers.fenced, {}).All()) {
     clash.fenced_at = std::min(clash.fenced_at, lease.opened_at);
-    if (!clash.ranks.Has(taken)) clash.ranks.Add(taken);
+    if (!clash.ranks.Has(RankAt(place))) clash.ranks.Add(RankAt(place));
   }
 }
 

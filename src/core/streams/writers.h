@@ -44,7 +44,7 @@ struct Writers {
   LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
 
   // Writers that seemed to be running when they were fenced, until they prove dead or alive. Their
-  // `opened_at` is their successor's.
+  // `opened_at` is their successor's. A rank's second is kept kMaxRanks places on, and so forth.
   Leases fenced;
   std::optional<Clash> clash;
 

@@ -131,6 +131,43 @@ def test_a_fence_does_not_make_the_first_member_look_dead(lab: Lab, launcher: st
     expect(not values_of(cluster), "the step is complete")
 
 
+def test_a_second_member_that_is_restarted_still_waits_for_the_first(lab: Lab) -> None:
+    cluster = lab.up()
+    first = [start_rank(lab, {}, rank) for rank in range(2)]
+    let_put(first[0])
+    second = start_rank(lab, {}, 1)
+    again = writer_in(cluster, {}, 1)
+    second.kill()
+    refusal = error_of(lambda: put(again, 1, 2, timeout=8))
+    expect(isinstance(refusal, sluice.errors.NotYetError), values_of(cluster))
+    let_put(first[1])
+    assert first[1].wait() == 1, "it is fenced"
+    refusal = error_of(lambda: put(again, 1, 2))
+    expect(isinstance(refusal, sluice.errors.ConflictError), refusal)
+    expect(not values_of(cluster), "the step is complete")
+
+
+def test_a_rank_that_is_restarted_many_times_finishes_its_step(lab: Lab) -> None:
+    cluster = lab.up()
+    let_put(start_rank(lab, {}, 0))
+    earlier = [start_rank(lab, {}, 1) for _ in range(4)]
+    last = writer_in(cluster, {}, 1)
+    for process in earlier:
+        process.kill()
+    put(last, 1, 1)
+    expect(values_of(cluster) == {1}, cluster.status())
+
+
+def test_a_client_that_takes_its_rank_back_does_not_wait_for_itself(lab: Lab) -> None:
+    cluster = lab.up()
+    client = cluster.connect()
+    writers = [client.writer("ocean", rank) for rank in range(2)]
+    put(writers[0], 0, 1)
+    writer_in(cluster, {}, 1).detach()
+    put(client.writer("ocean", 1), 1, 1, timeout=10)
+    expect(values_of(cluster) == {1}, cluster.status())
+
+
 @pytest.mark.parametrize(
     ("first", "again", "restarted"),
     [

@@ -154,6 +154,27 @@ TEST_F(ReplacedRank, WaitsUntilItsOldProcessIsDead) {
   EXPECT_TRUE(Finish(next_, writer, 4s));
 }
 
+TEST_F(ReplacedRank, WaitsForEachOfItsOldProcesses) {
+  User between = users_.Connect("between");
+  between.OpenWriter("s", 1);
+  const User::WriterPtr writer = next_.OpenWriter("s", 1);
+  hung_.Pause();
+  EXPECT_TRUE(FailsWith(Finish(next_, writer), Code::kNotYet, "'between'"));
+  between.Pause();
+  EXPECT_TRUE(Finish(next_, writer, 4s));
+}
+
+TEST_F(ReplacedRank, IsRefusedOnceAnyOfItsOldProcessesHasTriedToGoOn) {
+  User between = users_.Connect("between");
+  between.OpenWriter("s", 1);
+  const User::WriterPtr writer = next_.OpenWriter("s", 1);
+  between.Pause();
+  EXPECT_TRUE(FailsWith(Finish(next_, writer), Code::kNotYet, "'hung'"));
+  ASSERT_TRUE(FailsWith(Finish(hung_, old_), Code::kFenced));
+  hung_.Pause();
+  EXPECT_TRUE(FailsWith(Finish(next_, writer), Code::kConflict, "'hung'"));
+}
+
 TEST_F(ReplacedRank, DoesNotWaitIfItNamesTheSameRun) {
   EXPECT_TRUE(Finish(next_, next_.OpenWriter("s", 1, {{"a"}}), 100ms));
 }
