@@ -50,7 +50,8 @@ The first design also took a renewal of the fenced writer's lease as proof of li
 would have turned an honest restart into `conflict`. Now a renewal only prolongs the wait, and ending a hung process lets its replacement go on.
 
 At first the ledger kept one fenced writer for each rank, the latest. So a second copy that was killed and restarted within its lease made the ledger forget the live first copy,
-and then finished its step: a reader got values of both. Keeping the earliest fails likewise when that one is the dead one. Now all are kept, and each must lapse.
+and then finished its step: a reader got values of both. Keeping the earliest fails likewise when that one is the dead one. Now each must lapse.
+Keeping all of them let 10,000 opens of one rank outgrow the stream's share of the ledger, so a rank keeps its earliest 63 and its latest.
 An open drops those of its own client or given name, for a client that took its rank back used to wait for itself.
 
 Names add what the fence cannot see: copies that have not yet opened a common rank. A launcher's name counts only if the launch has as many processes as the step has ranks.

@@ -1,7 +1,6 @@
 #include "core/streams/runs.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <ranges>
 
@@ -33,8 +32,8 @@ Putter PutterOf(const Stream& stream, const Buffer& buffer, Rank rank, const Aut
           entry->opened_at};
 }
 
-// For the places of Writers::fenced.
-constexpr Rank kLastPlaces = std::numeric_limits<Rank>::max() - (kMaxRanks - 1);
+// Of Writers::fenced, for one rank. Any of those that is alive speaks for the ones left out.
+constexpr Rank kMostFenced = 64;
 
 Rank RankAt(Rank place) { return place % kMaxRanks; }
 
@@ -52,7 +51,7 @@ std::map<Rank, WriterLease> FencedOf(const Writers& writers, Rank rank) {
 
 void AddFenced(Writers& writers, Rank rank, const WriterLease& lease) {
   Rank place = rank;
-  while (place < kLastPlaces && writers.fenced.Find(place)) place += kMaxRanks;
+  while (place / kMaxRanks + 1 < kMostFenced && writers.fenced.Find(place)) place += kMaxRanks;
   writers.fenced.Set(place, lease);
 }
 
