@@ -67,9 +67,29 @@ read-only, a test's restart dropped the later founding's memory in silence, so t
 The first version never counted a node whose flash path led nowhere. A failed device looks like that too, so `test_failed_flash_never_repaired` found that a cluster
 stayed unprotected after it had repaired around one. If no mount has changed, the node now counts again once the ledger has nothing on its flash.
 
+## What a second reader broke
+
+Each of these has a test in `tests/bugs/mounts`, which failed first.
+
+| Case | What happened | The rule now |
+|---|---|---|
+| A new job had the last one's cluster file and paths, but not its mounts | It waited for ever | A node that left nothing on a device waits 20 s for it |
+| A new disk came on another mount point, by a link or a container's volume | The node waited for the old one | It waits only while its path leads beneath the old mount point |
+| A node's folder was shared, and its host was replaced | It waited for the old host's mount | Mount points hold for one host |
+| Nodes were killed before they had copied what a first mount covered, with flash in their own folders | Whole steps were `data_lost`, so a consumer would give them up | A folder beneath a newer mount is missing, and not deleted |
+| A second founding was covered by the first one's folders, and the hosts rebooted | The first was served, and nothing named the second | A node leaves `rival.json` in the folder that it cannot go on from |
+| Nodes that had been started with `--discard` later started again in their processes, with flash unmounted | Steps were `data_lost` | That consent holds for the first start only |
+| A drain began while a kept step's folder was only moved (in `tests/bugs/deleting`) | The step was `data_lost` | The drain waits. That removed the last guess from `MissingFlash` |
+
+**The new job.** Nothing tells a mount that was the last job's from one that is late, so the choice goes by what is at stake. Not waiting at all would put every planned
+reboot of an idle cluster beneath its mount points. Having the founders decide, by their notes that the cluster ended empty, would lose a step that is kept for observers, since
+those notes ignore it. The boot's id fails if hosts reboot between jobs. If the device comes after the 20 s, the node follows it as it follows any first mount.
+
+**A device that is never mounted again.** The cluster serves and takes new steps with nobody, but does not say protected until the node has a device or `--discard`.
+That is true, since the node cannot spill. The other choice is to fill the host's root file system unasked.
+
 ## What is left
 
-- With a read-only folder for the cluster file, a node's first start before its mount is that of an empty node. Its stand-in counts as protecting until the mount covers it.
-- If all nodes then found anew, and their hosts reboot after the mount, that founding is left beneath the mount points and nothing names it. `status` did not say protected.
-- A power cut in the second between a first mount and the copy leaves those steps beneath the mount point.
-- A drain still gives up a released, kept step whose folder is missing from a device that is mounted. Otherwise it could never end after a purge.
+- With a read-only folder for the cluster file, [a founding beneath the mount points](bugs/founding_beneath_mounts_unnamed.md) can go unnamed.
+- Files that a first mount has covered need a person if the node ends before it has copied them. No later process can reach them without root.
+- A node whose arena was deleted needs a restart by hand after a late mount. In its own process, that would lose its memory.

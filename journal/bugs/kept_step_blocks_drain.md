@@ -13,4 +13,4 @@ and a drain never ended. The other way round, a put at its queue limit made node
 
 **Tests.** One of each name.
 
-**Cost.** A drain before the mount makes the kept step `data_lost`, as a full memory does.
+**Cost.** A drain before the mount made the kept step `data_lost`, as a full memory did. Both [now wait](../folders-and-mounts.md), so a drain after a purge past the parity needs `--discard`.

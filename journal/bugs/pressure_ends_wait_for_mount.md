@@ -10,6 +10,6 @@ waiting, and that step gives `data_lost`. A restart after the mount brings it ba
 **What was tried.** The first fix let a drain wait for the mount too. After a real purge, that drain never ended.
 
 **Fix.** [Folders and mounts](../folders-and-mounts.md). While the device is not mounted, nothing ends the wait. If it is mounted, puts get a new folder, and the old one is still awaited.
-Only a drain then gives the step up.
+A drain waits too. After a purge past the parity it needs a restart with `--discard`, which `status` says.
 
 **Test.** `test_pressure_ends_wait_for_mount`, and `test_a_drain_waits_for_a_kept_step_on_unmounted_devices`.

@@ -48,19 +48,18 @@ Status MergeFlash(const DataFolder& from, const DataFolder& into) {
 Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unreleased) {
   const DataFolder last{record.flash_folder};
   const bool waits = unreleased == Unreleased::kRefuse;
-  if (waits && last.path.parent_path() == place && !IsMounted(record.flash_mount) &&
-      !last.Exists()) {
+  if (waits && last.path.parent_path() == place && record.LacksFlashDevice() && !last.Exists()) {
     return {};
   }
   const std::vector<DataFolder> found = record.FindFlash(place);
   std::set<std::string>& missing = record.missing_flash;
-  if (!last.path.empty()) missing.insert(last.path);
+  // Beside the record it cannot be unmounted.
+  if (!last.path.empty() && last.path.parent_path() != record.home) missing.insert(last.path);
   std::erase_if(missing, [&](const fs::path& path) {
     const auto is_it = [&](const DataFolder& data) {
       return data.path.filename() == path.filename();
     };
-    // Beside the record it cannot be unmounted.
-    return !waits || path.parent_path() == record.home || std::ranges::any_of(found, is_it);
+    return !waits || std::ranges::any_of(found, is_it);
   });
 
   // The fewest files move.
@@ -83,7 +82,7 @@ Result<std::unique_ptr<GuardedDirectory>> OpenFlashFolder(const NodeRecord& reco
   const DataFolder folder{record.flash_folder};
   // A write creates a deleted folder again, which must not happen beneath a mount point.
   const auto guard = [folder, mount = record.flash_mount](const std::string& /*name*/) -> Status {
-    if (folder.Exists() || IsMounted(mount)) return {};
+    if (folder.Exists() || !LacksItsDevice(folder.path, mount)) return {};
     return FlashIsNotThere(folder.path);
   };
   auto opened = folder.Exists() ? node::Daemon::OpenFlash(folder.path)

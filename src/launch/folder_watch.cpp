@@ -75,6 +75,7 @@ void FolderWatch::Run() {
     FollowDeletedFlash();
     const NodeRecord record = record_();
     const Sight sight = Look(record);
+    NoteRival(sight, record);
     const Instant now = std::chrono::steady_clock::now();
     if (std::exchange(last, sight) != sight) since = now;
     const bool due = sight.CallsForRestart() && now - since >= kSettleTime;
@@ -90,8 +91,13 @@ void FolderWatch::Run() {
 // The next write creates the folder again, and the store finds that its files are gone.
 void FolderWatch::FollowDeletedFlash() {
   if (!flash_ || !flash_->WasDeleted()) return;
-  if (io::IsForeign(record_().flash_folder) && IsMounted(record_().flash_mount)) rename_flash_();
+  if (io::IsForeign(record_().flash_folder) && !record_().LacksFlashDevice()) rename_flash_();
   if (DataFolder{record_().flash_folder}.Exists()) std::ignore = HoldFlash(record_());
+}
+
+// The next look tries again.
+void FolderWatch::NoteRival(const Sight& sight, const NodeRecord& record) const {
+  if (sight.state.is_rival) std::ignore = paths_.state.WriteRival(record);
 }
 
 void FolderWatch::Stop() {
@@ -139,7 +145,8 @@ FolderWatch::Finding FolderWatch::LookAtState(const NodeRecord& record) const {
     return {LeadsElsewhere(path)};
   }
   const Status related = paths_.state.CheckFounding(*found, record);
-  return related ? Finding{LeadsElsewhere(path), Way::kReturn} : Finding{related.error().message};
+  if (related) return {LeadsElsewhere(path), Way::kReturn};
+  return {.trouble = related.error().message, .is_rival = true};
 }
 
 FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
@@ -148,7 +155,7 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
   const bool deleted = flash_ && flash_->WasDeleted();
   const bool there = flash_ && flash_->IsAtItsPath();
   if (there && !missed_flash_) return {};
-  if (!home.Exists() && !IsMounted(record.flash_mount)) {
+  if (!home.Exists() && record.LacksFlashDevice()) {
     return {NotMounted(home.path, record.flash_mount)};
   }
 
@@ -159,8 +166,8 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
                flash_ && flash_->PathIsOnItsMount()};
   } else if (!record.missing_flash.empty()) {
     finding.trouble = fmt::format(
-        "{} is missing, and steps may need it: put it back, or restart the node with the "
-        "--flash-dir that it was moved to, or with --discard",
+        "{} is missing, or covered by a mount, and steps may need it: put it back, or restart the "
+        "node with the --flash-dir that it was moved to, or with --discard",
         Quoted(*record.missing_flash.begin()));
   }
   const auto is_new = [&](const DataFolder& folder) { return !there || folder.path != home.path; };
@@ -176,8 +183,7 @@ Status FolderWatch::Prepare(const Sight& sight, const NodeRecord& record) const 
   if (cluster->credentials.cluster_id != record.cluster_id) {
     return Fail(Code::kConflict, "{} is another cluster's", Quoted(paths_.cluster_file.native()));
   }
-  const Status made =
-      sight.state.way == Way::kStay ? Status() : PrepareState(sight.state.way, record);
+  Status made = sight.state.way == Way::kStay ? Status() : PrepareState(sight.state.way, record);
   if (!made || sight.flash.way != Way::kMoveIn) return made;
   return CreateFolders(paths_.flash_place).and_then([&] {
     return CreatePrivateFolder(record.NameNewFlash(paths_.flash_place));
@@ -210,6 +216,7 @@ Status FolderWatch::Finish() {
   const NodeRecord record = record_();
   if (!prepared_) {
     prepared_ = Look(record);
+    NoteRival(*prepared_, record);
     if (!prepared_->CallsForRestart()) return {};
     if (Status ready = Prepare(*prepared_, record); !ready) return ready;
   }

@@ -55,6 +55,7 @@ class FolderWatch {
     std::string trouble{};
     Way way = Way::kStay;
     bool is_bad_flash = false;  // As in FolderTrouble.
+    bool is_rival = false;      // The node's folder of another founding is there.
     bool operator==(const Finding&) const = default;
   };
   struct Sight {
@@ -75,6 +76,7 @@ class FolderWatch {
 
   void Run();
   void FollowDeletedFlash();
+  void NoteRival(const Sight& sight, const NodeRecord& record) const;
   [[nodiscard]] Sight Look(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtState(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtFlash(const NodeRecord& record) const;

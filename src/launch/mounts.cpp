@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <fstream>
 #include <map>
 #include <ranges>
@@ -52,16 +53,29 @@ io::Descriptor PointAt(const fs::path& path) {
 
 std::string MountIdOf(const fs::path& path) {
   const io::Descriptor found = PointAt(path);
-  return found || !path.has_relative_path() ? MountIdOf(found) : MountIdOf(path.parent_path());
+  if (found || !path.has_relative_path()) return MountIdOf(found);
+  std::error_code no_link;
+  const fs::path target = errno == ENOENT ? fs::read_symlink(path, no_link) : fs::path();
+  return MountIdOf(target.empty() ? path.parent_path() : path.parent_path() / target);
+}
+
+bool LiesBelow(const fs::path& inner, const fs::path& outer) {
+  const auto [rest, unmatched] = std::ranges::mismatch(inner, outer);
+  return unmatched == outer.end() && rest != inner.end();
 }
 
 }  // namespace
 
 std::string MountPointOf(const fs::path& path) { return MountPointsById()[MountIdOf(path)]; }
 
-bool IsMounted(const std::string& mount_point) {
+bool LacksItsDevice(const fs::path& path, const std::string& mount_point) {
   const auto points = MountPointsById();
-  return mount_point.empty() || std::ranges::count(std::views::values(points), mount_point) > 0;
+  return std::ranges::count(std::views::values(points), mount_point) == 0 &&
+         LiesBelow(mount_point, MountPointOf(path));
+}
+
+bool IsCovered(const fs::path& path, const std::string& mount_point) {
+  return !mount_point.empty() && LiesBelow(MountPointOf(path), mount_point);
 }
 
 HeldFolder::HeldFolder(fs::path path) : path_(std::move(path)), folder_(PointAt(path_)) {}

@@ -11,8 +11,13 @@ namespace sluice::launch {
 
 // Where the file system is mounted on which `path` lies, or would be created.
 [[nodiscard]] std::string MountPointOf(const std::filesystem::path& path);
-// Any device will do, since a new one may have replaced a broken one. True of "", for unknown.
-[[nodiscard]] bool IsMounted(const std::string& mount_point);
+// These two take the mount point that `path` once had, and are false if that is "", for unknown.
+// Whether it now leads beneath that. Any device will do, there or where the path has been pointed
+// since, because a new one may have replaced a broken one.
+[[nodiscard]] bool LacksItsDevice(const std::filesystem::path& path,
+                                  const std::string& mount_point);
+// Whether a device has been mounted over it since.
+[[nodiscard]] bool IsCovered(const std::filesystem::path& path, const std::string& mount_point);
 
 // A folder that stays within reach when its path is covered, moved or unmounted.
 class HeldFolder {

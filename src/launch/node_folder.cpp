@@ -32,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, c
                                                 stopped, discarded, logs_to_file, holdings,
                                                 founding, founded_file, has_moved, signed_on,
                                                 home_mount, folder_id, succeeded, ended_empty,
-                                                flash_mount, missing_flash)
+                                                flash_mount, missing_flash, left_nothing)
 
 namespace {
 
@@ -41,6 +41,7 @@ namespace fs = std::filesystem;
 constexpr const char* kRecordName = "node.json";
 constexpr const char* kArrivalName = "arrival.json";
 constexpr const char* kForwardingName = "forwarding.json";
+constexpr const char* kRivalName = "rival.json";
 constexpr const char* kMemoryNoteName = "note.json";
 constexpr const char* kLockName = "node.lock";
 constexpr std::string_view kNodePrefix = "node-";
@@ -107,6 +108,8 @@ Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
 }
 
 }  // namespace
+
+bool NodeRecord::LacksFlashDevice() const { return LacksItsDevice(flash_folder, flash_mount); }
 
 std::vector<DataFolder> NodeRecord::DataFolders() const {
   std::vector<DataFolder> folders;
@@ -258,6 +261,14 @@ Status NodeFolder::WriteForwarding(const NodeRecord& record) const {
 
 void NodeFolder::ForgetForwarding() const { wire::RemoveText(path_ / kForwardingName); }
 
+Result<NodeRecord> NodeFolder::ReadRival() const { return ReadRecordFile(path_ / kRivalName); }
+
+Status NodeFolder::WriteRival(const NodeRecord& record) const {
+  return WriteRecordFile(path_ / kRivalName, record);
+}
+
+void NodeFolder::ForgetRival() const { wire::RemoveText(path_ / kRivalName); }
+
 bool NodeFolder::WasRemoved() const {
   const auto record = Read();
   return record && record->removed;
@@ -295,7 +306,8 @@ std::optional<fs::path> NodeFolder::Original() const {
 }
 
 bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
-  if (last.machine != HostName() || last.home != path_ || IsMounted(last.home_mount)) return false;
+  if (last.machine != HostName() || last.home != path_) return false;
+  if (!LacksItsDevice(path_, last.home_mount)) return false;
   const auto found = Read();  // An earlier start may have left one beneath the mount point.
   return !found || found->folder_id != last.folder_id;
 }
@@ -436,6 +448,7 @@ Status NodeFolder::Remove() const {
     }
     ForgetArrival();
     ForgetForwarding();
+    ForgetRival();
     wire::RemoveText(path_ / kRecordName);
     ::unlink((path_ / kLockName).c_str());
     ::rmdir(path_.c_str());

@@ -49,9 +49,12 @@ struct NodeRecord {
   bool has_moved = false;  // Since its run was founded, to another machine.
   bool stopped = false;    // It ended in good order, and `holdings` has all that it held.
   bool discarded = false;  // Its data folders were given up on purpose, so nobody need miss them.
+  // At its last stop no step was unreleased or kept on flash, and it has had no ledger since.
+  bool left_nothing = false;
   bool logs_to_file = false;
   node::Holdings holdings;
 
+  [[nodiscard]] bool LacksFlashDevice() const;
   // Those that are recorded, whether they exist or not, and the node's flash beside them.
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
   // The node's flash folders in `place`, and then wherever it has had one.
@@ -111,6 +114,11 @@ class NodeFolder {
   [[nodiscard]] Result<NodeRecord> ReadForwarding() const;
   [[nodiscard]] Status WriteForwarding(const NodeRecord& record) const;
   void ForgetForwarding() const;
+  // What a node leaves here on finding this folder while it serves another founding: its record
+  // there. After a reboot nothing else may tell of that.
+  [[nodiscard]] Result<NodeRecord> ReadRival() const;
+  [[nodiscard]] Status WriteRival(const NodeRecord& record) const;
+  void ForgetRival() const;
   [[nodiscard]] bool WasRemoved() const;
   // Changes that for a node that is not running. Does nothing if it never ran.
   [[nodiscard]] Status SetRemoved(bool removed) const;

@@ -39,6 +39,9 @@ namespace {
 namespace fs = std::filesystem;
 using node::Daemon;
 
+// How long a node waits for devices on which it left nothing.
+constexpr Duration kWaitForEmptyDevices = 20s;
+
 // The node's own folder, which passes from one start to the next within a process.
 struct Tenancy {
   HeldFolder folder;
@@ -229,6 +232,7 @@ class NodeProcess {
     const Result<std::uint64_t> arena_bytes = node::ArenaBytes(record_.memory_folder);
     if (!arena_bytes) return Fail(arena_bytes.error());
     const bool kept = *arena_bytes != 0;
+    kept_memory_ = kept;
     const fs::path parent =
         kept ? fs::path(record_.memory_folder).parent_path() : options_.MemoryPlace();
     if (Meets()) {
@@ -339,7 +343,7 @@ class NodeProcess {
     flash_place_ = stays ? last.path.parent_path() : options_.FlashPlace(folder_);
     if (record_.discarded && tenancy_) {
       record_.missing_flash.clear();
-      if (IsMounted(record_.flash_mount)) record_.flash_folder.clear();
+      if (!record_.LacksFlashDevice()) record_.flash_folder.clear();
     }
     return (tenancy_ ? GatherFlash(record_, flash_place_, options_.unreleased) : Status())
         .and_then([&] { return OpenFlashFolder(record_); })
@@ -370,6 +374,8 @@ class NodeProcess {
 
   Result<Daemon::Ending> Serve() {
     record_.stopped = record_.discarded = false;
+    if (record_.left_nothing)
+      empty_devices_due_ = std::chrono::steady_clock::now() + kWaitForEmptyDevices;
     held_before_ = std::exchange(record_.holdings, {});
     if (Status written = Save(); !written) return Fail(written.error());
     node::NodeConfig config{.id = options_.id,
@@ -398,6 +404,7 @@ class NodeProcess {
                            ClusterFilePath()},
         [this] {
           const std::scoped_lock lock(record_mutex_);
+          GiveUpEmptyDevicesIfDue();
           return record_;
         },
         [this] { RenameFlash(); });
@@ -439,6 +446,7 @@ class NodeProcess {
   void NoteEndedEmpty() const {
     if (OwnsClusterFile()) return;
     std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, record_.founding);
+    WriteRecordNote(record_);
   }
 
   [[nodiscard]] node::Past RecallPast() const {
@@ -466,6 +474,9 @@ class NodeProcess {
       record_.home_mount.clear();
     }
     record_.founding = founding;
+    record_.left_nothing = false;
+    // Its host has rebooted in a cluster that goes on, so this is no new job.
+    if (!kept_memory_) empty_devices_due_.reset();
     if (record_.folder_id == 0) record_.folder_id = RandomId();
     if (!OwnsClusterFile()) {
       ::unlink(EndedFileOf(record_).c_str());
@@ -476,6 +487,14 @@ class NodeProcess {
     DataFolder{record_.flash_folder}.NoteFounding(founding);
     if (wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
     std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);
+  }
+
+  // They may have been mounted for the last job only. The watch then makes new folders.
+  void GiveUpEmptyDevicesIfDue() {
+    if (!empty_devices_due_ || std::chrono::steady_clock::now() < *empty_devices_due_) return;
+    empty_devices_due_.reset();
+    if (!tenancy_) record_.home_mount.clear();
+    if (!DataFolder{record_.flash_folder}.Exists()) record_.flash_mount.clear();
   }
 
   void ForgetMissingFlash() {
@@ -497,6 +516,7 @@ class NodeProcess {
     record_.has_left |= record_.removed;
     if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current &&
         !ending.holdings.Unreleased()) {
+      record_.left_nothing = !ending.needs_flash;
       NoteEndedEmpty();
     }
     const bool is_over =
@@ -533,6 +553,8 @@ class NodeProcess {
   wire::ClusterFile cluster_;
   bool replaces_run_ = false;
   bool stopped_before_ = false;  // No earlier process has left anything untold.
+  bool kept_memory_ = false;
+  std::optional<Instant> empty_devices_due_;
   fs::path flash_place_;
   GuardedDirectory* flash_ = nullptr;  // The daemon's.
   node::Holdings held_before_;
@@ -558,7 +580,9 @@ Status RunNode(const NodeOptions& options) {
   node::PrepareProcess();
   std::optional<Tenancy> tenancy;
   Result<bool> again = true;
-  while (again.value_or(false)) again = NodeProcess(options, tenancy).Live();
+  for (NodeOptions next = options; again.value_or(false); next.unreleased = Unreleased::kRefuse) {
+    again = NodeProcess(next, tenancy).Live();  // --discard speaks only for the first start.
+  }
   // Others take a free folder for a process that is gone.
   if (tenancy) std::move(tenancy->lock).KeepOpenUntilExit();
   return again.map([](bool) {});

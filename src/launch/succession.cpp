@@ -43,6 +43,11 @@ class Succession {
         .and_then([&] { return CheckFlashIsInItsPlace(); })
         .and_then([&] { return resumes && !options_.Meets() ? CheckAgainstNotes() : Status(); })
         .map([&] {
+          const DataFolder flash{record_.flash_folder};
+          if (!flash.Exists() && IsCovered(flash.path, record_.flash_mount)) {
+            record_.missing_flash.insert(flash.path);
+          }
+          if (resumes && last_->machine != HostName()) record_.flash_mount.clear();
           // Beside the record, it has moved with it.
           if (fs::path(record_.flash_folder).parent_path() == record_.home) {
             record_.flash_folder = folder_.path() / fs::path(record_.flash_folder).filename();
@@ -115,12 +120,17 @@ class Succession {
       if (related) folder_.CatchUp(record_, note);
       return related || Careful() ? related : give_up();
     };
+    const NodeRecord rival = folder_.ReadRival().value_or(NodeRecord{});
+    if (Careful()) {
+      if (Status related = folder_.CheckFounding(record_, rival); !related) return related;
+    }
     return follow(in_memory, [&] { return DataFolder{record_.memory_folder}.Remove(); })
         .and_then([&] {
           return follow(beside, [&] {
             return wire::WriteFounding(record_.founded_file, record_.cluster_id, record_.founding);
           });
-        });
+        })
+        .map([&] { folder_.ForgetRival(); });
   }
 
   // Otherwise this may be another job, which has only been given the same name.
@@ -219,7 +229,7 @@ class Succession {
     Stake stake = OwnStake();
     if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
     if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
-    if (!flash) RecallUnmountedFlash();
+    if (!flash) RecallFlashOutOfSight();
     if (stake.data.empty()) return CheckIdIsFree(kAskPatiently);
     if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
@@ -237,9 +247,10 @@ class Succession {
         "start it with the folder that it had before");
   }
 
-  void RecallUnmountedFlash() {
+  void RecallFlashOutOfSight() {
     const auto note = cluster_ ? NoteOf(options_, *cluster_) : std::nullopt;
-    if (!note || note->machine != HostName() || IsMounted(note->flash_mount)) return;
+    if (!note || note->machine != HostName() || note->left_nothing) return;
+    if (!note->LacksFlashDevice() && !IsCovered(note->flash_folder, note->flash_mount)) return;
     if (fs::path(note->flash_folder).parent_path() != options_.FlashPlace(folder_)) return;
     record_.flash_folder = note->flash_folder;
     record_.flash_mount = note->flash_mount;

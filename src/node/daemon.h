@@ -35,6 +35,7 @@ class Daemon {
     Holdings holdings;
     // That copy has no loss to tell of, and no node that the cluster file does not list.
     bool uneventful = false;
+    bool needs_flash = true;       // It has a step that was sent to flash, if only a kept one.
     std::optional<Error> refusal;  // It counts as removed, because it may not join.
   };
 

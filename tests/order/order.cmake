@@ -4,12 +4,22 @@ set_tests_properties(
   HotPut.IsServedByNodesThatDoNotHoldIt
   VanishedMachine.CostsLittleAmong1000
   bugs.deleting.no_command_loses_a_step_without_discard
+  bugs.mounts.a_new_job_needs_no_mount_of_the_last
+  bugs.mounts.random_series_of_mounts
+  bugs.mounts.rolling_reboot_strands_flash
+  bugs.mounts.steps_spilled_before_the_first_mount_follow_it
   slurm.jobs
   PROPERTIES COST 120)
 set_tests_properties(
   Memory.NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
   bindings.examples
+  bugs.mounts.a_device_that_comes_back_empty_needs_nobody
+  bugs.mounts.a_device_that_never_returns_needs_nobody
+  bugs.mounts.hosts_that_each_mount_late_keep_their_steps
+  bugs.mounts.late_state_mount_overwrites_flash
+  bugs.mounts.steps_that_a_first_mount_has_covered_are_not_called_lost
+  bugs.mounts.unmounted_devices_are_awaited
   install.packages
   PROPERTIES COST 60)
 

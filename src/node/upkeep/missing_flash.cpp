@@ -19,13 +19,9 @@ bool MissingFlash::MayBeNeeded() {
   if (state_.FindNode(self_.receipt()) == nullptr) return true;
   if (!newest_) newest_ = state_.last_generation;
   const bool rebuilt = keeper_.Whole() && keeper_.Sound();
-  // A drain could not end if it waited for a step that is never freed.
-  const bool drains =
-      std::ranges::count(state_.nodes, NodeState::kDraining, &core::Node::state) > 0;
   return std::ranges::any_of(state_.buffers, [&](const auto& entry) {
     const core::Buffer& buffer = entry.second;
     if (buffer.generation > *newest_) return false;
-    if (drains && IsOnlyKept(buffer)) return false;
     if (buffer.flash.needs_left_copies() && buffer.flash.copies_left_on.contains(self_.id()))
       return true;
     return !rebuilt && buffer.ShareOf(self_.id()).bytes > 0;

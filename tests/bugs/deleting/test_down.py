@@ -63,6 +63,7 @@ def test_down_on_a_lone_folder_after_a_power_cut(lab: Lab) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
     node = add_onlooker(cluster)
+    wait_until((cluster.state_folder(node) / "ledger/ledger.copy").exists, "its copy on disk")
     cluster.power_off(*range(4))
     down = ["down", "--dir", cluster.state_folder(node)]
     expect(cluster.sluice(*down).code == 1, "it took an old copy for proof")

@@ -81,8 +81,8 @@ def mount(lab: Lab) -> None:
     (lab.folder / "unmounted").rename(lab.folder / "scratch")
 
 
-def observe(cluster: LocalCluster) -> Outcome:
-    return cluster.sluice("get", "s", 2, "--array", "a", "--observe", "-o", "-", "--wait", 2)
+def observe(cluster: LocalCluster, step: int = 2) -> Outcome:
+    return cluster.sluice("get", "s", step, "--array", "a", "--observe", "-o", "-", "--wait", 2)
 
 
 @pytest.mark.parametrize("restart", [True, False])
@@ -144,8 +144,9 @@ def test_kept_step_blocks_drain(lab: Lab) -> None:
     expect(drained.code == 0, drained)
 
 
-def test_purged_kept_step_holds_drain(lab: Lab) -> None:
-    """Every step is released, the hosts reboot, and their scratch is purged."""
+@pytest.mark.parametrize("purged", [True, False])
+def test_purged_kept_step_holds_drain(lab: Lab, purged: bool) -> None:
+    """Every step is released, the hosts reboot, and their scratch is purged or only moved."""
     device = lab.folder / "scratch"
     cluster = lab.up("--nodes", 4, "--flash", "200MiB", "--flash-dir", device)
     client = cluster.connect()
@@ -157,9 +158,20 @@ def test_purged_kept_step_holds_drain(lab: Lab) -> None:
     for _ in range(5):
         reader.next().release()
     cluster.power_off()
-    shutil.rmtree(device)
+    device.rename(lab.folder / "unmounted")
     device.mkdir()
     cluster.up()
+    cluster.sluice("drain", 3, "--wait", 10)
+    early = observe(cluster, 4)
+    expect(early.code not in (0, DATA_LOST), early)
+    expect("--discard" in cluster.sluice("status").text, "nothing says how to go on")
+    if purged:
+        cluster.kill(how=signal.SIGTERM)
+        cluster.up("--discard")
+    else:
+        for folder in (lab.folder / "unmounted").iterdir():
+            folder.rename(device / folder.name)
+        expect(eventually(lambda: len(observe(cluster, 4).out) == SIZE), "the step is lost")
     drained = cluster.sluice("drain", 3, "--wait", PATIENCE)
     expect(drained.code == 0, drained)
 
