@@ -20,6 +20,16 @@ that guards data won. Those that still fail a user are among the README's known 
 | `--flash` caps the folder | It can pass that by one file | The old file stays until [its rewrite is synced](bugs/released_steps_keep_flash_full.md) |
 | Any part of an export can finish alone | Without part 0, only if there is nothing new to note | A stale index [brings rewound steps back](bugs/lone_part_leaves_stale_index.md) |
 
+## In 0.4.0
+
+| 0.3.0 said | Now | Why |
+|---|---|---|
+| A salvage needs no operator | Past the parity it waits for the disks, or for `--accept-loss` | Going on made [two histories](missing-disks.md) |
+| A Python loop or block releases its step | Only `release()` does | [No inspection can tell](releasing-in-python.md) when a program has finished |
+| An open that fails leaves the rank to its writer | It may have fenced that writer | A fence that could be undone needs [the line of earlier writers](one-owner-and-one-run.md) |
+| A node whose device is missing rebuilds on what is there | It waits for a device, or for `--discard`, and the cluster is not protected meanwhile | What it wrote beneath the mount point was [covered by the mount](folders-and-mounts.md) |
+| A dead rank is reported at most about 4.5 s late | Sooner in most jobs, but later in very large ones with many nodes out | Clients [take turns with the voters](renewing-through-voters.md) |
+
 ## Where the manual promises less than was asked for, and stays so
 
 | Limit | Why there is no fix |

@@ -1,4 +1,5 @@
-// How soon the leader reports a dead rank of a very large job, and how long it waits for a live one.
+// How soon the leader reports a dead rank of a very large job, and how long it waits for a live
+// one.
 #include <gtest/gtest.h>
 
 #include "scenarios/rig.h"
