@@ -14,7 +14,8 @@ damaged state the cluster's, with no report:
 
 **Why it is a bug and no limit.** In both, Sluice guesses where it could ask or remember.
 
-**What would fix it.** Neither was built.
+**What would fix it.** [A patch](../alternatives/ties-end-by-witnesses.patch) on `f6f0e55` builds both of these. With it both cases pass in the simulator, as do 500 seeds. It is not applied, because it has
+never run on real nodes. It also shows a further case: a snapshot can replace the sound state during a tie, in 3 of 6 placements after a reboot of all, and the operator's command then takes the damaged one.
 
 - A command by which the operator names the node to give up. `sluice remove` cannot serve, since no call is answered during a tie. Taking an emptied folder for that word costs the node's fragments too.
 - A note in each voter's folder that its state is a copy, or is disputed, until the next verdict. The others cannot remember it for the third, since it and the damaged node are a majority.

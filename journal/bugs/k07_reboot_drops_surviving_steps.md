@@ -1,6 +1,6 @@
 # k07_reboot_drops_surviving_steps
 
-**A limit: every fix makes ordinary releases wait.** One was built and run, and is left out.
+**A limit: the loss is past the parity and is reported, and every fix that was tried makes ordinary releases wait.** One was built and run, and is left out.
 
 **Found by** a model, testing the known losses.
 
@@ -45,7 +45,7 @@ step, a change of one word. [This trial](../trials/surviving_steps.cpp) makes th
 
 So the change is wrong, and no soak was run. In the last row the survivors differ from those of the first only by a moment's silence before the reboot, which any failing rack gives too.
 
-**Why every fix makes releases wait.**
+**Why those fixes make releases wait.**
 
 1. When a release is acknowledged, some set of nodes knows of it, in memory. Today that may be three voters, one of which is the gateway.
 2. If just those reboot, the rest are as they would be had there been no release. Waiting for more nodes or disks at the salvage adds nothing, since none has heard of it. The reader may have exited.
@@ -59,6 +59,9 @@ So the change is wrong, and no soak was run. In the last row the survivors diffe
 | Never take a voter for a gateway, so that a survivor has applied each release | The gateway may reboot with them, and small clusters have only voters |
 | Commit releases on four voters of five | Two voters down would stop all releases, and four rebooted lose the steps again |
 
-The gain would also be small. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/limits.md#when-most-voters-reboot).
+A second reader, a model, accepted steps 1 to 3 but not step 4. Survivors need only know that a release may have happened. Holders could remember serving a get, and a salvage could keep
+the steps that nobody had opened, so that only a release or abort with no get before it would wait. That was not built.
+
+The gain would be small in any case. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/limits.md#when-most-voters-reboot).
 
 **Test.** `test_k07_reboot_drops_surviving_steps` in tests/bugs/recovery asked that some step stay readable. It now asks that each is reported lost.

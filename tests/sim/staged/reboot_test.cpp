@@ -354,7 +354,9 @@ TEST_P(RebootTest, AnOldClientsNewReaderIsToldWhatAnEmptyClusterHasLost) {
   PowerUp();
   User newcomer = users_->Connect("newcomer");
   newcomer.Put(newcomer.OpenWriter("s"), 2);
-  EXPECT_TRUE(FailsWith(Hear(User::OpenReader("s")), Code::kDataLost, "from step 0 on"));
+  const Result<User::StepPtr> heard = Hear(User::OpenReader("s"));
+  ASSERT_TRUE(FailsWith(heard, Code::kDataLost, "the beginning of stream 's'"));
+  EXPECT_EQ(heard.error().step, 0);
 }
 
 TEST_P(RebootTest, StepsInMemoryNeverWaitForADisk) {
