@@ -145,6 +145,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The history check](history-check.md) | Clients record hashes under faults, and a separate program judges them |
 | [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
 | [Making the history check strict again](stricter-history.md) | Eased rules are put back. It has partitions on one machine, and reboots after upkeep |
+| [Mounts in the checks](mounts-in-the-checks.md) | Folders come and go under running nodes, in the simulator and in the history check. It has the soak of 0.4.0 |
 | [A second reading](second-reading.md) | Verdicts on tests that had been eased, and on consensus and the migration |
 | [The last checks of 0.3.0](last-checks.md) | What was run on the final code, and the seeds that still fail |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
