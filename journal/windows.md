@@ -91,8 +91,8 @@ A new stream behind a full backlog gets no early error. That is also how a job l
 `LossyLink.CostsTheLeaderItsLead` failed with the patch on one earlier commit, with 45 steps for 46, and passed without it there. On a later commit it passes with it. The cause was not found.
 
 The C calls, the Fortran arguments and the ADIOS2 setting `OpenSteps` compile, but no test declares a window through them. The ADIOS2 tests, the history check, the sanitizers and most other families of
-`tests/bugs` were not run with it. After applying it, write the golden files again, and take three known issues out of the README: `unforeseen_open_steps_wait`, `first_rank_in_turn_held` and
-`no_room_to_repair_large_steps`.
+`tests/bugs` were not run with it. After applying it, write the golden files again, and take four known issues out of the README: `waiting_stream_stops_others`, `unforeseen_open_steps_wait`, `first_rank_in_turn_held` and
+`no_room_to_repair_large_steps`. Before applying it, delete the first one's page in `bugs`, and `tests/bugs/room/test_waiting_newcomers.py`, which the patch replaces.
 
 ## Not done
 
