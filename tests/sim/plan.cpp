@@ -126,6 +126,7 @@ Plan Plan::Draw(Rng& rng) {
   if (plan.odd_flash)
     plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 3, Fault::kOutlast);
   if (aside.Percent(30)) plan.accept_loss_after = aside.OneOf<Timeout>({0s, 5s});
+  plan.reopens_writers = true;
   plan.mounts = aside.Percent(plan.flash_bytes > 0 ? 30 : 10);
   for (std::size_t more = plan.mounts ? 1 + plan.faults.size() / 6 : 0; more > 0; --more) {
     plan.faults.insert(plan.faults.end(), {Fault::kUnmount, Fault::kBootBeforeMounts});

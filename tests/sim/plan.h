@@ -80,6 +80,9 @@ struct Plan {
   std::optional<Timeout> accept_loss_after{};  // Otherwise the operator is asked.
   // Devices come and go, and nodes note their founding beside the cluster file.
   bool mounts = false;
+  // Now and then a producer opens its rank anew, and tries the fenced writer. That slows its
+  // stream.
+  bool reopens_writers = false;
   Link link;
   Duration post_jitter{};
 

@@ -101,7 +101,7 @@ Script Producer::Run() {
   for (Step step = resume_at(); step < stream().steps; ++step) {
     caller().SetStep(step);
     co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
-    if (rng().Percent(5)) {
+    if (stage().plan.reopens_writers && rng().Percent(5)) {
       const WriterPtr fenced = *writer;
       writer = co_await Attach(terms);
       // A model from before a rewind must not write in the new attempt.

@@ -143,5 +143,8 @@ def with_backlog(
     hosts.boot(*hosts.all)
     hosts.await_protected()
     safe = hosts.backlog(steps=30 if count == 3 else 12 * count)
+    # A step that is on its way to flash at a power cut is lost, and `status` is then not protected.
+    # Nodes write steps in the order in which they were sent there, so the newest is the last.
+    hosts.cluster.await_status(lambda status: status["buffers"][-1]["durable"])
     hosts.await_protected()
     return hosts, safe
