@@ -1,15 +1,26 @@
 """Checks who is made to wait for room, and how much room a step takes."""
 
 from collections.abc import Iterator
+from math import inf
 from statistics import median
 
 from .liveness import SLACK_SECONDS, is_healthy, longest_wait, span_of, stretches, troubled_times
-from .record import Event, Record
+from .record import Event, Process, Record
 from .safety import parts_of
 
 LARGE_PUT_BYTES = 1 << 20  # It fills a whole stripe.
 FEWEST_LARGE_STEPS = 5
 PADDING = 1.15  # for checksums, headers and each put's last, narrower stripe
+FENCED_SECONDS = 2.0  # of silence, after which a fenced writer counts as dead
+
+
+def takeover(record: Record, process: Process) -> list[tuple[float, float]]:
+    """When a restarted producer waits to learn whether the process that it fenced is alive."""
+    others = (other for other in record.processes.values() if other is not process)
+    opens = [call for call in record.calls if call.process is process and call.op == "attach"]
+    start, end = next((span_of(call) for call in opens if call.ok), (-inf, -inf))
+    restarted = any(other.rank == process.rank and other.last_alive < start for other in others)
+    return [(start, end + FENCED_SECONDS)] if restarted else []
 
 
 def late_ranks_find_their_room(record: Record) -> Iterator[str]:
@@ -24,7 +35,7 @@ def late_ranks_find_their_room(record: Record) -> Iterator[str]:
         if stream.fine or stream.swapped:
             continue
         if any(record.done_before(other, put) for other in record.beside(put, "put")):
-            excused = troubled[put.process.machine]
+            excused = [*troubled[put.process.machine], *takeover(record, put.process)]
             if (held := longest_wait(put.process, (start, end), excused)) > SLACK_SECONDS:
                 yield f"{put}, after {held:.1f} s, though the step had room"
 

@@ -3,7 +3,12 @@
 from dataclasses import replace
 
 from .example import DoctoredHistory
-from .pressure import FEWEST_LARGE_STEPS, LARGE_PUT_BYTES, steps_are_stored_once
+from .pressure import (
+    FEWEST_LARGE_STEPS,
+    LARGE_PUT_BYTES,
+    late_ranks_find_their_room,
+    steps_are_stored_once,
+)
 
 
 class PressureTest(DoctoredHistory):
@@ -13,6 +18,17 @@ class PressureTest(DoctoredHistory):
     def test_late_rank_is_held(self) -> None:
         self.hold_the_late_rank()
         self.assert_violates("late_ranks_find_their_room")
+
+    def test_only_a_restarted_rank_may_wait_for_a_fenced_one_and_not_for_long(self) -> None:
+        self.hold_the_late_rank()
+        self.history.call("open", "p1", "attach", 1)
+        for restarted, took, held in ((False, 3.6, True), (True, 3.6, False), (True, 5.5, True)):
+            with self.subTest(restarted=restarted, took=took):
+                self.calls["last seal"]["took"] = took
+                record = self.history.record()
+                if restarted:
+                    record.processes["earlier"] = replace(record.processes["p1"], last_alive=0)
+                assert bool(list(late_ranks_find_their_room(record))) == held
 
     def test_trouble_may_hold_a_late_rank(self) -> None:
         self.hold_the_late_rank()
