@@ -4,7 +4,15 @@ from collections.abc import Iterator
 from math import inf
 from statistics import median
 
-from .liveness import SLACK_SECONDS, is_healthy, longest_wait, span_of, stretches, troubled_times
+from .liveness import (
+    SLACK_SECONDS,
+    Interval,
+    is_healthy,
+    longest_wait,
+    span_of,
+    stretches,
+    troubled_times,
+)
 from .record import Event, Process, Record
 from .safety import parts_of
 
@@ -14,12 +22,18 @@ PADDING = 1.15  # for checksums, headers and each put's last, narrower stripe
 FENCED_SECONDS = 2.0  # of silence, after which a fenced writer counts as dead
 
 
-def takeover(record: Record, process: Process) -> list[tuple[float, float]]:
-    """When a restarted producer waits to learn whether the process that it fenced is alive."""
+def takeover(record: Record, process: Process, troubled: list[Interval]) -> list[Interval]:
+    """When a restarted producer waits to learn whether the process that it fenced is alive.
+
+    A new leader has not heard that silence, so trouble during the wait starts it again.
+    """
     others = (other for other in record.processes.values() if other is not process)
     opens = [call for call in record.calls if call.process is process and call.op == "attach"]
     start, end = next((span_of(call) for call in opens if call.ok), (-inf, -inf))
     restarted = any(other.rank == process.rank and other.last_alive < start for other in others)
+    for trouble_start, trouble_end in sorted(troubled):
+        if trouble_start < end + FENCED_SECONDS:
+            end = max(end, trouble_end)
     return [(start, end + FENCED_SECONDS)] if restarted else []
 
 
@@ -35,7 +49,8 @@ def late_ranks_find_their_room(record: Record) -> Iterator[str]:
         if stream.fine or stream.swapped:
             continue
         if any(record.done_before(other, put) for other in record.beside(put, "put")):
-            excused = [*troubled[put.process.machine], *takeover(record, put.process)]
+            trouble = troubled[put.process.machine]
+            excused = [*trouble, *takeover(record, put.process, trouble)]
             if (held := longest_wait(put.process, (start, end), excused)) > SLACK_SECONDS:
                 yield f"{put}, after {held:.1f} s, though the step had room"
 
