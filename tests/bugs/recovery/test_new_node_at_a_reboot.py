@@ -1,0 +1,94 @@
+"""The leader's two followers lose power, and one its disk, just as a new node asks to join."""
+
+import signal
+import time
+
+import pytest
+
+from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug
+
+FOUNDERS = (0, 1, 2)
+NEW = 3
+ON_FLASH = 10
+ATTEMPTS = 5
+STEP = noise(4 * MIB)
+
+
+def with_a_step_on_flash(lab: Lab, name: str = "cluster") -> Nodes:
+    cluster = lab.nodes(len(FOUNDERS), "--flash", "400MiB", name=name)
+    cluster.start_all()
+    for step in range(30):
+        cluster.put(step, STEP)
+    cluster.await_status(lambda now: now["buffers"][ON_FLASH]["durable"])
+    return cluster
+
+
+def start_and_hold(cluster: Nodes, node: int) -> None:
+    """Pauses it in the 50 ms or so between writing its record and asking to join."""
+    cluster.start(node)
+    while not (cluster.state_folder(node) / "node.json").exists():
+        assert node in cluster.running()
+        time.sleep(0.001)
+    cluster.pause(node)
+
+
+def reboot_followers(cluster: Nodes, new_node: bool) -> Status:
+    """Returns once the cluster serves, or says that it waits for folders."""
+    (leader,) = (node["id"] for node in cluster.await_protected(3)["nodes"] if node["leader"])
+    rebooted, wiped = (node for node in FOUNDERS if node != leader)
+    if new_node:
+        start_and_hold(cluster, NEW)
+    cluster.pause(rebooted, wiped)
+    if new_node:
+        cluster.resume(NEW)  # The leader logs its join, and cannot commit it.
+    time.sleep(1)  # Longer than it leads without its followers.
+    cluster.power_off(rebooted)
+    cluster.wipe(wiped)
+    cluster.start(rebooted)
+    cluster.start(wiped)
+    return cluster.await_status(lambda now: now["quorum"] or "Mount them" in now["awaiting"])
+
+
+def join(cluster: Nodes) -> None:
+    """It may never be protected, as the power cut can cost a step that was being spilled."""
+    cluster.start(NEW)
+    cluster.await_status(lambda now: any(one["id"] == NEW and one["up"] for one in now["nodes"]))
+
+
+def held_up_cluster(lab: Lab) -> Nodes | None:
+    """The join must reach the leader before it steps down, so this tries several clusters."""
+    for attempt in range(ATTEMPTS):
+        cluster = with_a_step_on_flash(lab, f"cluster-{attempt}")
+        if not reboot_followers(cluster, new_node=True)["quorum"]:
+            return cluster
+        assert cluster.gives(ON_FLASH, STEP)
+        cluster.wipe(*cluster.running())
+    return None
+
+
+@open_bug("new_node_counts_as_missing_folder")
+def test_new_node_counts_as_missing_folder(lab: Lab) -> None:
+    """The parity covers one lost disk, so the cluster goes on without an operator."""
+    if cluster := held_up_cluster(lab):
+        expect(cluster.reaches(lambda now: now["quorum"], 5), cluster.status()["awaiting"])
+        expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
+
+
+def test_a_new_node_that_starts_after_the_salvage_holds_nothing_up(lab: Lab) -> None:
+    cluster = with_a_step_on_flash(lab)
+    expect(reboot_followers(cluster, new_node=False)["quorum"], "it waits for an operator")
+    join(cluster)
+    expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
+
+
+def test_a_reboot_without_the_new_node_ends_the_wait(lab: Lab) -> None:
+    """The way out that the README gives."""
+    cluster = held_up_cluster(lab)
+    if cluster is None:
+        pytest.skip("no cluster was held up")
+    cluster.kill(NEW, how=signal.SIGTERM)
+    cluster.power_off(*FOUNDERS)
+    for node in FOUNDERS:
+        cluster.start(node)
+    expect(cluster.gives(ON_FLASH, STEP), "it still waits, or a step on flash is gone")
+    join(cluster)
