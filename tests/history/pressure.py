@@ -20,6 +20,7 @@ LARGE_PUT_BYTES = 1 << 20  # It fills a whole stripe.
 FEWEST_LARGE_STEPS = 5
 PADDING = 1.15  # for checksums, headers and each put's last, narrower stripe
 FENCED_SECONDS = 2.0  # of silence, after which a fenced writer counts as dead
+MOST_OVERDUE_SECONDS = 6.0  # that elections may add to this, as to other leases
 
 
 def takeover(record: Record, process: Process, troubled: list[Interval]) -> list[Interval]:
@@ -31,9 +32,10 @@ def takeover(record: Record, process: Process, troubled: list[Interval]) -> list
     opens = [call for call in record.calls if call.process is process and call.op == "attach"]
     start, end = next((span_of(call) for call in opens if call.ok), (-inf, -inf))
     restarted = any(other.rank == process.rank and other.last_alive < start for other in others)
+    latest = end + MOST_OVERDUE_SECONDS
     for trouble_start, trouble_end in sorted(troubled):
         if trouble_start < end + FENCED_SECONDS:
-            end = max(end, trouble_end)
+            end = min(max(end, trouble_end), latest)
     return [(start, end + FENCED_SECONDS)] if restarted else []
 
 

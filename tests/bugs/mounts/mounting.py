@@ -144,7 +144,10 @@ def with_backlog(
     hosts.await_protected()
     safe = hosts.backlog(steps=30 if count == 3 else 12 * count)
     # A step that is on its way to flash at a power cut is lost, and `status` is then not protected.
-    # Nodes write steps in the order in which they were sent there, so the newest is the last.
-    hosts.cluster.await_status(lambda status: status["buffers"][-1]["durable"])
+    # As a rule all but the oldest are sent there, but none is while much memory is free.
+    hosts.cluster.reaches(lambda now: all(step["durable"] for step in now["buffers"][1:]), 15)
+    hosts.cluster.await_status(
+        lambda now: all(step["durable"] or not step["flash_bytes"] for step in now["buffers"])
+    )
     hosts.await_protected()
     return hosts, safe
