@@ -75,7 +75,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [What to compare with](baseline.md) | Commit 280226d, before any tuning |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Kept as they stood, when the manual stopped being run history |
 | [What the fixes of 0.3.0 cost](cost-of-0.3.0.md) | About 10% for tiny steps, and nothing measurable for the main job. Beside a killed producer, readers give up a few more steps |
-| [What the fixes of 0.4.0 cost](cost-of-0.4.0.md) | Not settled: the machine was too noisy. Every run is there |
+| [What the fixes of 0.4.0 cost](cost-of-0.4.0.md) | On a quiet host the main job's median is 4% lower, within the spread of the runs |
 | [The first profile](speed.md) | Nodes lend their pages, and tiny puts ride in their request. Some options that it rejected were taken later |
 | [The defaults, between machines](trade-offs-between-machines.md) | Only placement changed |
 | [Small steps](small-steps.md) | Fewer round trips, brief polling, and threads for replies |
