@@ -56,19 +56,20 @@ Real clusters still run under both sanitizers. They are the only tests with the 
 
 ## Each stage
 
-No whole run has yet been timed on a quiet machine, so the 25 minutes are not shown. These come from two runs in fresh clones and from stages run alone. The first run's
-plain tests did not compile, and in the second 16 tests failed, six of them after waits of 90 or 180 s. CPU seconds leave out nodes that `sluice up` detaches.
+Two whole runs in fresh clones took 25 min 19 s and 26 min 11 s, so the 25 minutes are just missed. Neither had the machine to itself: the first shared it with other builds and tests, and its last
+7 minutes were the second's first. This is the second, at 2c8385f, which passed. Debian's packages were there already. CPU seconds leave out nodes that `sluice up` detaches.
 
-| Stage | CPU s | Wall s | Conditions |
+| Stage | Began at second | Wall s | CPU s |
 |---|---|---|---|
-| Set-up | 5 | 7 | Debian's packages were there, and the others came from a nearby cache |
-| `compile` | 3,040 | 465 | Second run, load 75 to 125. Alone, on 12 cores, an earlier commit took 2,360 and 245 |
-| `test` | 4,960 | 653 | Second run, load 90 to 130 |
-| `demo` | 3 | 6 | Second run |
-| `compile-asan` | 3,700 | 685 | Alone, on 10 cores, before the golden test's change |
-| `compile-tsan` | 1,440 | 216 | First run |
-| `lint` | 3,370 | 592 | First run, at niceness 19. After its findings it left out the 20 or so files that are built apart |
-| `test-asan` | 4,530 | 425 | Alone, 16 at once, load about 55 |
-| `test-tsan` | 6,960 | 393 | First run, load 60 to 105 |
+| Set-up | 0 | 8 | 7 |
+| `compile` | 9 | 190 | 2,635 |
+| `compile-asan`, beside the others | 9 | 703 | 3,988 |
+| `test` | 199 | 457 | 5,163 |
+| `lint`, beside the others | 199 | 501 | 3,841 |
+| `demo` | 656 | 6 | 3 |
+| `compile-tsan`, beside the others | 712 | 127 | 1,238 |
+| `test-asan` | 839 | 446 | 7,617 |
+| `test-tsan` | 1,286 | 285 | 3,976 |
 
-That is about 28,000 CPU seconds, or 15 minutes of 32 cores. The stages in the foreground should take about 18 minutes on a quiet machine, which is an estimate.
+That is about 28,500 CPU seconds, or 15 minutes of 32 cores. From that sum the guess had been 18 minutes, which was too low. The sanitizers' tests waited 3 minutes for their builds, two of them for
+ThreadSanitizer's, which AddressSanitizer's tests do not need. Letting those start earlier is the next thing to try.
