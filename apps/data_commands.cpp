@@ -69,6 +69,12 @@ class Declare {
     app.add_option("--queue-limit", declaration_.queue_limit,
                    "Puts wait while this many older steps are not yet freed")
         ->transform(Number(0, UINT32_MAX));
+    app.add_option("--open-steps", declaration_.open_steps,
+                   "Keep memory for so many of the stream's steps, whatever other streams do")
+        ->transform(Number(0, kMaxOpenSteps));
+    app.add_option("--puts-per-rank", declaration_.puts_per_rank,
+                   "The most puts that one rank makes to the step")
+        ->transform(Number(0, UINT32_MAX));
     AddFirstStep(app, first_step_);
     connection_.DefineForProducer(app);
   }

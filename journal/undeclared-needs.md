@@ -1,5 +1,7 @@
 # Room for what nobody has declared
 
+Since then, programs can declare these needs, and no rank is held for a late one: see [windows.md](windows.md).
+
 Admission keeps room for needs that it can see. Four deadlocks with no flash came from needs that it could not: a reader's third open step, a stream
 that only a reader had named, an import's larger step, and a late rank's small puts. Each was shown on real processes by a test that waited for good.
 

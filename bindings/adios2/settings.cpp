@@ -33,6 +33,8 @@ Settings::Settings(const adios2::Params& parameters) {
       boost::split(groups, value, boost::is_any_of(", "), boost::token_compress_on);
     } else if (is("QueueLimit")) {
       queue_limit = NumberOf<std::uint32_t>(name, value);
+    } else if (is("OpenSteps")) {
+      open_steps = NumberOf<std::uint32_t>(name, value);
     } else if (is("FirstStep")) {
       first_step = NumberOf<Step>(name, value);
     } else if (is("OpenTimeoutSecs")) {

@@ -21,6 +21,7 @@ struct Settings {
   std::string cluster_file;
   std::vector<std::string> groups{"adios2"};
   std::uint32_t queue_limit = 0;
+  std::uint32_t open_steps = 0;
   std::optional<Step> first_step;
   Timeout open_timeout = kDefaultTimeout;
   bool extremes = true;

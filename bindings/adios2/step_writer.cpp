@@ -178,7 +178,8 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
       .participants = ranks_.size(),
       .consumers = {},
       .expected_bytes = header_bytes.size() + all.back(),
-      .queue_limit = settings_.queue_limit};
+      .queue_limit = settings_.queue_limit,
+      .open_steps = settings_.open_steps};
   declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening)};
   for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
   std::vector<Source> pieces = {BytesAt(kBlocksArray, before.back(), blocks_bytes)};

@@ -143,6 +143,17 @@ sluice_code sluice_accept_loss(const sluice_client* client, int64_t timeout_ms) 
   return Guard([&] { return Unwrap(client).AcceptLoss(ToTimeout(timeout_ms)); });
 }
 
+sluice_code sluice_set_quota(const sluice_client* client, const char* streams,
+                             uint64_t memory_bytes, uint64_t flash_bytes, int64_t timeout_ms) {
+  const auto cap = [](uint64_t bytes) {
+    return bytes == SLUICE_NO_CAP ? std::nullopt : std::optional(bytes);
+  };
+  return Guard([&] {
+    return Unwrap(client).SetQuota(Required(streams, "streams"),
+                                   {cap(memory_bytes), cap(flash_bytes)}, ToTimeout(timeout_ms));
+  });
+}
+
 sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms) {
   return Guard([&] { return Unwrap(client).RemoveNode(node, ToTimeout(timeout_ms)); });
 }

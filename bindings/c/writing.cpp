@@ -101,6 +101,14 @@ sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, 
   return Edit(declaration, [&](Declaration& edited) { edited.queue_limit = steps; });
 }
 
+sluice_code sluice_declaration_set_open_steps(sluice_declaration* declaration, uint32_t steps) {
+  return Edit(declaration, [&](Declaration& edited) { edited.open_steps = steps; });
+}
+
+sluice_code sluice_declaration_set_puts_per_rank(sluice_declaration* declaration, uint32_t puts) {
+  return Edit(declaration, [&](Declaration& edited) { edited.puts_per_rank = puts; });
+}
+
 sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, bool keep) {
   return Edit(declaration, [&](Declaration& edited) { edited.keep_newest = keep; });
 }

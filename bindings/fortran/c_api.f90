@@ -132,6 +132,18 @@ module sluice_c_api
       type(c_ptr), value :: declaration
       integer(c_int32_t), value :: steps
     end function
+    integer(c_int) function c_set_open_steps(declaration, steps) &
+        bind(c, name="sluice_declaration_set_open_steps")
+      import
+      type(c_ptr), value :: declaration
+      integer(c_int32_t), value :: steps
+    end function
+    integer(c_int) function c_set_puts_per_rank(declaration, puts) &
+        bind(c, name="sluice_declaration_set_puts_per_rank")
+      import
+      type(c_ptr), value :: declaration
+      integer(c_int32_t), value :: puts
+    end function
 
     integer(c_int) function c_connect(cluster_file, timeout, client) bind(c, name="sluice_connect")
       import

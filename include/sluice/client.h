@@ -274,6 +274,10 @@ class SLUICE_API Client {
   // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A
   // put to one of those that a new writer repeats is delivered again. Old handles get kTooLarge.
   [[nodiscard]] Status ForgetStreams(Timeout timeout = kDefaultTimeout) const;
+  // Caps a stream or, with a trailing star, all that have that prefix together. It replaces their
+  // last quota, and one with no cap removes that. Steps that are past it stay.
+  [[nodiscard]] Status SetQuota(std::string_view streams, const Quota& quota,
+                                Timeout timeout = kDefaultTimeout) const;
 
   // Answers even without a quorum, as long as one node does.
   [[nodiscard]] Result<ClusterStatus> GetStatus(Timeout timeout = kDefaultTimeout) const;

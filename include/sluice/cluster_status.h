@@ -91,6 +91,10 @@ struct LaggingGroup {
   std::vector<Rank> unreleased;
 };
 
+// What puts to a step wait for.
+enum class WaitCause : std::uint8_t { kNothing, kMemory, kOlderStep, kLedger, kQueueLimit, kQuota };
+SLUICE_API std::string_view StateName(WaitCause cause);
+
 struct BufferStatus {
   std::string stream;
   Step step = 0;
@@ -111,6 +115,21 @@ struct BufferStatus {
   std::uint64_t moving_bytes = 0;
   // All of it is synced on flash, with its parity, so it would outlast a reboot of every host.
   bool durable = false;
+  WaitCause wait_cause = WaitCause::kNothing;
+};
+
+// Caps on what some streams' steps may take together, with their parity. None: no cap.
+struct Quota {
+  std::optional<std::uint64_t> memory_bytes{};
+  std::optional<std::uint64_t> flash_bytes{};
+  bool operator==(const Quota&) const = default;
+};
+
+struct QuotaStatus {
+  std::string streams;  // A name, or a prefix and a star.
+  Quota quota;
+  std::uint64_t memory_used = 0;  // Filled, or reserved for steps that are being filled.
+  std::uint64_t flash_used = 0;   // Written, or on its way there.
 };
 
 // Whether any put of it has been acknowledged.
@@ -162,6 +181,7 @@ struct ClusterStatus {
   std::vector<std::uint32_t> missing_nodes{};
   // Files of lost steps take up flash, until Client::ForgetStreams deletes them.
   bool keeps_lost_files = false;
+  std::vector<QuotaStatus> quotas{};
 };
 
 }  // namespace sluice

@@ -36,6 +36,7 @@ inline constexpr std::size_t kMaxConsumerGroups = 64;        // in a step
 inline constexpr std::size_t kMaxAttributeBytes = 1U << 20;  // in a step, names and values together
 inline constexpr std::size_t kMaxSharedBytes = 8'192;        // in a step's shared arrays together
 inline constexpr std::uint32_t kMaxRanks = 1U << 20;         // participants, or consumers in all
+inline constexpr std::uint32_t kMaxOpenSteps = 65'536;       // in a declared window
 inline constexpr Step kMaxStep = (Step{1} << 63U) - 1U;      // so that signed languages can name it
 
 // The indices [start, start + count) along each axis. A scalar's box has no axes.
@@ -98,6 +99,13 @@ struct Declaration {
   // Once released, the step stays for observers until a later one is declared. It needs no
   // consumers.
   bool keep_newest = false;
+  // The stream's window: memory for so many steps like this one is granted before the stream
+  // starts, and no other stream takes it. Count those that a reader keeps open, and the one that
+  // it waits for. 0: Sluice estimates it, usually as two.
+  std::uint32_t open_steps = 0;
+  // The most puts that one participant makes to the step. Small puts take more memory for each
+  // byte. 0: Sluice reserves for one, and goes by what the stream's puts have taken so far.
+  std::uint32_t puts_per_rank = 0;
   bool operator==(const Declaration&) const = default;
 };
 

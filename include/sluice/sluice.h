@@ -160,6 +160,11 @@ sluice_code sluice_declaration_set_fill_timeout(sluice_declaration* declaration,
                                                 int64_t timeout_ms);
 sluice_code sluice_declaration_set_expected_bytes(sluice_declaration* declaration, uint64_t bytes);
 sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, uint32_t steps);
+// The stream's window: memory for so many steps is granted before the stream starts, and no other
+// stream takes it. Count those that a reader keeps open, and the one that it waits for.
+sluice_code sluice_declaration_set_open_steps(sluice_declaration* declaration, uint32_t steps);
+// The most puts that one participant makes to the step. Small puts take more memory for each byte.
+sluice_code sluice_declaration_set_puts_per_rank(sluice_declaration* declaration, uint32_t puts);
 // Once released, a step stays for observers until a later one is declared. It needs no consumers.
 sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, bool keep);
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
@@ -361,6 +366,11 @@ sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64
 // Has a cluster that waits for missing nodes or folders go on without them. If the parity does not
 // cover them, every step is lost for good. Does nothing to a cluster that has a quorum.
 sluice_code sluice_accept_loss(const sluice_client* client, int64_t timeout_ms);
+// Caps what a stream's steps take, with parity. A trailing star names all streams with that prefix
+// together. It replaces their last quota, and SLUICE_NO_CAP for both removes that.
+#define SLUICE_NO_CAP UINT64_MAX
+sluice_code sluice_set_quota(const sluice_client* client, const char* streams,
+                             uint64_t memory_bytes, uint64_t flash_bytes, int64_t timeout_ms);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -15,9 +15,8 @@ with the map, and admission always keeps the room for repair. The two choices be
 **Cost.** Such a cluster has the parity overhead and the largest step that it would have without the tiny host, and three hosts with a tiny fourth use mirrors.
 Steps that an earlier release striped keep their width.
 
-**Still open.** A backlog may always hold four steps, or a stream could not go on. If a small host cannot hold its parts of those, or has a node down, repair may
-wait for releases: `test_no_room_to_repair_large_steps`. Narrower stripes for every uneven cluster would mend that, but would refuse steps that fit today, and the
-width cannot follow the size of steps, since clients learn it with the map. That was not built.
+**Later.** A backlog could always hold four steps, or a stream could not have gone on, and a small host might not hold its parts of those: `test_no_room_to_repair_large_steps`.
+Now [a window](../windows.md) lets the stream go on, and a backlog has no such floor. Repair can still wait for a release if a small host cannot hold its parts of the windows themselves.
 
-A limit of two steps was built and run. It repaired that test's steps of 64 MiB, but not steps of 96 MiB, and beside a small host it held a writer to two steps in memory where three fit, which failed
+Before that, a limit of two steps was built and run. It repaired that test's steps of 64 MiB, but not steps of 96 MiB, and beside a small host it held a writer to two steps in memory where three fit, which failed
 `RepairRoom.OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother`. It only moves the bound, so it stayed out.

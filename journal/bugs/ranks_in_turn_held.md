@@ -12,7 +12,7 @@ for a step that could not have been declared.
 [earlier idea](../undeclared-needs.md), to hold only if the mirrored parts fit at all, failed at the rank where they just did. And once two ranks have put
 all the steps, while at most one more has begun, the ranks are taken to go in turns. Ranks that run side by side are held side by side, so never show that.
 
-**Still open:** `first_rank_in_turn_held`. If the first two ranks' parts of the later steps are more than the reserve, those ranks are held. That takes
+**Left open then,** as [first_rank_in_turn_held](first_rank_in_turn_held.md). If the first two ranks' parts of the later steps are more than the reserve, those ranks are held. That takes
 about as few ranks as hosts. Up to the held put, such a program makes the same calls as one whose late rank makes small puts, and that one is promised its room.
 
 **Test:** `Promise.AlsoByProcessesThatTakeTurns`, over 58 pairs of sizes, and `test_ranks_in_turn_held` in `tests/bugs/room/test_precautions.py`.

@@ -118,7 +118,9 @@ Json DeclarationJson(const Declaration& declaration) {
           {"participants", declaration.participants},
           {"fill_timeout_ms", declaration.fill_timeout.count()},
           {"expected_bytes", OptionalJson(declaration.expected_bytes)},
-          {"queue_limit", declaration.queue_limit}};
+          {"queue_limit", declaration.queue_limit},
+          {"open_steps", declaration.open_steps},
+          {"puts_per_rank", declaration.puts_per_rank}};
 }
 
 Declaration DeclarationFrom(const Json& json) {
@@ -133,7 +135,9 @@ Declaration DeclarationFrom(const Json& json) {
           .expected_bytes = OptionalFrom<std::uint64_t>(json, "expected_bytes"),
           .queue_limit = json.value("queue_limit", usual.queue_limit),
           .attributes = Each(json.at("attributes"), AttributeFrom),
-          .keep_newest = json.at("keep_newest")};
+          .keep_newest = json.at("keep_newest"),
+          .open_steps = json.value("open_steps", usual.open_steps),
+          .puts_per_rank = json.value("puts_per_rank", usual.puts_per_rank)};
 }
 
 // The starts, then the counts.

@@ -129,6 +129,24 @@ std::string_view StateName(NodeState state) {
   return "unknown";
 }
 
+std::string_view StateName(WaitCause cause) {
+  switch (cause) {
+    case WaitCause::kNothing:
+      return "nothing";
+    case WaitCause::kMemory:
+      return "memory";
+    case WaitCause::kOlderStep:
+      return "older_step";
+    case WaitCause::kLedger:
+      return "ledger";
+    case WaitCause::kQueueLimit:
+      return "queue_limit";
+    case WaitCause::kQuota:
+      return "quota";
+  }
+  return "unknown";
+}
+
 std::string_view Version() { return SLUICE_VERSION; }
 
 }  // namespace sluice

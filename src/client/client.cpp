@@ -333,6 +333,12 @@ Status Client::ForgetStreams(Timeout timeout) const {
       timeout, [](Session& session, Tries& tries) { return session.ForgetStreams(tries); });
 }
 
+Status Client::SetQuota(std::string_view streams, const Quota& quota, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.SetQuota(tries, std::string(streams), quota);
+  });
+}
+
 Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {
   return driver_->Run<ClusterStatus>(
       timeout, [](Session& session, Tries& tries) { return session.GetStatus(tries); });

@@ -145,6 +145,13 @@ Session::Steps<void> Session::ForgetStreams(Tries& tries) {
   }));
 }
 
+Session::Steps<void> Session::SetQuota(Tries& tries, std::string streams, Quota quota) {
+  return WithoutValue(Decide(tries, wire::Barrier{},
+                             [streams = std::move(streams), quota](const wire::Outcome& now) {
+                               return wire::SetQuota{streams, quota, now.index};
+                             }));
+}
+
 Session::Steps<void> Session::Dismiss(Tries& tries, std::uint32_t node, bool drain) {
   return WithoutValue(
       Decide(tries, wire::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {

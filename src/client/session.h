@@ -118,6 +118,7 @@ class Session {
   Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
                               bool spares_steps = false);
   Steps<void> ForgetStreams(Tries& tries);
+  Steps<void> SetQuota(Tries& tries, std::string streams, Quota quota);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Tries& tries);

@@ -37,7 +37,7 @@ io::Coroutine<bool> Tries::Retry(const Error& error) {
   const Instant now = loop_.Now();
   // Another cluster may have been given a dead node's address, so a refusal is not final either.
   const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
-  if (!retryable || now >= deadline()) co_return false;
+  if (!retryable || given_up_ || now >= deadline()) co_return false;
   last_error_ = error;
   const bool first = !failing_since_;
   if (first) failing_since_ = now;

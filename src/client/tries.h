@@ -40,6 +40,8 @@ class Tries {
   [[nodiscard]] Timeout Spent() const;
   // Whether to try again after `error`. If so, it has paused for a while first.
   io::Coroutine<bool> Retry(const Error& error);
+  // No error is retried from now on.
+  void GiveUp() { given_up_ = true; }
   // What to tell the caller if the call is cut short.
   [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
 
@@ -55,6 +57,7 @@ class Tries {
   Instant first_deadline_;
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
+  bool given_up_ = false;
   std::string stream_;
   std::optional<Step> step_;
 };

@@ -234,6 +234,10 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
       continue;
     }
     if (!grant) co_return grant;
+    if (grant->refusal) {
+      tries.GiveUp();
+      co_return Fail(*grant->refusal);
+    }
     if (call.schema && grant->needs_body) continue;
     if (!call.schema) {
       auto schema = Schema::Of(std::move(grant->declaration).value_or(Declaration{}));

@@ -7,6 +7,7 @@
 
 #include "core/admission/admission.h"
 #include "core/admission/awaited.h"
+#include "core/admission/quotas.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"

@@ -71,6 +71,8 @@ struct Records {
   std::uint64_t last_spill_order = 0;
   std::map<std::string, LogIndex> awaited_streams;  // See admission/awaited.h.
   std::uint64_t stream_metadata_bytes = 0;          // The streams' own part of `metadata_bytes`.
+  std::map<std::string, Quota> quotas;              // By pattern. See admission/quotas.h.
+  LogIndex quotas_changed_at = 0;
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> short_of_metadata;
@@ -78,7 +80,7 @@ struct Records {
   std::uint64_t promised_metadata = 0;
   std::set<std::pair<LogIndex, std::string>> finished_streams;
   Unsaved<std::set<Generation>> line;  // See admission/line.h.
-  Unsaved<StepSize> claimed;           // See admission/claims.h.
+  Unsaved<Load> windows;               // See admission/window.h.
 
   Unsaved<Changes> changes;
 };

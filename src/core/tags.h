@@ -63,6 +63,8 @@ struct Tags<core::State> {
     field(76, state.salvaged_into);
     field(120, state.given_up);
     field(121, state.kept_files);
+    field(180, state.quotas);
+    field(181, state.quotas_changed_at);
   }
 };
 
@@ -134,9 +136,9 @@ struct Tags<core::Stream> {
     field(47, stream.untold);
     field(48, stream.writers.former);
     field(49, stream.life);
-    field(50, stream.most_open);
-    field(51, stream.largest_to_come);
-    field(52, stream.fine_cut);
+    field(50, stream.room.most_open);
+    field(51, stream.room.largest_to_come);
+    field(52, stream.room.fine_cut);
     field(71, stream.confirmed_at);
     field(80, stream.origin);
     field(82, stream.restored_to);
@@ -148,6 +150,9 @@ struct Tags<core::Stream> {
     field(151, stream.writers.fenced);
     field(152, stream.writers.clash);
     field(153, stream.first_step);
+    field(180, stream.room.open_steps);
+    field(181, stream.room.puts_per_rank);
+    field(182, stream.room.granted_bytes);
   }
 };
 

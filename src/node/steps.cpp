@@ -1,7 +1,7 @@
 #include "node/steps.h"
 
 #include "core/admission/admission.h"
-#include "core/admission/claims.h"
+#include "core/admission/grants.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/steps/losses.h"

@@ -19,6 +19,7 @@
 #include "protocol/read_commands.h"
 #include "protocol/stream_commands.h"
 #include "protocol/writer_commands.h"
+#include "sluice/cluster_status.h"
 
 namespace sluice::core {
 
@@ -54,10 +55,17 @@ struct StateHash {
   Standing standing = Standing::kOwn;
 };
 
+// From an operator. A quota with no cap removes the one that there was.
+struct SetQuota {
+  std::string streams;  // A name, or a prefix and a star.
+  Quota quota;
+  LogIndex as_of = kWhenApplied;  // Refused if any quota has changed since.
+};
+
 using Command =
     std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
-                 CombinedCommits, MeetFounding, AwaitStream, EndAwait>;
+                 CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

@@ -168,6 +168,15 @@ Status CheckDeclaration(const Declaration& declaration) {
   if (declaration.fill_timeout <= Timeout::zero() || declaration.fill_timeout > kMaxFillTimeout) {
     return Fail(Code::kInvalidArgument, "the fill timeout must be between 1 ms and a year");
   }
+  if (declaration.open_steps > kMaxOpenSteps) {
+    return Fail(Code::kTooLarge, "{} open steps pass the limit of {}", declaration.open_steps,
+                kMaxOpenSteps);
+  }
+  if (declaration.queue_limit > 0 && declaration.open_steps > declaration.queue_limit) {
+    return Fail(Code::kInvalidArgument,
+                "{} steps can never be open at once under a queue limit of {}",
+                declaration.open_steps, declaration.queue_limit);
+  }
   return {};
 }
 
@@ -234,6 +243,12 @@ std::string Difference(const Declaration& first, const Declaration& second) {
   }
   if (first.keep_newest != second.keep_newest) {
     return differ("keep newest:", first.keep_newest, second.keep_newest);
+  }
+  if (first.open_steps != second.open_steps) {
+    return differ("open steps:", first.open_steps, second.open_steps);
+  }
+  if (first.puts_per_rank != second.puts_per_rank) {
+    return differ("puts per rank:", first.puts_per_rank, second.puts_per_rank);
   }
   return "other expected bytes";
 }

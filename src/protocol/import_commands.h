@@ -17,14 +17,19 @@ struct PutSettings {
   std::uint32_t participants = 1;
   Timeout fill_timeout{};
   std::optional<std::uint64_t> expected_bytes{};
+  std::uint32_t open_steps = 0;
+  std::uint32_t puts_per_rank = 0;
 
   [[nodiscard]] static PutSettings Of(const Declaration& declaration) {
-    return {declaration.participants, declaration.fill_timeout, declaration.expected_bytes};
+    return {declaration.participants, declaration.fill_timeout, declaration.expected_bytes,
+            declaration.open_steps, declaration.puts_per_rank};
   }
   [[nodiscard]] Declaration AppliedTo(Declaration declaration) const {
     declaration.participants = participants;
     declaration.fill_timeout = fill_timeout;
     declaration.expected_bytes = expected_bytes;
+    declaration.open_steps = open_steps;
+    declaration.puts_per_rank = puts_per_rank;
     return declaration;
   }
 };

@@ -50,7 +50,7 @@ struct Request {
   // Commands are answered by an Outcome.
   using What = std::variant<Ping, Cancel, StreamCommand, Begin, Open, Locate, Survey, Barrier,
                             Drain, Remove, Disown, Inspect, Observe, ListSteps, ForgetStreams,
-                            ReadStream, CheckLoss, AcceptLoss>;
+                            ReadStream, CheckLoss, AcceptLoss, SetQuota>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

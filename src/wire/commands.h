@@ -15,6 +15,7 @@
 #include "protocol/packed_placement.h"
 #include "protocol/stream_commands.h"
 #include "protocol/writer_commands.h"
+#include "sluice/cluster_status.h"
 
 namespace sluice::wire {
 
@@ -196,6 +197,11 @@ struct Remove {
   std::uint64_t map_version = 0;
 };
 struct ForgetStreams {
+  LogIndex as_of = core::kWhenApplied;
+};
+struct SetQuota {
+  std::string streams;
+  Quota quota;
   LogIndex as_of = core::kWhenApplied;
 };
 

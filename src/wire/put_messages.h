@@ -45,6 +45,8 @@ struct Grant {
   bool committed = false;                    // The parcel is: this is the put's acknowledgement.
   bool may_be_repeat = false;                // An outline would tell.
   bool lease_dropped = false;                // By dormancy, so the writer should ask for it back.
+  // There is no room, and the put is not to wait for it any longer.
+  std::optional<Error> refusal{};
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -82,8 +82,20 @@ Json BufferJson(const BufferStatus& buffer) {
           {"missing", Each(buffer.missing, RankJson)},
           {"lagging", Each(buffer.lagging, GroupJson)},
           {"waiting_for", buffer.waiting_for},
+          {"wait_cause", StateName(buffer.wait_cause)},
           {"absent_nodes", buffer.absent_nodes},
           {"stranded", buffer.stranded}};
+}
+
+Json QuotaJson(const QuotaStatus& status) {
+  const auto cap = [](const std::optional<std::uint64_t>& bytes) {
+    return bytes ? Json(*bytes) : Json();
+  };
+  return {{"streams", status.streams},
+          {"memory_bytes", cap(status.quota.memory_bytes)},
+          {"flash_bytes", cap(status.quota.flash_bytes)},
+          {"memory_used", status.memory_used},
+          {"flash_used", status.flash_used}};
 }
 
 }  // namespace
@@ -104,6 +116,7 @@ std::string StatusJson(const ClusterStatus& status) {
                       {"parity_fragments", status.parity_fragments},
                       {"nodes", Each(status.nodes, NodeJson)},
                       {"streams", Each(status.streams, StreamJson)},
+                      {"quotas", Each(status.quotas, QuotaJson)},
                       {"buffers", Each(status.buffers, BufferJson)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -191,7 +191,7 @@ std::string Player::Show(Line& line) {
     return rig_->StreamOf(line.stream()).freed.Has(line.step()) ? "freed" : "unknown";
   }
   if (buffer->state() == BufferState::kWaiting) {
-    return "waiting: " + core::Waits(rig_->state()).Why(*buffer);
+    return "waiting: " + core::Waits(rig_->state()).Of(*buffer).words;
   }
   return fmt::format("{}{}", StateName(buffer->state()), WhereIs(*buffer));
 }

@@ -439,7 +439,7 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
 }
 
 // Repair leaves admitted steps their room. What it brings `off_flash` into memory also leaves the
-// next step of each stream that has no backlog on flash. See docs/admission.md.
+// next step of each stream that has no backlog on flash. See core/admission/grants.h.
 std::uint64_t Checker::RoomBesideNextSteps(const core::State& state, bool off_flash) const {
   std::uint64_t kept = 0;
   for (const auto& [name, stream] : state.streams) {

@@ -168,6 +168,8 @@ Declaration ToDeclaration(py::handle declaration) {
       .queue_limit = ToUint32(declaration.attr("queue_limit"), "queue_limit"),
       .attributes = ToAttributes(declaration.attr("_attributes")),
       .keep_newest = declaration.attr("keep_newest").cast<bool>(),
+      .open_steps = ToUint32(declaration.attr("open_steps"), "open_steps"),
+      .puts_per_rank = ToUint32(declaration.attr("puts_per_rank"), "puts_per_rank"),
   };
   for (const py::handle array : declaration.attr("arrays")) {
     result.arrays.push_back(ToArraySpec(array));
@@ -194,13 +196,15 @@ py::object FromDeclaration(const Declaration& declaration, const py::object& dec
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;
-  return Call(make, py::make_tuple(arrays),
-              py::dict("consumers"_a = consumers, "participants"_a = declaration.participants,
-                       "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
-                       "expected_bytes"_a = declaration.expected_bytes,
-                       "queue_limit"_a = declaration.queue_limit,
-                       "attrs"_a = FromAttributes(declaration.attributes),
-                       "keep_newest"_a = declaration.keep_newest));
+  return Call(
+      make, py::make_tuple(arrays),
+      py::dict("consumers"_a = consumers, "participants"_a = declaration.participants,
+               "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
+               "expected_bytes"_a = declaration.expected_bytes,
+               "queue_limit"_a = declaration.queue_limit,
+               "attrs"_a = FromAttributes(declaration.attributes),
+               "keep_newest"_a = declaration.keep_newest, "open_steps"_a = declaration.open_steps,
+               "puts_per_rank"_a = declaration.puts_per_rank));
 }
 
 py::object FromStatus(const ClusterStatus& status) { return FromStatusPart(status); }

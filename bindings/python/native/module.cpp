@@ -190,6 +190,14 @@ void BindClient(const py::module_& module) {
                              Arg timeout) { Await(&Client::AcceptLoss, self, ToTimeout(timeout)); })
       .def("abort", OnStep(&Client::Abort))
       .def("rewind", OnStep(&Client::Rewind))
+      .def("set_quota",
+           [](const Client& self, Arg streams, Arg memory, Arg flash, Arg timeout) {
+             const auto cap = [](Arg bytes, std::string_view what) {
+               return bytes.is_none() ? std::nullopt : std::optional(ToNatural(bytes, what));
+             };
+             Await(&Client::SetQuota, self, ToText(streams, "streams"),
+                   Quota{cap(memory, "memory"), cap(flash, "flash")}, ToTimeout(timeout));
+           })
       .def("drain_node", OnNode(&Client::DrainNode))
       .def("remove_node", OnNode(&Client::RemoveNode));
 }

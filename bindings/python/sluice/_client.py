@@ -126,6 +126,20 @@ class Client:
         """
         self._handle.get().accept_loss(timeout)
 
+    def set_quota(
+        self,
+        streams: str,
+        *,
+        memory: int | None = None,
+        flash: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Caps the bytes that a stream's steps take, with parity. With no cap, removes its quota.
+
+        A trailing star names all streams with that prefix together.
+        """
+        self._handle.get().set_quota(streams, memory, flash, timeout)
+
     def drain_node(self, node: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Starts moving a node's fragments and vote away. It is removed when nothing is left."""
         self._handle.get().drain_node(node, timeout)

@@ -153,6 +153,10 @@ class Declaration:
     """Puts wait while this many older steps are not yet freed. 0: no limit."""
     keep_newest: bool
     """Once released, the step stays for observers until a later one is declared."""
+    open_steps: int
+    """Memory for so many steps is kept for the stream, whatever others do. 0: it is estimated."""
+    puts_per_rank: int
+    """The most puts that one participant makes to the step. 0: it is estimated."""
     _attributes: tuple[Encoded, ...] = field(repr=False)
     _groups: tuple[str, ...] = field(repr=False)  # The cluster minds their order. A dict does not.
     _compiled: _native.Declaration = field(repr=False, compare=False)
@@ -168,6 +172,8 @@ class Declaration:
         queue_limit: int = 0,
         attrs: Mapping[str, object] | None = None,
         keep_newest: bool = False,
+        open_steps: int = 0,
+        puts_per_rank: int = 0,
     ) -> None:
         if not isinstance(consumers, Mapping):
             raise TypeError('consumers must be a dict of group sizes, such as {"analysis": 4}')
@@ -179,6 +185,8 @@ class Declaration:
             expected_bytes=expected_bytes,
             queue_limit=queue_limit,
             keep_newest=bool(keep_newest),
+            open_steps=open_steps,
+            puts_per_rank=puts_per_rank,
             _attributes=encode_all(attrs),
             _groups=tuple(consumers),
         )

@@ -85,6 +85,25 @@ class BufferStatus:
     attempt: int
     moving_bytes: int
     durable: bool
+    wait_cause: Literal["nothing", "memory", "older_step", "ledger", "queue_limit", "quota"]
+
+
+@dataclass(frozen=True)
+class Quota:
+    """Caps on what some streams' steps may take together, with their parity. None: no cap."""
+
+    memory_bytes: int | None
+    flash_bytes: int | None
+
+
+@dataclass(frozen=True)
+class QuotaStatus:
+    """The quota of a stream or, if `streams` ends in a star, of a prefix."""
+
+    streams: str
+    quota: Quota
+    memory_used: int
+    flash_used: int
 
 
 @dataclass(frozen=True)
@@ -126,3 +145,4 @@ class ClusterStatus:
     as_of: int
     missing_nodes: list[int]
     keeps_lost_files: bool
+    quotas: list[QuotaStatus]

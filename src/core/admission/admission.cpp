@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/admission/claims.h"
+#include "core/admission/grants.h"
 #include "core/admission/line.h"
 #include "core/admission/promise.h"
+#include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
 #include "core/admission/victims.h"
@@ -18,18 +19,6 @@ namespace {
 
 bool IsUnused(const Buffer& buffer) {
   return buffer.reservation && buffer.puts.empty() && !buffer.complete();
-}
-
-// Takes back the newest reservation that holds nothing yet. A stream's oldest step gives way only
-// once it has expired, and only to one that has not, or the two would take turns for ever.
-bool RevokeOneFor(State& state, const Buffer& claimant) {
-  for (auto& [generation, buffer] : std::views::reverse(state.buffers)) {
-    if (IsUnused(buffer) && ((buffer.expired && !claimant.expired) || !IsOldest(state, buffer))) {
-      SetReservation(state, buffer, std::nullopt);
-      return true;
-    }
-  }
-  return false;
 }
 
 // Once readers have got as far as an evicted step, the nodes need free room to fetch one while they
@@ -52,115 +41,197 @@ bool RestoresFullCluster(const State& state, const Buffer& buffer, std::int64_t 
          std::ranges::any_of(state.nodes, flash_is_full);
 }
 
-// Offers room to the waiting buffers in turn. What it learns from a search of the whole ledger
-// holds for the rest of them, so thousands may wait at little cost.
-class Round {
+// Offers room to the waiting buffers, for one entry. What it learns from a search of the whole
+// ledger holds for the rest of them, so thousands may wait at little cost.
+class Admission {
  public:
-  Round(State& state, Victims& vital, Victims& offered)
-      : state_(state), vital_(vital), offered_(offered) {}
+  explicit Admission(State& state)
+      : state_(state), vital_(state, Need::kVital), offered_(state, Need::kBacklog) {}
 
-  bool AdmitDue(Buffer& buffer) {
-    if (IsSuspended(buffer)) return false;
-    const std::int64_t need = RoomToAdmit(state_, buffer);
-    if (WithLoan(buffer, need, &Round::FindRoomForDue)) return true;
-    // It does without its margin for a host's loss, if that is all it lacks.
-    const std::int64_t least = RoomWithNoFurtherLoss(state_, buffer);
-    return least < need && need == ReservationFor(state_, buffer) &&
-           least <= FreeRoom(state_).all - BytesToBringOver(state_) &&
-           WithLoan(buffer, least, &Round::FindRoomForDue);
-  }
-  bool AdmitBacklog(Buffer& buffer) {
-    return !IsSuspended(buffer) &&
-           WithLoan(buffer, RoomToAdmit(state_, buffer), &Round::FindRoomForBacklog);
+  void Run() {
+    RelieveShortages(state_);
+    while (AwaitsLoan(state_) && vital_.EvictOne()) RelieveShortages(state_);
+    while (RepairIsCramped(state_) && vital_.EvictOne()) {
+    }
+    for (bool changed = true; changed;) {
+      changed = ShareOutShortfall(state_, vital_);
+      changed = OfferToAll() || changed;
+    }
   }
 
  private:
-  // A step's records and its fragments are admitted together, or neither is.
-  bool WithLoan(Buffer& buffer, std::int64_t need,
-                bool (Round::*find_room)(Buffer&, std::int64_t)) {
-    const std::uint64_t before = state_.loan_bytes;
-    SetLoan(state_, LoanToFill(state_, buffer, need));
-    raised_loan_ = state_.loan_bytes > before;
-    if (!(this->*find_room)(buffer, need)) {
-      SetLoan(state_, std::min(before, state_.loan_bytes));
+  // Whether any was admitted.
+  bool OfferToAll() {
+    std::vector<Buffer*> line = InLine(state_);
+    // One that needs more nodes must hold nobody up, and nothing is evicted for it.
+    const std::int64_t most = line.empty() ? 0 : EmptyLiveRoom(state_).all;
+    std::erase_if(line, [&](const Buffer* buffer) {
+      return IsDue(state_, *buffer) && LeastRoomFor(state_, *buffer) > most;
+    });
+    bool admitted = false;
+    due_waits_ = false;
+    for (Buffer* buffer : line) {
+      // An expired step would only lose the room again to the one that waits, without end.
+      if (!IsDue(state_, *buffer) || (due_waits_ && buffer->expired)) continue;
+      admitted = Offer(*buffer) || admitted;
+    }
+    if (!admitted) {
+      for (Buffer* buffer : line)
+        admitted = (!IsDue(state_, *buffer) && Offer(*buffer)) || admitted;
+    }
+    if (std::exchange(dealt_, false)) {
+      if (admitted) grants_.reset();
+      grants().Record(state_);
+    }
+    grants_.reset();
+    dealt_ = false;
+    return admitted;
+  }
+
+  bool Offer(Buffer& buffer) {
+    const bool due = IsDue(state_, buffer);
+    if (IsSuspended(buffer)) {
+      due_waits_ = due_waits_ || due;
       return false;
+    }
+    const std::int64_t need = RoomToAdmit(state_, buffer);
+    if (TryAdmit(buffer, need)) return true;
+    // A step that readers need does without its margin for a host's loss, if that is all it lacks.
+    if (due || FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
+      const std::int64_t least = RoomWithNoFurtherLoss(state_, buffer);
+      if (least < need && need == ReservationFor(state_, buffer) &&
+          least <= std::min(FreeRoom(state_).all - BytesToBringOver(state_),
+                            grants().InWindow(buffer, FreeRoom(state_))) &&
+          TryAdmit(buffer, least)) {
+        return true;
+      }
+    }
+    due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(buffer, need) == nullptr);
+    return false;
+  }
+
+  // A step's records and its fragments are admitted together, or neither is.
+  bool TryAdmit(Buffer& buffer, std::int64_t need) {
+    const std::uint64_t before = state_.loan_bytes;
+    const std::size_t streams = state_.streams.size();
+    SetLoan(state_, LoanToFill(state_, buffer, need));
+    if (state_.streams.size() != streams) grants_.reset();  // Finished ones made way.
+    raised_loan_ = state_.loan_bytes > before;
+    const bool due = IsDue(state_, buffer);
+    if ((!due && !HasMetadataRoomToFill(state_, buffer)) || !FindRoom(buffer, need, due)) {
+      SetLoan(state_, std::min(before, state_.loan_bytes));
+      if (raised_loan_) grants_.reset();
+      return false;
+    }
+    Stream& stream = state_.streams.at(buffer.stream);
+    if (grants_) grants_->Take(buffer, need);
+    // Newer steps that were only declared must not fill the room of one that may come before.
+    if (due && FollowsGap(stream, buffer.step)) {
+      for (const Generation generation : std::views::values(stream.live)) {
+        Buffer& newer = state_.buffers.at(generation);
+        if (IsUnused(newer)) Revoke(newer);
+      }
     }
     SetReservation(state_, buffer, need);
     state_.PromiseMetadata(buffer, MetadataToFill(state_, buffer));
-    claims_.reset();
     return true;
   }
 
-  [[nodiscard]] bool Uncovered() const { return raised_loan_ && !LoanIsCovered(state_); }
-
-  bool FindRoomForDue(Buffer& buffer, std::int64_t need) {
-    while (FreeRoom(state_).all < need || Uncovered()) {
-      claims_.reset();
-      if (!vital_.EvictOne() && !RevokeFor(buffer)) return false;
+  bool FindRoom(const Buffer& buffer, std::int64_t need, bool due) {
+    if (!dealt_ && HasPlenty(buffer, need)) {
+      Stream& stream = state_.streams.at(buffer.stream);
+      stream.room.granted_bytes = WindowSteps(stream) * need;
+      return true;
     }
-    // Newer steps that were only declared must not fill the room of one that may come before.
-    const Stream& own = state_.streams.at(buffer.stream);
-    if (FollowsGap(own, buffer.step)) {
-      for (const Generation generation : std::views::values(own.live)) {
-        Buffer& newer = state_.buffers.at(generation);
-        if (IsUnused(newer)) SetReservation(state_, newer, std::nullopt);
+    Victims& victims = due ? vital_ : offered_;
+    for (std::size_t evicted = 0; !Fits(buffer, need, FreeRoom(state_)); grants_.reset()) {
+      // What leaves memory may have filled a window, which only a new deal shows.
+      const std::size_t enough = evicted + 1 + evicted / 4;
+      const std::size_t before = evicted;
+      while (evicted < enough && EvictFor(buffer, need, victims)) {
+        if (++evicted < enough && Fits(buffer, need, FreeRoom(state_))) break;
       }
+      if (evicted > before || (due && RevokeFor(buffer, need))) continue;
+      Room free = FreeRoom(state_);
+      free.safe = free.all - BytesToBringOver(state_);
+      return RestoresFullCluster(state_, buffer, need) && Fits(buffer, need, free);
     }
     return true;
   }
 
-  bool FindRoomForBacklog(Buffer& buffer, std::int64_t need) {
-    if (!HasMetadataRoomToFill(state_, buffer)) return false;
-    const auto fits = [&] {
-      const Room room = FreeRoom(state_, need);
-      return room.safe >= need && LeavesHeadroom(buffer, {room.safe - need, room.all - need}) &&
-             !Uncovered();
-    };
-    // An eviction can only raise a claim, so the claims are added up again only when it may fit.
-    while (!fits()) {
-      if (!offered_.EvictOne()) return FitsInReserve(buffer, need);
-      while (!fits() && offered_.EvictOne()) {
-      }
-      claims_.reset();
-    }
-    return true;
+  // Then every window has its room, and no deal is needed.
+  [[nodiscard]] bool HasPlenty(const Buffer& buffer, std::int64_t need) const {
+    const std::int64_t steps = WindowSteps(state_.streams.at(buffer.stream));
+    return !due_waits_ && !MemoryCapOf(state_, buffer.stream) && !LoanIsUncovered() &&
+           FreeRoom(state_).safe - MostKeptForWindows(state_) >= steps * need + need;
   }
 
-  // The step after those that readers have open may be needed as an oldest one is. So if backlogs
-  // have taken its room, it too may have the reserve for a host's loss, but for what repair awaits.
-  bool FitsInReserve(const Buffer& buffer, std::int64_t need) {
-    const bool restores = RestoresFullCluster(state_, buffer, need);
-    if (!restores && !FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
+  // The rule.
+  bool Fits(const Buffer& buffer, std::int64_t need, Room free) {
+    if (LoanIsUncovered() || grants().AwaitsDeclaredWindow(buffer) ||
+        grants().QuotaThatHolds(buffer, need) != nullptr) {
       return false;
     }
-    const std::int64_t spare = FreeRoom(state_).all - BytesToBringOver(state_) - need;
-    return spare >= 0 && !Uncovered() && (restores || claims().FitsButForBacklogs(buffer, need)) &&
-           spare >= claims().Headroom(buffer).all;
+    if (need <= grants().InWindow(buffer, free)) return true;
+    free.all -= RoomToReadAhead(state_, state_.streams.at(buffer.stream));
+    return !due_waits_ && need <= grants().BeyondWindow(buffer, need, free);
   }
 
-  const Claims& claims() { return claims_ ? *claims_ : claims_.emplace(state_); }
-
-  bool RevokeFor(const Buffer& claimant) {
-    bool& may_revoke = claimant.expired ? may_revoke_for_expired_ : may_revoke_;
-    may_revoke = may_revoke && RevokeOneFor(state_, claimant);
-    return may_revoke;
+  // Only steps under the same quota can make room under it.
+  bool EvictFor(const Buffer& buffer, std::int64_t need, Victims& victims) {
+    const std::string* quota = grants().QuotaThatHolds(buffer, need);
+    return quota != nullptr ? victims.EvictOne(*quota) : victims.EvictOne();
   }
 
-  // Whether `spare` is enough for what would come before a backlog's buffer.
-  bool LeavesHeadroom(const Buffer& buffer, const Room& spare) {
-    if (spare.all < RoomToReadAhead(state_, state_.streams.at(buffer.stream))) return false;
-    if (spare.safe >= MostHeadroom(state_)) return true;
-    const Room headroom = claims().Headroom(buffer);
-    return spare.safe >= headroom.safe && spare.all >= headroom.all;
+  // Takes back the newest reservation that holds nothing yet, and lies in no other stream's window.
+  // An oldest step gives way only once it has expired, and only to one that has not, or the two
+  // would take turns for ever.
+  bool RevokeFor(const Buffer& claimant, std::int64_t need) {
+    const std::string* quota = grants().QuotaThatHolds(claimant, need);
+    for (auto unused = Unused().rbegin(); unused != unused_->rend(); ++unused) {
+      Buffer& buffer = **unused;
+      if (!buffer.reservation || (quota != nullptr && !Matches(*quota, buffer.stream))) continue;
+      const bool gives_way = IsOldest(state_, buffer) ? buffer.expired && !claimant.expired
+                                                      : buffer.stream == claimant.stream ||
+                                                            grants().IsBeyondWindow(buffer);
+      if (!gives_way) continue;
+      unused_->erase(std::next(unused).base());
+      Revoke(buffer);
+      return true;
+    }
+    return false;
+  }
+
+  // As they were when first needed. None is revoked twice, so admission comes to an end.
+  std::vector<Buffer*>& Unused() {
+    if (unused_) return *unused_;
+    unused_.emplace();
+    for (Buffer& buffer : std::views::values(state_.buffers)) {
+      if (IsUnused(buffer)) unused_->push_back(&buffer);
+    }
+    return *unused_;
+  }
+
+  void Revoke(Buffer& buffer) {
+    SetReservation(state_, buffer, std::nullopt);
+    grants_.reset();
+  }
+
+  [[nodiscard]] bool LoanIsUncovered() const { return raised_loan_ && !LoanIsCovered(state_); }
+
+  const Grants& grants() {
+    dealt_ = true;
+    return grants_ ? *grants_ : grants_.emplace(state_);
   }
 
   State& state_;
-  Victims& vital_;
-  Victims& offered_;
+  Victims vital_;
+  Victims offered_;
+  std::optional<std::vector<Buffer*>> unused_;
+  std::optional<Grants> grants_;
+  bool dealt_ = false;      // Memory has been short in this pass over the line,
+  bool due_waits_ = false;  // and some stream's oldest step has found none.
   bool raised_loan_ = false;
-  bool may_revoke_ = true;
-  bool may_revoke_for_expired_ = true;
-  std::optional<Claims> claims_;
 };
 
 }  // namespace
@@ -169,35 +240,6 @@ bool RoomIsVital(const State& state) {
   return RepairIsCramped(state) || Overpromised(state) || AwaitsLoan(state);
 }
 
-void Admit(State& state) {
-  RelieveShortages(state);
-  Victims vital(state, Need::kVital);
-  Victims offered(state, Need::kBacklog);
-  while (AwaitsLoan(state) && vital.EvictOne()) RelieveShortages(state);
-  while (RepairIsCramped(state) && vital.EvictOne()) {
-  }
-  for (bool admitted = true; admitted;) {
-    admitted = ShareOutShortfall(state, vital);
-    std::vector<Buffer*> line = InLine(state);
-    // One that needs more nodes must hold nobody up, and nothing is evicted for it.
-    const std::int64_t most = line.empty() ? 0 : EmptyLiveRoom(state).all;
-    std::erase_if(line, [&](const Buffer* buffer) {
-      return IsDue(state, *buffer) && LeastRoomFor(state, *buffer) > most;
-    });
-    Round round(state, vital, offered);
-    bool due_waits = false;
-    for (Buffer* buffer : line) {
-      // An expired step would only lose the room again to the one that waits, without end.
-      if (!IsDue(state, *buffer) || (due_waits && buffer->expired)) continue;
-      if (round.AdmitDue(*buffer)) {
-        admitted = true;
-      } else {
-        due_waits = true;
-      }
-    }
-    if (admitted || due_waits) continue;
-    for (Buffer* buffer : line) admitted = round.AdmitBacklog(*buffer) || admitted;
-  }
-}
+void Admit(State& state) { Admission(state).Run(); }
 
 }  // namespace sluice::core

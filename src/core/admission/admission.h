@@ -8,8 +8,8 @@ namespace sluice::core {
 // Whether a repair, or a step that has been admitted, waits for memory.
 [[nodiscard]] bool RoomIsVital(const State& state);
 
-// Admits whole buffers, each stream's in step order. The step that a stream's readers need next
-// comes before any backlog, and a backlog leaves room for it, also before it is declared.
+// Admits whole steps, each stream's in order. A step is admitted if it fits its stream's window, or
+// if it fits under the stream's quota in what all windows and the reserve for a lost host leave.
 void Admit(State& state);
 
 }  // namespace sluice::core

@@ -13,7 +13,7 @@ bool OverQueueLimit(const State& state, const Buffer& buffer) {
 }
 
 void UpdateLine(State& state, Stream& stream) {
-  std::optional<Generation>& in_line = stream.in_line.value;
+  std::optional<Generation>& in_line = stream.room.in_line.value;
   if (in_line) state.line->erase(*std::exchange(in_line, std::nullopt));
   for (const Step step : stream.unfinished) {
     const Buffer& buffer = *state.FindLive(stream, step);

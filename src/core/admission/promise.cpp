@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/streams/order.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
@@ -35,18 +37,15 @@ std::uint64_t Mirrored(const State& state, const Buffer& buffer) {
   return Scaled(Unwritten(buffer), 1 + state.policy.parity, 1);
 }
 
-// As if one host that is down were up.
-std::int64_t ReservationBeforeTheLoss(const State& state, const Buffer& buffer,
-                                      std::uint64_t bytes) {
-  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
-                        bytes, buffer.declaration().participants);
-}
-
-// Two ranks or more have put all the stream's steps, and at most one has begun to follow them. The
-// others seem to wait for that one, since ranks that run side by side are held side by side.
-bool RanksTakeTurns(const State& state, const Stream& stream, const Buffer& late) {
-  const std::uint64_t through = state.FindLive(stream, *stream.unfinished.rbegin())->sealed.count;
-  return through >= 2 && late.sealed.count <= through + 1;
+// What the stream's unfinished steps after this one have stored. They cannot leave memory.
+std::uint64_t StoredAhead(const State& state, const Buffer& buffer) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  std::uint64_t stored = 0;
+  for (auto step = stream.unfinished.upper_bound(buffer.step); step != stream.unfinished.end();
+       ++step) {
+    stored += state.FindLive(stream, *step)->stored_bytes;
+  }
+  return stored;
 }
 
 }  // namespace
@@ -71,6 +70,30 @@ std::uint64_t MoreForSmallPuts(const State& state, const Buffer& buffer) {
   return Excess(Mirrored(state, buffer), buffer.promised_bytes);
 }
 
+Status CheckWindowFits(const State& state, const std::string& stream, Step step,
+                       const Declaration& declaration) {
+  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
+  const Load load = LoadOf(declaration);
+  const std::int64_t each = ReservationFor(PolicyInUse(state), StayingDomains(state), load);
+  const std::int64_t steps = std::max(declaration.open_steps, 1U);
+  const std::int64_t total = TotalRoom(state);
+  const auto cap = MemoryCapOf(state, stream);
+  const bool capped = cap && cap->second < total;
+  const std::int64_t most = capped ? cap->second : total;
+  if (each <= most / steps) return {};
+
+  std::string needs = fmt::format("its {} need {} ({} bytes) with parity", FormatSize(load.bytes),
+                                  FormatSize(each), each);
+  if (declaration.puts_per_rank > 1) needs += fmt::format(" in {} puts", load.puts);
+  if (each <= most) needs += fmt::format(", it declares {} open steps", steps);
+  const std::string has =
+      capped ? fmt::format("the quota of {} allows {} ({} bytes); raise that", Quoted(cap->first),
+                           FormatSize(most), most)
+             : fmt::format("the cluster has {} ({} bytes) for steps; use more nodes or more memory",
+                           FormatSize(most), most);
+  return Fail(Code::kTooLarge, "{} can never fit: {}, and {}", NameOf(stream, step), needs, has);
+}
+
 Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes) {
   if (buffer.puts.size() <= buffer.sealed.members.size() || buffer.evicted() ||
       buffer.stored_bytes <= Scaled(buffer.reservation.value_or(0), Written(buffer),
@@ -81,7 +104,19 @@ Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t by
   const std::uint64_t least =
       buffer.stored_bytes + Scaled(bytes, policy.data + policy.parity, policy.data);
   const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
-  if (least <= room) return {};
+  if (least <= room) {
+    const std::uint64_t ahead = StoredAhead(state, buffer);
+    if (least + ahead <= room ||
+        *state.streams.at(buffer.stream).unfinished.begin() != buffer.step) {
+      return {};
+    }
+    return Fail(Code::kTooLarge,
+                "{} can no longer fit: its {} puts so far take {}, which is more than was "
+                "foreseen, and other ranks have filled {} with later steps. Declare puts_per_rank, "
+                "so that small puts have their room from the start",
+                buffer.Name(), buffer.puts.size(), FormatSize(buffer.stored_bytes),
+                FormatSize(ahead));
+  }
   return Fail(Code::kTooLarge,
               "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "
               "has {}; small puts take twice their size or more, so put more in each call, or use "
@@ -91,15 +126,15 @@ Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t by
 }
 
 void NoteCut(const State& state, Stream& stream, const Buffer& buffer) {
-  stream.fine_cut.reset();
+  stream.room.fine_cut.reset();
   if (buffer.puts.size() > buffer.sealed.members.size() &&
       std::cmp_greater(buffer.stored_bytes, ReservationFor(state, buffer))) {
-    stream.fine_cut = {buffer.expected_bytes, buffer.stored_bytes};
+    stream.room.fine_cut = {buffer.expected_bytes, buffer.stored_bytes};
   }
 }
 
 std::int64_t TookBefore(const Stream& stream, std::uint64_t expected_bytes) {
-  const FineCut cut = stream.fine_cut.value_or(FineCut{});
+  const FineCut cut = stream.room.fine_cut.value_or(FineCut{});
   return cut.expected_bytes == expected_bytes ? static_cast<std::int64_t>(cut.stored_bytes) : 0;
 }
 
@@ -111,11 +146,15 @@ const Buffer* ModelFor(const State& state, const Buffer& buffer) {
   return before.declared == buffer.declared ? &before : nullptr;
 }
 
-std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
+std::int64_t TakenByModel(const State& state, const Buffer& buffer) {
   const Buffer* model = ModelFor(state, buffer);
-  const bool finely_cut = model != nullptr && model->puts.size() > model->sealed.members.size();
+  if (model == nullptr || model->puts.size() <= model->sealed.members.size()) return 0;
+  return static_cast<std::int64_t>(model->stored_bytes + model->promised_bytes);
+}
+
+std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
   const std::int64_t usual = ReservationFor(state, buffer);
-  if (finely_cut) return std::max<std::int64_t>(usual, model->stored_bytes + model->promised_bytes);
+  if (const std::int64_t taken = TakenByModel(state, buffer)) return std::max(usual, taken);
   const std::int64_t took = TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes);
   if (took > usual) {
     // It is a guess, which must not keep the step out for good.
@@ -131,53 +170,14 @@ std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
 }
 
 std::int64_t LeastRoomFor(const State& state, const Buffer& buffer) {
-  return ReservationBeforeTheLoss(state, buffer, buffer.expected_bytes);
+  // As if one host that is down were up.
+  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
+                        {buffer.expected_bytes, LoadOf(buffer).puts});
 }
 
 std::int64_t RoomWithNoFurtherLoss(const State& state, const Buffer& buffer) {
-  return std::max(
-      ReservationFor(PolicyInUse(state), LiveDomains(state) + 1,
-                     buffer.expected_bytes + buffer.lists.room, buffer.declaration().participants),
-      TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes));
-}
-
-const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
-  const Stream& stream = state.streams.at(buffer.stream);
-  if (stream.unfinished.empty() || *stream.unfinished.begin() >= buffer.step) return nullptr;
-  const Buffer& late = *state.FindLive(stream, *stream.unfinished.begin());
-  if (!late.reservation || late.sealed.count == 0 || late.epoch != stream.epoch()) return nullptr;
-  const std::uint64_t more = MoreForSmallPuts(state, late);
-  if (more == 0 || RanksTakeTurns(state, stream, late)) return nullptr;
-  // No step may count on more than the largest that can be declared.
-  const std::uint64_t most = Excess(TotalRoom(state), late.stored_bytes + late.promised_bytes);
-  const auto beyond_promise = static_cast<std::int64_t>(std::min(more, most));
-  if (beyond_promise == 0) return nullptr;
-  // The late ranks' own parts of later steps stay empty, and the late step can take that room back.
-  std::int64_t spare = FreeRoom(state).all;
-  for (auto step = std::next(stream.unfinished.begin()); spare < beyond_promise; ++step) {
-    const Buffer* later = step != stream.unfinished.end() ? state.FindLive(stream, *step) : nullptr;
-    if (later == nullptr || !later->reservation) return &late;
-    spare += static_cast<std::int64_t>(
-        std::min(later->promised_bytes,
-                 Scaled(*later->reservation, Unwritten(late), Written(late) + Unwritten(late))));
-  }
-  return nullptr;
-}
-
-bool LateRankComesByItself(const State& state, const Buffer& late) {
-  std::set<SessionId> of_late;
-  std::set<SessionId> of_sealed;
-  bool in_turns = false;
-  for (const auto& [rank, writer] : state.streams.at(late.stream).writers.leases.All()) {
-    const bool attached = writer.state == Attachment::kAttached;
-    if (rank >= late.sealed.members.size()) continue;
-    if (attached) (late.sealed.Has(rank) ? of_sealed : of_late).insert(writer.session);
-    in_turns = in_turns || (!attached && late.sealed.Has(rank));
-  }
-  if (!std::ranges::includes(of_sealed, of_late)) return true;
-  // One that has yet to open its writer is waited for too, unless that could be of no use.
-  return of_late.empty() && !in_turns &&
-         std::cmp_less_equal(late.stored_bytes + Mirrored(state, late), EmptyLiveRoom(state).all);
+  return std::max(ReservationFor(PolicyInUse(state), LiveDomains(state) + 1, LoadOf(buffer)),
+                  TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes));
 }
 
 }  // namespace sluice::core

@@ -1,7 +1,7 @@
 // What an admitted step is promised of memory, however it is cut into puts.
 //
-// A reservation assumes one put for each participant. More and smaller puts take more, and nobody
-// knows that in advance. So the promise grows with what the step's puts have cost so far, and
+// A reservation allows for the puts that the step declares, or for one for each participant. More
+// and smaller puts take more. So the promise grows with what the step's puts have cost so far, and
 // admission then takes the difference back from steps that come later: see shortfall.h.
 #pragma once
 
@@ -23,7 +23,16 @@ namespace sluice::core {
   return buffer.reservation && buffer.stored_bytes + buffer.promised_bytes > *buffer.reservation;
 }
 
-// Refuses a put of so many bytes if it would take the step past all that the cluster can hold.
+// It has expired with no put.
+[[nodiscard]] inline bool IsAbandoned(const Buffer& buffer) {
+  return buffer.expired && buffer.puts.empty();
+}
+
+// Refuses a step whose window the cluster, or a quota, could never hold.
+[[nodiscard]] Status CheckWindowFits(const State& state, const std::string& stream, Step step,
+                                     const Declaration& declaration);
+// Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
+// beside the stream's later steps that wait for the same ranks.
 [[nodiscard]] Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes);
 
 // For a step that has just been completed. The stream's next ones are probably cut alike, and its
@@ -35,18 +44,13 @@ void NoteCut(const State& state, Stream& stream, const Buffer& buffer);
 
 // The live step before this one, if it is declared alike, and so probably cut alike.
 [[nodiscard]] const Buffer* ModelFor(const State& state, const Buffer& buffer);
-// What a buffer needs for its admission: no less than that step takes.
+// What that step takes, if it is cut finely. Otherwise 0.
+[[nodiscard]] std::int64_t TakenByModel(const State& state, const Buffer& buffer);
+// What a buffer needs for its admission: no less than that.
 [[nodiscard]] std::int64_t RoomToAdmit(const State& state, const Buffer& buffer);
 // With no precaution, on the nodes that are up.
 [[nodiscard]] std::int64_t LeastRoomFor(const State& state, const Buffer& buffer);
 // Its reservation, without the margin for stripes that narrow when a host is lost.
 [[nodiscard]] std::int64_t RoomWithNoFurtherLoss(const State& state, const Buffer& buffer);
-
-// The step for whose late ranks the ranks that have sealed it must not yet put to this buffer, if
-// there is one. The late ones may cut their parts more finely than any have so far.
-[[nodiscard]] const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer);
-// They are not held if the program that would be held seems to serve the late ranks too: it has
-// their writers open as well, or goes from one rank's writer to the next. It walks the writers.
-[[nodiscard]] bool LateRankComesByItself(const State& state, const Buffer& late);
 
 }  // namespace sluice::core

@@ -6,8 +6,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "core/admission/claims.h"
 #include "core/membership/membership.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
@@ -126,14 +126,12 @@ Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Doma
 // domains as fast as large ones. So all that is in memory must fit the survivors at full width.
 // A node that is down is a first loss, and does not make its domain a small one.
 std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
-                            std::span<const Domain> empty, std::int64_t step) {
+                            std::span<const Domain> empty) {
   const std::int64_t width = DataFragmentsFor(policy, empty.size()) + policy.parity;
   if (policy.parity == 0 || std::ssize(empty) <= width) {
     return std::numeric_limits<std::int64_t>::max();
   }
   std::int64_t room = Usable(empty.subspan(1), width);
-  // Steps must still get in, be read and leave for flash, in every stream at once.
-  room = std::max({room, 2 * MostHeadroom(state), 4 * step});
   for (const Node& node : state.nodes) {
     if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
   }
@@ -166,6 +164,10 @@ bool PromisesCrampRepair(const State& state) {
          PartBeside(state, state.promised_bytes) < StoredBytes(state.policy.max_fragment_bytes);
 }
 
+std::uint64_t PutsOf(const Declaration& declaration) {
+  return std::uint64_t{declaration.participants} * std::max(declaration.puts_per_rank, 1U);
+}
+
 }  // namespace
 
 StripePolicy PolicyInUse(const Overview& state) {
@@ -178,15 +180,15 @@ std::int64_t BytesToBringOver(const State& state) {
   return static_cast<std::int64_t>(bytes);
 }
 
-Room FreeRoom(const State& state, std::int64_t step) {
+Room FreeRoom(const State& state) {
   const std::vector<Domain> empty = Domains(state, Staying, true);
   const StripePolicy policy = PolicyFor(state.policy, empty);
-  Room room = RoomIn(state, policy, Domains(state, Live, false));
-  room.safe =
-      std::min(room.safe, RoomAfterALoss(state, policy, empty, step)) - BytesToBringOver(state);
-  room.safe -= static_cast<std::int64_t>(state.promised_bytes);
-  room.all -= static_cast<std::int64_t>(state.promised_bytes);
-  return room;
+  const Room room = RoomIn(state, policy, Domains(state, Live, false));
+  const auto promised = static_cast<std::int64_t>(state.promised_bytes);
+  const std::int64_t spoken_for = promised + BytesToBringOver(state);
+  return {.safe = std::min(room.safe, RoomAfterALoss(state, policy, empty)) - spoken_for,
+          .all = room.all - promised,
+          .for_windows = room.safe - spoken_for};
 }
 
 Room EmptyRoom(const State& state) {
@@ -197,19 +199,30 @@ Room EmptyLiveRoom(const State& state) {
   return RoomIn(state, PolicyInUse(state), Domains(state, Live, true));
 }
 
-std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
-                            std::uint32_t participants) {
-  return ReservationFor(PolicyInUse(state), LiveDomains(state), expected_bytes, participants);
+Load LoadOf(const Declaration& declaration) {
+  return {ExpectedBytes(declaration), PutsOf(declaration)};
 }
 
-std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
-                            std::uint64_t expected_bytes, std::uint32_t participants) {
-  const std::uint64_t bytes = std::min(expected_bytes, std::uint64_t{1} << 60U);
+Load LoadOf(const Buffer& buffer) {
+  return {buffer.expected_bytes + buffer.lists.room, PutsOf(buffer.declaration())};
+}
+
+std::int64_t ReservationFor(const State& state, const Load& load) {
+  return ReservationFor(PolicyInUse(state), LiveDomains(state), load);
+}
+
+std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
+                            std::uint32_t participants) {
+  return ReservationFor(state, Load{expected_bytes, participants});
+}
+
+std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains, const Load& load) {
+  const std::uint64_t bytes = std::min(load.bytes, std::uint64_t{1} << 60U);
+  const std::uint64_t puts = std::min({load.puts, bytes, std::uint64_t{1} << 36U});
   const std::uint64_t data = NarrowData(policy, domains);
   // A put too small for a full stripe has parity of under two of the smallest fragments.
-  const std::uint64_t small_puts = std::uint64_t{participants} * 2 * policy.min_fragment_bytes;
+  const std::uint64_t small_puts = puts * 2 * policy.min_fragment_bytes;
   const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);
-  const std::uint64_t puts = std::min<std::uint64_t>(participants, bytes);
   const std::uint64_t fragments =
       (bytes + parity) / policy.min_fragment_bytes + puts * (1 + policy.parity);
   return static_cast<std::int64_t>(bytes + parity + ChecksumBytes(bytes + parity) +
@@ -217,8 +230,7 @@ std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
 }
 
 std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
-  return ReservationFor(state, buffer.expected_bytes + buffer.lists.room,
-                        buffer.declaration().participants);
+  return ReservationFor(state, LoadOf(buffer));
 }
 
 std::uint64_t RoomToAdopt(const State& state) {

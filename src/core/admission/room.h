@@ -9,8 +9,11 @@ struct Room {
   // Leaves enough to lose any one failure domain, rebuild what it held, and still fill every
   // admitted buffer.
   std::int64_t safe = 0;
-  // Leaves nothing over. Only a stream's oldest step may count on this.
+  // Leaves nothing over. Only steps that readers cannot do without may count on this.
   std::int64_t all = 0;
+  // Leaves as much as `safe`, though small hosts may keep repair from using it. Otherwise one such
+  // host would hold every stream to a single step.
+  std::int64_t for_windows = 0;
 };
 
 // The cluster's own, with narrower stripes if repair could not do without a host that is far
@@ -19,19 +22,23 @@ struct Room {
 
 // What repair is about to bring over from nodes that are down or leaving.
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
-// What is neither in use nor reserved, on the nodes that take puts now. Small hosts do not limit
-// it to less than a few steps that need `step`.
-[[nodiscard]] Room FreeRoom(const State& state, std::int64_t step = 0);
+// What is neither in use nor reserved, on the nodes that take puts now.
+[[nodiscard]] Room FreeRoom(const State& state);
 // The room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] Room EmptyRoom(const State& state);
 // The same without the nodes that are down.
 [[nodiscard]] Room EmptyLiveRoom(const State& state);
 [[nodiscard]] inline std::int64_t TotalRoom(const State& state) { return EmptyRoom(state).safe; }
 
-// The worst case for a step whose participants each make one put: stripes one fragment narrower
-// than usual, small puts mirrored, headers and checksums.
+// As many puts as it declares, or one for each participant.
+[[nodiscard]] Load LoadOf(const Declaration& declaration);
+// With its tables of index lists.
+[[nodiscard]] Load LoadOf(const Buffer& buffer);
+// The worst case for a step: stripes one fragment narrower than usual, small puts mirrored, headers
+// and checksums.
 [[nodiscard]] std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
-                                          std::uint64_t expected_bytes, std::uint32_t participants);
+                                          const Load& load);
+[[nodiscard]] std::int64_t ReservationFor(const State& state, const Load& load);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);

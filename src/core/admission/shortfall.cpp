@@ -34,8 +34,8 @@ std::vector<Claimant> Claimants(State& state) {
       if (!buffer.reservation && !IsSuspended(buffer)) continue;
       const std::uint64_t reservation =
           buffer.reservation ? *buffer.reservation : RoomToResume(state, buffer);
-      claimants.push_back({buffer.expired && buffer.puts.empty(), place++, IsDue(state, buffer),
-                           &buffer, static_cast<std::int64_t>(reservation),
+      claimants.push_back({IsAbandoned(buffer), place++, IsDue(state, buffer), &buffer,
+                           static_cast<std::int64_t>(reservation),
                            static_cast<std::int64_t>(RoomToFill(buffer, reservation))});
     }
   }

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "core/admission/quotas.h"
+
 namespace sluice::core {
 namespace {
 
@@ -30,12 +32,15 @@ std::vector<Buffer*> Search(State& state, Need need) {
 
 }  // namespace
 
-bool Victims::EvictOne() {
+bool Victims::EvictOne(std::string_view streams) {
   if (!found_) found_ = Search(state_, need_);
   // Another need may have taken some meanwhile.
   while (!found_->empty() && !HasEvictable(*found_->back())) found_->pop_back();
-  if (found_->empty()) return false;
-  Buffer& victim = *found_->back();
+  const auto first = std::find_if(found_->rbegin(), found_->rend(), [&](const Buffer* buffer) {
+    return Matches(streams, buffer->stream) && HasEvictable(*buffer);
+  });
+  if (first == found_->rend()) return false;
+  Buffer& victim = **first;
   for (const auto& [node, share] : victim.shares) {
     state_.SetShare(victim, node, {share.bytes, share.spilled, share.spilled});
   }

@@ -18,8 +18,8 @@ class Victims {
   Victims(State& state, Need need) : state_(state), need_(need) {}
 
   // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
-  // False if there is none.
-  bool EvictOne();
+  // False if there is none among the streams that the pattern names.
+  bool EvictOne(std::string_view streams = "*");
 
  private:
   State& state_;

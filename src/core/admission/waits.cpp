@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/claims.h"
 #include "core/admission/line.h"
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
@@ -17,8 +16,6 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kListedStreams = 3;
-constexpr std::string_view kLedgerIsFull = "the ledger is full";
-constexpr std::string_view kQueueLimit = "the queue limit";
 
 struct Holder {
   std::int64_t bytes = 0;
@@ -49,25 +46,21 @@ std::string DescribeSteps(const Holder& holder) {
       first == last ? fmt::format("step {}", first) : fmt::format("steps {} to {}", first, last));
 }
 
-std::string DescribeClaim(const Holder& holder) {
+std::string DescribeWindow(const Holder& holder) {
   return fmt::format("{} is kept for the next steps of {}", FormatSize(holder.bytes),
                      Quoted(holder.name));
 }
 
-std::string HoldersOfMemory(const State& state) {
-  const Claims claims(state);
+std::string HoldersOfMemory(const State& state, const Grants& grants) {
   std::vector<Holder> held;
   std::vector<Holder> kept;
   for (const auto& [name, stream] : state.streams) {
-    Holder& holder = held.emplace_back(Holder{0, name, &stream});
-    for (const Generation generation : std::views::values(stream.live)) {
-      holder.bytes += HeldBy(state.buffers.at(generation));
-    }
-    kept.push_back({claims.KeptFor(stream), name, &stream});
+    held.push_back({HeldBy(state, stream), name, &stream});
+    kept.push_back({grants.OwedTo(name), name, &stream});
   }
   std::vector<std::string> parts;
   List(std::move(held), DescribeSteps, parts);
-  List(std::move(kept), DescribeClaim, parts);
+  List(std::move(kept), DescribeWindow, parts);
   const auto out = std::ranges::count_if(
       state.nodes, [](const Node& node) { return !node.removed && !TakesPuts(node.state()); });
   if (out > 0) parts.push_back(fmt::format("nodes that are down or leaving: {}", out));
@@ -103,65 +96,93 @@ std::string WhyLedgerIsFull(const State& state) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
-bool WaitsForMemory(const BufferStatus& step) {
-  const std::string& why = step.waiting_for;
-  return !why.empty() && why != kOlderStepWaits && !why.starts_with(kLedgerIsFull) &&
-         !why.starts_with(kQueueLimit);
-}
-
-const Buffer* Waits::LateStepThatHolds(const Buffer& buffer) {
-  const Buffer* late = LateStepAtRisk(state_, buffer);
-  if (late == nullptr) return nullptr;
-  const auto [holds, unknown] = late_steps_.try_emplace(late->generation);
-  if (unknown) holds->second = LateRankComesByItself(state_, *late);
-  return holds->second ? late : nullptr;
-}
-
-bool Waits::HoldsPuts(const Buffer& buffer) {
-  if (buffer.complete()) return false;
-  if (!overpromised_) overpromised_ = Overpromised(state_);
-  return !buffer.has_room() || *overpromised_ || LateStepThatHolds(buffer) != nullptr;
-}
-
-std::string Waits::Why(const Buffer& buffer) {
-  if (const Buffer* late = buffer.has_room() ? LateStepThatHolds(buffer) : nullptr) {
-    return fmt::format("the free memory is kept for the ranks that have yet to seal step {}",
-                       late->step);
-  }
-  if (buffer.has_room()) {
-    return WithHolders(
-        fmt::format("it may need {} more memory than is free", FormatSize(-FreeRoom(state_).all)));
+Wait Waits::Of(const Buffer& buffer) {
+  if (!PutsWait(buffer)) {
+    if (!overpromised_) overpromised_ = Overpromised(state_);
+    if (buffer.complete() || !*overpromised_) return {};
+    return {WaitCause::kMemory, WithHolders(fmt::format("it may need {} more memory than is free",
+                                                        FormatSize(-FreeRoom(state_).all)))};
   }
   const Step oldest = state_.streams.at(buffer.stream).live.begin()->first;
   if (buffer.short_of && oldest == buffer.step) {
-    return fmt::format("{}; release other steps, or raise the nodes' --memory", kLedgerIsFull);
+    return {WaitCause::kLedger,
+            "the ledger is full; release other steps, or raise the nodes' --memory"};
   }
   if (OverQueueLimit(state_, buffer)) {
-    return fmt::format("{} of {} is reached; step {} must be released first", kQueueLimit,
-                       buffer.declaration().queue_limit, oldest);
+    return {WaitCause::kQueueLimit,
+            fmt::format("the queue limit of {} is reached; step {} must be released first",
+                        buffer.declaration().queue_limit, oldest)};
   }
   if (buffer.short_of ||
       (oldest != buffer.step && !IsSuspended(buffer) && !HasMetadataRoomToFill(state_, buffer))) {
-    return fmt::format("{}; step {} must be released first", kLedgerIsFull, oldest);
+    return {WaitCause::kLedger,
+            fmt::format("the ledger is full; step {} must be released first", oldest)};
   }
-  if (oldest == buffer.step && !IsDue(state_, buffer)) {
-    return "later steps fill memory, and the rest is kept for the step that a reader opens";
-  }
+  return ForMemory(buffer);
+}
+
+Wait Waits::ForMemory(const Buffer& buffer) {
+  const Stream& stream = state_.streams.at(buffer.stream);
+  const Step oldest = stream.live.begin()->first;
+  const bool due = IsDue(state_, buffer);
   const bool suspended = IsSuspended(buffer);
-  const std::int64_t need =
+  std::int64_t need =
       suspended ? static_cast<std::int64_t>(RoomToFill(buffer, RoomToResume(state_, buffer)))
                 : RoomToAdmit(state_, buffer);
-  const Room room = FreeRoom(state_, need);
-  const std::int64_t free = std::max<std::int64_t>(suspended ? room.all : room.safe, 0);
-  std::string why = fmt::format("it needs {} {} memory and {} is free{}", FormatSize(need),
-                                suspended ? "more" : "of", FormatSize(free),
-                                need <= free ? ", but kept for steps that come first" : "");
-  if (oldest != buffer.step) why += fmt::format("; the oldest unreleased step is {}", oldest);
-  return WithHolders(why);
+  std::string why =
+      fmt::format("it needs {} {} memory", FormatSize(need), suspended ? "more" : "of");
+  if (grants().AwaitsDeclaredWindow(buffer)) {
+    need *= stream.room.open_steps;
+    why = fmt::format("its window of {} steps needs {} of memory", stream.room.open_steps,
+                      FormatSize(need));
+  }
+  const std::string behind =
+      oldest != buffer.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
+  if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(buffer, need)) {
+    return {
+        WaitCause::kQuota,
+        fmt::format("{}, and the quota of {} has too little left of its {}{}", why, Quoted(*quota),
+                    FormatSize(*state_.quotas.at(*quota).memory_bytes), behind)};
+  }
+  if (oldest == buffer.step && !due) {
+    return {WaitCause::kMemory,
+            "later steps fill memory, and the rest is kept for the step that a reader opens"};
+  }
+  const Room room = FreeRoom(state_);
+  const std::int64_t free = std::max<std::int64_t>(suspended || due ? room.all : room.safe, 0);
+  why =
+      WithHolders(fmt::format("{} and {} is free{}{}", why, FormatSize(free),
+                              need <= free ? ", but kept for steps that come first" : "", behind));
+  if (due && !suspended && stream.room.granted_bytes == 0 && stream.freed_steps == 0) {
+    why +=
+        "; no room was kept for this new stream: declare its first step before a backlog "
+        "grows, or cap the backlog with `sluice quota`";
+  }
+  return {WaitCause::kMemory, std::move(why)};
+}
+
+std::optional<Error> Waits::WhatToDeclare(const Buffer& buffer) {
+  const Stream& stream = state_.streams.at(buffer.stream);
+  if (stream.room.open_steps > 0 || stream.room.in_line.value != buffer.generation) return {};
+  const std::uint32_t open = OpenBefore(state_, stream, buffer.step);
+  if (open < 2 || IsSuspended(buffer) || !HasMetadataRoomToFill(state_, buffer)) return {};
+  const std::int64_t need = RoomToAdmit(state_, buffer);
+  const auto may_spill = [&](const Node& node) {
+    return TakesPuts(node.state()) && node.info.flash_bytes > 0 &&
+           HasFlashFor(node, need / Members(state_));
+  };
+  if (grants().OwedTo(buffer.stream) < need || std::ranges::any_of(state_.nodes, may_spill)) {
+    return {};
+  }
+  return Error{Code::kBackpressure,
+               WithHolders(fmt::format(
+                   "{} has no room: a reader keeps {} steps open, which is more than was foreseen. "
+                   "Declare open_steps of {} or more, so that backlogs leave the stream that room",
+                   buffer.Name(), open, open + 1))};
 }
 
 std::string Waits::WithHolders(const std::string& why) {
-  if (!holders_) holders_ = HoldersOfMemory(state_);
+  if (!holders_) holders_ = HoldersOfMemory(state_, grants());
   return holders_->empty() ? why : fmt::format("{}; {}", why, *holders_);
 }
 

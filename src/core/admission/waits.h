@@ -1,39 +1,44 @@
 // Why a buffer waits for room, in words.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
-#include "core/admission/room.h"
+#include "core/admission/grants.h"
 #include "core/state.h"
 #include "sluice/cluster_status.h"
 
 namespace sluice::core {
 
-inline constexpr std::string_view kOlderStepWaits = "an older step is waiting";
+// Whether puts to it must wait, unless they are repeats.
+[[nodiscard]] inline bool PutsWait(const Buffer& buffer) {
+  return !buffer.complete() && !buffer.has_room();
+}
 
-// By the reason that it gives. Only then could flash help it.
-[[nodiscard]] bool WaitsForMemory(const BufferStatus& step);
+struct Wait {
+  WaitCause cause = WaitCause::kNothing;
+  std::string words{};
+};
 
 // For one state. It finds out what holds the room only once, however many buffers wait.
 class Waits {
  public:
   explicit Waits(const State& state) : state_(state) {}
 
-  // The step whose sealed ranks must wait to put to this buffer, if there is one. See promise.h.
-  [[nodiscard]] const Buffer* LateStepThatHolds(const Buffer& buffer);
-  // Whether some ranks' puts to it would wait.
-  [[nodiscard]] bool HoldsPuts(const Buffer& buffer);
-  // For a buffer of which that is so.
-  [[nodiscard]] std::string Why(const Buffer& buffer);
+  // Why its puts wait for room, or may find the nodes full.
+  [[nodiscard]] Wait Of(const Buffer& buffer);
+  // What to declare, if its stream has outgrown its estimated window, and only another stream's
+  // readers could end the wait. They may be the very ones that wait for this step.
+  [[nodiscard]] std::optional<Error> WhatToDeclare(const Buffer& buffer);
 
  private:
+  [[nodiscard]] Wait ForMemory(const Buffer& buffer);
   [[nodiscard]] std::string WithHolders(const std::string& why);
+  [[nodiscard]] const Grants& grants() { return grants_ ? *grants_ : grants_.emplace(state_); }
 
   const State& state_;
   std::optional<bool> overpromised_;
-  std::map<Generation, bool> late_steps_;
+  std::optional<Grants> grants_;
   std::optional<std::string> holders_;
 };
 

@@ -6,8 +6,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/growth.h"
-#include "core/admission/claims.h"
 #include "core/admission/line.h"
+#include "core/admission/window.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/membership/disk_copies.h"
@@ -128,6 +128,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
   stream.NoteDeclaration(buffer);
+  NoteDeclaredWindow(stream, buffer.declaration());
   NoteGroups(stream, buffer.declaration());
   UpdateLine(state, stream);
   state.Reckon(buffer);
@@ -242,7 +243,7 @@ void RebuildLookups(State& state) {
   }
   for (auto& [name, stream] : state.streams) {
     UpdateLine(state, stream);
-    CountClaim(state, stream);
+    CountWindow(state, stream);
   }
 }
 

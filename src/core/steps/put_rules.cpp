@@ -40,18 +40,9 @@ Status AskForBody(StreamContext& context) {
 
 Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
-  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
-  const std::uint64_t bytes = ExpectedBytes(declaration);
+  if (Status fits = CheckWindowFits(state, context.name, step, declaration); !fits) return fits;
   const std::int64_t need =
-      ReservationFor(PolicyInUse(state), StayingDomains(state), bytes, declaration.participants);
-  const std::int64_t total = TotalRoom(state);
-  if (need > total) {
-    return Fail(Code::kTooLarge,
-                "{} can never fit: its {} need {} ({} bytes) with parity, and the cluster has {} "
-                "({} bytes) for steps; use more nodes or more memory",
-                NameOf(context.name, step), FormatSize(bytes), FormatSize(need), need,
-                FormatSize(total), total);
-  }
+      ReservationFor(PolicyInUse(state), StayingDomains(state), LoadOf(declaration));
   const std::uint64_t least = LeastMetadata(state, declaration);
   if (least > StepMetadataLimit(state) && least > MostStepMetadata(state, need)) {
     return Fail(Code::kTooLarge,

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/claims.h"
+#include "core/admission/window.h"
 #include "core/budget/metadata_room.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"

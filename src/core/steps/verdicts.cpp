@@ -328,8 +328,8 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
             buffer.step};
   }
   if (!buffer.has_room()) {
-    return {Code::kNotYet,
-            fmt::format("{} is waiting for room: {}", buffer.Name(), Waits(state).Why(buffer))};
+    return {Code::kNotYet, fmt::format("{} is waiting for room: {}", buffer.Name(),
+                                       Waits(state).Of(buffer).words)};
   }
   return {Code::kNotYet,
           fmt::format("{} is still waiting for {}; try again later", buffer.Name(), missing)};

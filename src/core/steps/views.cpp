@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
@@ -51,11 +52,14 @@ BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, co
     status.lagging.push_back(
         {buffer.declaration().consumers[group].name, released.absent(), released.FirstAbsent()});
   }
-  if (status.state == BufferState::kWaiting) {
-    status.waiting_for = explain_wait ? waits.Why(buffer) : std::string(kOlderStepWaits);
-  } else if (explain_wait && waits.HoldsPuts(buffer)) {
-    status.waiting_for = waits.Why(buffer);
+  Wait wait;
+  if (explain_wait) {
+    wait = waits.Of(buffer);
+  } else if (status.state == BufferState::kWaiting) {
+    wait = {WaitCause::kOlderStep, "an older step is waiting"};
   }
+  status.wait_cause = wait.cause;
+  status.waiting_for = std::move(wait.words);
   return status;
 }
 
@@ -89,6 +93,7 @@ ClusterStatus StatusOf(const State& state) {
                             .times_declared_dead = node.times_declared_dead});
   }
   status.ledger_full = WhyLedgerIsFull(state);
+  status.quotas = StatusOfQuotas(state);
   Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;
@@ -103,7 +108,7 @@ ClusterStatus StatusOf(const State& state) {
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);
       status.buffers.push_back(StatusOf(state, waits, stream, buffer, !older_waits));
-      older_waits = older_waits || !status.buffers.back().waiting_for.empty();
+      older_waits = older_waits || status.buffers.back().wait_cause != WaitCause::kNothing;
     }
   }
   return status;

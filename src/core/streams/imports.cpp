@@ -121,7 +121,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   stream.newest.fill_timeout = shown.fill_timeout;
   const auto [bytes, ranks] = import.largest_to_come;
   if (ranks <= kMaxRanks && std::cmp_less_equal(bytes, TotalRoom(context.state))) {
-    stream.largest_to_come = import.largest_to_come;
+    stream.room.largest_to_come = import.largest_to_come;
   }
   context.state.Reckon(buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {

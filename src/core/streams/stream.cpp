@@ -33,7 +33,6 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
   const std::uint32_t participants = buffer.declaration().participants;
   newest = {buffer.declared_at, participants, buffer.expected_bytes,
             buffer.declaration().fill_timeout};
-  largest_to_come.reset();
   writers.last_seals.reserve(participants);
   writers.last_seals.resize(std::max<std::size_t>(writers.last_seals.size(), participants));
   writers.missed = {writers.lost.begin(), writers.lost.lower_bound(participants)};

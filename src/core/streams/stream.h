@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/admission/stream_room.h"
 #include "core/rank_runs.h"
 #include "core/sets.h"
 #include "core/steps/buffer.h"
@@ -93,20 +94,14 @@ struct NewestStep {
   Timeout fill_timeout = Declaration{}.fill_timeout;
 };
 
-// A step that small puts made larger than the usual reservation.
-struct FineCut {
-  std::uint64_t expected_bytes = 0;
-  std::uint64_t stored_bytes = 0;
-};
-
 // Whether more steps are to be expected. The first that applies:
 //
 // | Phase         | When                          | With no step, readers get | Room is kept  |
 // |---------------|-------------------------------|---------------------------|---------------|
 // | kClosed       | See ending.h                  | kEndOfStream              | no            |
-// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | see claims.h  |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | see window.h  |
 // | kActive       | It has steps or a live writer | kNotYet                   | yes           |
-// | kIdle         | It has had neither, briefly   | kNotYet                   | see claims.h  |
+// | kIdle         | It has had neither, briefly   | kNotYet                   | see window.h  |
 // | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
 enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAbandoned };
 
@@ -168,20 +163,14 @@ struct Stream {
   std::vector<Digest> checked_cuts;  // The last used is last.
   std::uint64_t table_bytes = 0;     // Of the step that was completed last, or foreseen since.
 
-  // See core/admission/claims.h.
   NewestStep newest;
-  std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
-  std::optional<FineCut> fine_cut;          // Of the step that was completed last.
-  std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   bool newest_discarded = false;  // While it was unfinished, so some of its ranks may never come.
 
   std::uint64_t metadata_bytes = 0;  // Without its buffers'.
   LogIndex finished_at = 0;          // 0 while it is in use.
   bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
 
-  // Its parts of the state's `line` and `claimed`.
-  Unsaved<std::optional<Generation>> in_line;
-  Unsaved<StepSize> claimed;
+  StreamRoom room;
 
   [[nodiscard]] Epoch epoch() const { return era + attempt; }
   [[nodiscard]] bool closed() const { return ending.state == Ending::State::kClosed; }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/admission/claims.h"
+#include "core/admission/window.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -65,9 +65,7 @@ void Strip(Stream& stream) {
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
   stream.withdrawn = {};
-  stream.largest_to_come.reset();
-  stream.most_open.reset();
-  stream.fine_cut.reset();
+  stream.room = {};
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.writers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;
@@ -81,7 +79,7 @@ void MakeDormant(State& state, const std::string& name) {
   Stream& stream = entry->second;
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   stream.claim_lapsed = true;
-  CountClaim(state, stream);
+  ReckonWindow(state, stream);
   state.metadata_bytes -= stream.metadata_bytes;
   state.stream_metadata_bytes -= stream.metadata_bytes;
   state.finished_streams.erase({stream.finished_at, entry->first});
@@ -104,12 +102,12 @@ void ReckonStream(State& state, const std::string& name, Stream& stream) {
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
   stream.claim_lapsed = stream.claim_lapsed && stream.Finished();
-  CountClaim(state, stream);
+  ReckonWindow(state, stream);
   if (stream.Finished() == (stream.finished_at != 0)) return;
   if (stream.finished_at == 0) {
     stream.finished_at = state.index;
     state.finished_streams.emplace(stream.finished_at, name);
-    state.changes->room = true;  // Its claim may count no longer.
+    state.changes->room = true;  // Its window may count no longer.
   } else {
     state.finished_streams.erase({std::exchange(stream.finished_at, 0), name});
   }

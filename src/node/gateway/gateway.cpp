@@ -16,6 +16,8 @@ constexpr Duration kLongestSleep = 1s;
 constexpr Duration kLastChance = 3s;
 // A put may wait for ever, and leaders come and go meanwhile.
 constexpr Duration kRemindLeaderAfter = 10s;
+// A step that has outgrown its window waits so long for a backlog to be released.
+constexpr Duration kAdviseAfter = 5s;
 // Well within the time for which the leader keeps an idle stream's room.
 constexpr Duration kAwaitPeriod = 10s;
 // Even a call that will not wait for room is given the time for a sync.
@@ -138,8 +140,8 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room);
   room.reset();
   auto* grant = std::get_if<wire::Grant>(&answer);
-  if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only &&
-      !InOutage()) {
+  if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
+      !grant->repeat_only && !InOutage()) {
     grant->committed = co_await courier_.Deliver(begin, *lookups_.FindLive(grant->generation));
   }
   co_return answer;
@@ -153,6 +155,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     if (declaration) declaration->body.reset();
     room.reset();
   };
+  Instant advise_at = Instant::max();
   for (bool asked_ledger = false, current = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
         InOutage()) {
@@ -182,16 +185,19 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     if (auto answer = agreed ? lookups_.GrantFor(**found, begin) : std::nullopt)
       co_return std::move(*answer);
 
-    const bool waits = agreed ? lookups_.MustWait(**found, begin)
+    const bool waits = agreed ? core::PutsWait(**found)
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
       const Instant last_chance = deadline - kLastChance;
       if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
       if (now >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
+      std::optional<Error> advice = agreed ? lookups_.WhatToDeclare(**found) : std::nullopt;
+      advise_at = advice ? std::min(advise_at, now + kAdviseAfter) : Instant::max();
+      if (now >= advise_at) co_return wire::Grant{.refusal = std::move(advice)};
       // A new leader has not heard of it, so it is told again when the time comes.
-      auto changed = Changed(begin.stream, std::min(now < last_chance ? last_chance : deadline,
-                                                    now + kRemindLeaderAfter));
+      auto changed = Changed(begin.stream, std::min({now < last_chance ? last_chance : deadline,
+                                                     now + kRemindLeaderAfter, advise_at}));
       co_await changed;
       continue;
     }

@@ -100,8 +100,8 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   // Other groups that free a step in this time are only slower, and flash would slow them more.
   constexpr Duration kPatienceWithOtherGroups = 3s;
   const core::Stream* stream = state_.FindStream(open.stream);
-  if (stream == nullptr || !stream->in_line.value) return std::nullopt;
-  const Generation awaited = *stream->in_line.value;
+  if (stream == nullptr || !stream->room.in_line.value) return std::nullopt;
+  const Generation awaited = *stream->room.in_line.value;
   const core::Buffer& oldest = state_.buffers.at(stream->live.begin()->second);
   if (state_.buffers.at(awaited).step > open.pin.step || oldest.step >= open.pin.step) {
     return std::nullopt;
@@ -154,20 +154,13 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
       return std::move(fits.error());
     }
   }
-  const bool waits = MustWait(buffer, begin);
+  const bool waits = core::PutsWait(buffer);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
   if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
                         core::LacksLease(StreamOf(buffer), begin.participant);
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
-}
-
-bool Lookups::MustWait(const core::Buffer& buffer, const wire::Begin& begin) const {
-  if (!buffer.has_room()) return true;
-  const core::Buffer* late = waits().LateStepThatHolds(buffer);
-  return late != nullptr && begin.participant < late->sealed.members.size() &&
-         late->sealed.Has(begin.participant);
 }
 
 core::Waits& Lookups::waits() const {
@@ -182,7 +175,7 @@ bool Lookups::IsFinished(const std::string& name) const {
 
 Error Lookups::NoRoom(const core::Buffer& buffer) const {
   return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
-                                           waits().Why(buffer))};
+                                           waits().Of(buffer).words)};
 }
 
 wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,

@@ -37,9 +37,10 @@ class Lookups {
   // The answer to a Begin, if the buffer allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,
                                                           const wire::Begin& begin) const;
-  // Whether a put that is no repeat must wait for room.
-  [[nodiscard]] bool MustWait(const core::Buffer& buffer, const wire::Begin& begin) const;
   [[nodiscard]] Error NoRoom(const core::Buffer& buffer) const;
+  [[nodiscard]] std::optional<Error> WhatToDeclare(const core::Buffer& buffer) const {
+    return waits().WhatToDeclare(buffer);
+  }
   [[nodiscard]] wire::Opened OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
                                       const core::Layout& expected = {}) const;
   // Too long to be part of what any call may take.

@@ -12,6 +12,7 @@ namespace sluice::node {
 [[nodiscard]] core::Command ForLedger(wire::Drain drain);
 [[nodiscard]] core::Command ForLedger(wire::Remove remove);
 [[nodiscard]] core::Command ForLedger(wire::ForgetStreams forget);
+[[nodiscard]] core::Command ForLedger(wire::SetQuota set);
 
 [[nodiscard]] wire::Outcome ForClient(core::Outcome outcome);
 

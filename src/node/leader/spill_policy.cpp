@@ -7,6 +7,7 @@
 
 #include "core/admission/admission.h"
 #include "core/admission/line.h"
+#include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "protocol/declaration.h"
 
@@ -212,6 +213,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
   pressure.relief_coming |= pressure.rest_coming && now - spilled_at_ < kSlowerNodePatience;
 
   std::int64_t found_bytes = 0;
+  core::FlashQuotas quotas(state_);
   for (auto& [stream, watch, candidates] : lagging) {
     if (!pressure.someone_waits && CatchingUp(state_, *stream)) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
@@ -237,6 +239,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
                                    : read_next || queue_fits) {
           continue;
         }
+        if (!quotas.TryTake(buffer)) continue;
         pressure.flash_free -= bytes;
         pressure.relief_coming = true;
       }

@@ -11,7 +11,6 @@ from lab import (
     error_of,
     expect,
     filled,
-    open_bug,
     wait_until,
 )
 from sluice.errors import BackpressureError
@@ -60,10 +59,9 @@ def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
     expect_repair_behind_backlog(three_hosts_and(lab, "64MiB"), 16 * MIB, [0], 60)
 
 
-@open_bug("no_room_to_repair_large_steps", race=True)
 def test_no_room_to_repair_large_steps(lab: Lab) -> None:
     """Likewise if it has a third, and holds its parts of fewer than four steps."""
-    expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 5)
+    expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 60)
 
 
 def test_doubled_copies_never_move(lab: Lab) -> None:

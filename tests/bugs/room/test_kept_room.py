@@ -6,7 +6,7 @@ from functools import partial
 from itertools import count
 
 import sluice
-from lab import KIB, MIB, Lab, declaration, error_of, eventually, expect, filled, noise, open_bug
+from lab import KIB, MIB, Lab, declaration, error_of, eventually, expect, filled, noise
 
 
 def run_ahead(writer: sluice.Writer, size: int, wait: float = 2) -> None:
@@ -84,20 +84,6 @@ def test_a_reader_that_keeps_two_steps_open_gets_a_third(lab: Lab) -> None:
     kept.append(reader.next())
     put = partial(ice.put, 2, filled(size), declaration(size), timeout=30)
     expect(succeeds(put), "the backlog took the room")
-
-
-@open_bug("unforeseen_open_steps_wait")
-def test_unforeseen_open_steps_wait(lab: Lab) -> None:
-    """They would fit but for the backlog, and take more than the reserve for a lost host."""
-    client, size = lab.up("--nodes", 6).connect(), 8 * MIB
-    ice, reader = client.writer("ice"), client.reader("ice", "g")
-    ice.put(0, filled(size), declaration(size))
-    kept = [reader.next()]
-    run_ahead(client.writer("ocean"), size, wait=1)
-    for step in range(1, 8):
-        put = partial(ice.put, step, filled(size), declaration(size), timeout=2)
-        expect(succeeds(put), f"the backlog took the room of step {step}")
-        kept.append(reader.next())
 
 
 def test_k28_idle_stream_deadlock(lab: Lab) -> None:

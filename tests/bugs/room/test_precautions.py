@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled, open_bug
+from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled
 
 
 def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
@@ -85,7 +85,6 @@ def test_ranks_in_turn_held(lab: Lab, small: int) -> None:
     take_turns(lab.up("--nodes", 10), 8, 18 * MIB, small, timeout=20)
 
 
-@open_bug("first_rank_in_turn_held")
 def test_first_rank_in_turn_held(lab: Lab) -> None:
     """Its part of the second step is more than the reserve for a lost host."""
     take_turns(lab.up("--nodes", 14), 2, 110 * MIB, 40 * MIB, timeout=3)

@@ -6,6 +6,7 @@
 #include "core/admission/line.h"
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
+#include "core/admission/window.h"
 #include "core/budget/metadata.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
@@ -42,6 +43,12 @@ void ExpectSumsAgree(const core::State& state) {
     }
   }
   EXPECT_EQ(state.line.value, line);
+  core::State afresh;
+  for (core::Stream stream : std::views::values(state.streams)) {
+    stream.room.counted = {};
+    core::CountWindow(afresh, stream);
+  }
+  EXPECT_EQ(state.windows.value, afresh.windows.value);
   EXPECT_EQ(state.promised_bytes, promised);
   EXPECT_EQ(state.promised_metadata, promised_metadata);
   for (const core::Node& node : state.nodes) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/admission/room.h"
+#include "core/steps/views.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 
@@ -55,7 +56,7 @@ class Programs {
   testing::AssertionResult Finishes() {
     for (; read_ < kSteps; idle_turns_ = Turn() ? 0 : idle_turns_ + 1) {
       if (idle_turns_ % 100 == 99) rig_.Advance(300ms);
-      if (idle_turns_ == 3000) return testing::AssertionFailure() << "stuck at step " << read_;
+      if (idle_turns_ == 3000) return Stuck();
     }
     return testing::AssertionResult(rig_.state().buffers.empty());
   }
@@ -63,6 +64,15 @@ class Programs {
  protected:
   // Whether anything moved on.
   virtual bool Turn() = 0;
+
+  testing::AssertionResult Stuck() const {
+    testing::AssertionResult failure = testing::AssertionFailure() << "stuck at step " << read_;
+    for (const BufferStatus& step : core::StatusOf(rig_.state()).buffers) {
+      failure << fmt::format("\n{}/{} is {}, with {} in memory; {}", step.stream, step.step,
+                             StateName(step.state), step.memory_bytes, step.waiting_for);
+    }
+    return failure;
+  }
 
   sim::Rng rng_;
   Rig rig_;

@@ -47,7 +47,6 @@ struct Producer {
     if (rig.Find(stream, step) == nullptr) rig.Apply(stream, DeclareOf(step, declaration));
     const core::Buffer* buffer = rig.Find(stream, step);
     if (buffer == nullptr || !buffer->has_room()) return false;
-    if (core::Waits(rig.state()).LateStepThatHolds(*buffer) != nullptr) return false;
     const std::uint64_t share = declaration.arrays[0].shape[0] / declaration.participants;
     const std::uint64_t end = std::min(done + piece_bytes, share);
     const Slice slice{step, rank, rank * share + done, rank * share + end, end == share};
@@ -109,22 +108,45 @@ TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
   EXPECT_TRUE(Fits(rig));
 }
 
-TEST(Promise, AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat) {
-  for (const Rank opened : {0, 1, 2}) {
-    SCOPED_TRACE(opened);
-    Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
-    std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
-    ranks[0].piece_bytes = kSmall;
-    for (Rank rank = 2 - opened; rank < 2; ++rank) ranks[rank].Open(rig, SessionId{1 + rank});
-    ranks[1].PutUntil(rig, 1);
-    ranks[1].declaration = Patient(24 * kMiB, 2);
-    ranks[1].PutUntil(rig, 10);
-    EXPECT_EQ(ranks[1].step, 1);
-    EXPECT_TRUE(rig.Find("sst", 1)->has_room());
-    ranks[0].PutUntil(rig, 1);
-    EXPECT_TRUE(rig.Find("sst", 0)->complete());
-    EXPECT_TRUE(Fits(rig));
+// The others seal a step of over half of memory, and run ahead through smaller ones.
+Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint32_t puts_per_rank) {
+  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+  Declaration first = Patient(bytes, participants);
+  first.puts_per_rank = puts_per_rank;
+  if (auto refusal = rig.Apply("sst", DeclareOf(0, first)).error) return Fail(*refusal);
+  std::vector<Producer> ranks = Ranks("sst", first, kGiB);
+  const std::span early = std::span(ranks).subspan(1);
+  RunUntil(rig, early, 1);
+  for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, participants);
+  RunUntil(rig, early, 10);
+
+  ranks[0].piece_bytes = kSmall;
+  Status fits;
+  while (fits && ranks[0].step == 0) {
+    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kSmall);
+    if (fits && !ranks[0].TryPut(rig)) return Fail(Code::kBackpressure, "it waits");
   }
+  EXPECT_TRUE(Fits(rig));
+  return fits;
+}
+
+// It finishes, or is told what to declare. Once that is declared, no acknowledged step is stuck.
+TEST(Promise, ElseItMustDeclareThem) {
+  int told = 0;
+  for (const Rank participants : {2, 4}) {
+    for (std::uint64_t bytes = 60 * kMiB; bytes <= 132 * kMiB; bytes += 8 * kMiB) {
+      SCOPED_TRACE(testing::Message() << participants << " ranks, " << bytes / kMiB << " MiB");
+      if (const Status undeclared = LateRankMakesSmallPuts(participants, bytes, 0); !undeclared) {
+        EXPECT_THAT(undeclared.error().message, testing::HasSubstr("Declare puts_per_rank"));
+        ++told;
+      }
+      const auto puts = static_cast<std::uint32_t>(DivideUp(bytes / participants, kSmall));
+      if (const Status declared = LateRankMakesSmallPuts(participants, bytes, puts); !declared) {
+        EXPECT_THAT(declared.error().message, testing::HasSubstr("can never fit: its"));
+      }
+    }
+  }
+  EXPECT_GT(told, 0);
 }
 
 TEST(Promise, StepsThatFitCanBePutRankByRank) {
@@ -175,20 +197,6 @@ TEST(Promise, AlsoByProcessesThatTakeTurns) {
       }
     }
   }
-}
-
-TEST(Promise, ButRanksThatRunSideBySideAreStillHeld) {
-  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
-  std::vector<Producer> ranks = Ranks("sst", Patient(132 * kMiB, 4), kGiB);
-  ranks[0].piece_bytes = kSmall;
-  for (Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
-  const std::span early = std::span(ranks).subspan(1);
-  RunUntil(rig, early, 1);
-  for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, 4);
-  RunUntil(rig, early, 10);
-  ranks[0].PutUntil(rig, 1);
-  EXPECT_TRUE(rig.Find("sst", 0)->complete());
-  EXPECT_TRUE(Fits(rig));
 }
 
 TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {

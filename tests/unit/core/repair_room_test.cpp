@@ -1,7 +1,7 @@
 // What is promised to steps leaves repair its room.
 #include <gtest/gtest.h>
 
-#include "core/admission/claims.h"
+#include "core/admission/grants.h"
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
@@ -166,8 +166,16 @@ TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
   small.node.host = "small";
   small.node.memory_bytes = 96 * kMiB;
   ASSERT_FALSE(rig.Apply(small).error);
+  // The window has its room, and only a backlog yields to what the small host allows.
+  Declaration declaration = StepOf(120 * kMiB, 1);
   for (Step step = 0; step < 3; ++step) {
-    rig.Apply("s", DeclareOf(step, StepOf(120 * kMiB, 1)));
+    rig.Apply("s", DeclareOf(step, declaration));
+    EXPECT_EQ(rig.Find("s", step)->has_room(), step < 2) << step;
+  }
+  rig.Apply("s", core::Rewind{0});
+  declaration.open_steps = 3;
+  for (Step step = 0; step < 3; ++step) {
+    rig.Apply("s", DeclareOf(step, declaration));
     EXPECT_TRUE(rig.Find("s", step)->has_room()) << step;
   }
 }

@@ -67,8 +67,11 @@ void ExpectEveryFieldTagged() {
   const auto note = [&]<class Field>(const Field& field) {
     // These have a number for each of their parts.
     if constexpr (std::is_same_v<Field, core::StepSet> || std::is_same_v<Field, core::Writers> ||
-                  std::is_same_v<Field, core::FlashRecord>) {
-      boost::pfr::for_each_field(field, [&](const auto& part) { saved.insert(&part); });
+                  std::is_same_v<Field, core::FlashRecord> ||
+                  std::is_same_v<Field, core::StreamRoom>) {
+      boost::pfr::for_each_field(field, [&]<class Inner>(const Inner& part) {
+        if constexpr (!codec::kIs<Inner, Unsaved>) saved.insert(&part);
+      });
     } else if constexpr (!codec::kIs<Field, Unsaved>) {
       saved.insert(&field);
     }

@@ -1,0 +1,128 @@
+"""Each stream has a window that no other takes, and may have a quota."""
+
+import time
+from functools import partial
+from itertools import count
+
+import sluice
+from lab import KIB, MIB, Lab, declaration, error_of, expect, filled
+from sluice.errors import BackpressureError, TooLargeError
+
+
+def fill_backlog(writer: sluice.Writer, size: int) -> int:
+    """Returns the number of steps that were put before one was held."""
+    for step in count():
+        put = partial(writer.put, step, filled(size), declaration(size), timeout=2)
+        while error := error_of(put):
+            if isinstance(error, BackpressureError):
+                return step
+            assert isinstance(error, sluice.errors.UnavailableError)
+    raise AssertionError
+
+
+def keep_open(lab: Lab, steps: int, open_steps: int) -> sluice.SluiceError | None:
+    """The steps would fit but for a backlog, and take more than the reserve for a lost host."""
+    client, size = lab.up("--nodes", 6).connect(), 8 * MIB
+    declared = declaration(size, open_steps=open_steps)
+    ice, reader = client.writer("ice"), client.reader("ice", "g")
+    ice.put(0, filled(size), declared)
+    kept = [reader.next()]
+    fill_backlog(client.writer("ocean"), size)
+    for step in range(1, steps):
+        if error := error_of(partial(ice.put, step, filled(size), declared, timeout=600)):
+            return error
+        kept.append(reader.next())
+    return None
+
+
+def test_declared_open_steps_have_their_room(lab: Lab) -> None:
+    expect(keep_open(lab, 8, open_steps=8) is None, "the backlog took the room")
+
+
+def test_unforeseen_open_steps_wait(lab: Lab) -> None:
+    """The put is told what to declare, long before its timeout."""
+    began = time.monotonic()
+    error = keep_open(lab, 8, open_steps=0)
+    expect(isinstance(error, BackpressureError) and "Declare open_steps" in str(error), error)
+    expect(time.monotonic() - began < 120, "it waited for its timeout")
+
+
+def late_rank_makes_small_puts(lab: Lab, puts_per_rank: int) -> sluice.SluiceError | None:
+    """Rank 1 has sealed a step of over half of memory, and runs ahead through smaller ones."""
+    client = lab.up("--nodes", 14).connect()
+    early, late = client.writer("s", 1), client.writer("s", 0)
+    piece, pieces, small = 100 * KIB, 850, 40 * MIB
+    half = piece * pieces
+    first = declaration(2 * half, participants=2, fill_timeout=600, puts_per_rank=puts_per_rank)
+    early.put(0, filled(half), first, start=(half,))
+    later = declaration(small + 1, participants=2, fill_timeout=600)
+    for step in count(1):
+        if error_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
+            break
+    for index in range(pieces):
+        put = partial(late.put, 0, filled(piece), first, start=(index * piece,), timeout=600)
+        if error := error_of(partial(put, seal=index == pieces - 1)):
+            return error
+    return None
+
+
+def test_declared_small_puts_have_their_room(lab: Lab) -> None:
+    expect(late_rank_makes_small_puts(lab, 850) is None, "later steps took the room")
+
+
+def test_unforeseen_small_puts_are_told_what_to_declare(lab: Lab) -> None:
+    error = late_rank_makes_small_puts(lab, 0)
+    expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)
+
+
+def test_waiting_stream_stops_others(lab: Lab) -> None:
+    """A reader keeps each step until it has the next, beside a stopped one and a newcomer."""
+    client, size = lab.up("--nodes", 10).connect(), 2 * MIB
+    pairs, reader = client.writer("pairs"), client.reader("pairs", "g")
+    pairs.put(0, filled(size), declaration(size))
+    kept = reader.next()
+    fill_backlog(client.writer("stopped"), 4 * MIB)
+    assert fill_backlog(client.writer("new"), 80 * MIB) == 0
+
+    for step in range(1, 20):
+        put = partial(pairs.put, step, filled(size), declaration(size), timeout=20)
+        expect(error_of(put) is None, f"step {step} waits for the newcomer")
+        before, kept = kept, reader.next()
+        before.release()
+
+
+def test_quota_caps_a_prefix(lab: Lab) -> None:
+    cluster, size = lab.up("--nodes", 5), 4 * MIB
+    client = cluster.connect()
+    cluster.sluice("quota", "greedy*", "--memory", "40MiB").must()
+    steps = sum(fill_backlog(client.writer(name), size) for name in ("greedy1", "greedy2"))
+    (quota,) = cluster.status()["quotas"]
+    assert quota["streams"] == "greedy*"
+    assert steps * size < quota["memory_used"] <= 40 * MIB
+    assert b"'greedy*': memory " in cluster.sluice("quota").out
+    assert b"the quota of 'greedy*'" in cluster.sluice("status").out
+    assert fill_backlog(client.writer("other"), size) > steps
+    error = error_of(lambda: client.declare("greedy3", 0, declaration(40 * MIB)))
+    assert isinstance(error, TooLargeError)
+    assert "quota" in str(error)
+
+    cluster.reboot(0, 1, 2, 3, 4)
+    client = cluster.connect()
+    assert client.status().quotas[0].quota == sluice.status.Quota(40 * MIB, None)
+    client.set_quota("greedy*", memory=MIB, flash=0)
+    assert cluster.status()["quotas"][0]["flash_bytes"] == 0
+    cluster.sluice("quota", "greedy*", "--remove").must()
+    assert client.status().quotas == []
+    assert cluster.sluice("quota", "greedy*").code == 2
+
+
+def test_a_declared_window_outlasts_an_export(lab: Lab) -> None:
+    cluster, folder = lab.up(), lab.folder / "export"
+    shape = ["--bytes", 4, "--participants", 1, "--consumers", 1]
+    cluster.sluice("declare", "s", 0, *shape, "--open-steps", 3, "--puts-per-rank", 5).must()
+    cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "-", stdin=b"kept").must()
+    cluster.sluice("export", "--to", folder).must()
+    other = lab.up(name="other")
+    other.sluice("import", "--from", folder).must()
+    step = other.connect().reader("s", "consumers").next()
+    assert (step.declaration.open_steps, step.declaration.puts_per_rank) == (3, 5)
