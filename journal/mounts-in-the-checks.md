@@ -35,7 +35,7 @@ The first 484 seeds with mounts had 9 failures, and the next 4,948 had 4. Those 
 |---|---|---|
 | 61, 539, 961, 1047 | A store that cannot list its flash says that it is still scanning | It says so only while it makes progress. The checker now knows which folders are out of sight |
 | 355, 840, 11380, 19012 | A waiting node changes no spill file at all | One that has joined two flash folders finds fragments twice, and drops the second copies. No fragment may go, and no other node may write |
-| 4170 | A moved flash folder harms no flash | A node stops waiting for it once it has the fragments in memory, which may be before they are on its new flash. That is [an open bug](bugs/flash_given_up_before_it_is_rewritten.md) |
+| 4170 | A moved flash folder harms no flash | A node stopped waiting for it once it had the fragments in memory, before they were on its new flash. That was [a bug](bugs/flash_given_up_before_it_is_rewritten.md) |
 | 11402 | A new flash folder goes out of reach when the old one returns | They lie side by side |
 
 ## The history check

@@ -339,7 +339,7 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
 void Checker::CheckFragments() {
   flash_harmed_ |=
       loss_allowed_ || std::ranges::any_of(cluster_.machines(), [](const Machine& one) {
-        return one.data_losses > 0 || one.flash_has_failed || one.has_missed_flash;
+        return one.data_losses > 0 || one.flash_has_failed;
       });
   for (const auto& [name, buffer] : buffers_) {
     for (const core::PlacementView placement : buffer.placements) {

@@ -13,19 +13,27 @@ class MissingFlash {
                Proposer& proposer, const Keeper& keeper)
       : self_(self), state_(state), store_(store), proposer_(proposer), keeper_(keeper) {}
 
-  // False once all that the folder can hold has been rebuilt or freed.
+  // False once all that the folder can hold is on flash again, here or elsewhere, or is freed.
   [[nodiscard]] bool MayBeNeeded();
   // A step that is only kept for observers may never be freed, so it must hold no memory meanwhile.
   void GiveRoomBack();
 
  private:
+  struct Newest {
+    Generation generation{};
+    std::uint64_t spill_order = 0;
+  };
+
+  // Whether a reboot would leave the folder with the only copy of some fragment.
+  [[nodiscard]] bool AwaitsRewriting(const core::Buffer& buffer) const;
+
   const Self& self_;
   const core::State& state_;
   const store::Store& store_;
   Proposer& proposer_;
   const Keeper& keeper_;
   Pace reports_;
-  std::optional<Generation> newest_;  // When the node joined. Later steps cannot be in the folder.
+  std::optional<Newest> newest_;  // When the node joined. Later steps cannot be in the folder.
 };
 
 }  // namespace sluice::node

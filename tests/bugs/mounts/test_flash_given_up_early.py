@@ -6,7 +6,7 @@ from pathlib import Path
 
 from mounting import TRY_AGAIN
 
-from lab import MIB, Lab, Status, eventually, expect, noise, open_bug
+from lab import MIB, Lab, Status, eventually, expect, noise
 
 ALL = (0, 1, 2)
 MOVED = (1, 2)
@@ -47,21 +47,27 @@ class Site:
             while file.write(bytes(MIB)):
                 pass
 
-    def put_folder_back(self, node: int) -> None:
+    def make_room(self, node: int) -> None:
         (self._devices[node] / "ballast").unlink()
+
+    def put_folder_back(self, node: int) -> None:
+        self.make_room(node)
         (self._devices[node] / "away").rename(self._folders[node])
 
     def awaits_its_folder(self, node: int) -> bool:
         record = json.loads((self.cluster.state_folder(node) / "node.json").read_text())
         return bool(record["missing_flash"])
 
-    def restart_without_folders(self) -> None:
-        """Each in turn, with its memory as it was."""
+    def restart_in_turn(self) -> None:
+        """Each without its folder, and with its memory as it was."""
         for node in MOVED:
             self.cluster.kill(node)
             self.move_folder_away(node)
             self.cluster.start(node)
             self._await_joined(node)
+
+    def restart_without_folders(self) -> None:
+        self.restart_in_turn()
         # Nodes that rightly keep waiting use up the time.
         eventually(lambda: not any(map(self.awaits_its_folder, MOVED)), seconds=15)
 
@@ -81,7 +87,6 @@ class Site:
         return got.code
 
 
-@open_bug("flash_given_up_before_it_is_rewritten")
 def test_flash_given_up_before_it_is_rewritten(lab: Lab) -> None:
     """A step that only the moved folders can give is awaited, and not called lost."""
     site = Site(lab)
@@ -91,7 +96,17 @@ def test_flash_given_up_before_it_is_rewritten(lab: Lab) -> None:
     expect(code == TRY_AGAIN, f"the get exits with {code}")
 
 
-def test_a_step_returns_with_folders_that_were_given_up(lab: Lab) -> None:
+def test_folders_are_given_up_once_the_new_ones_are_written(lab: Lab) -> None:
+    site = Site(lab)
+    site.restart_in_turn()
+    for node in MOVED:
+        site.make_room(node)
+    expect(eventually(lambda: not any(map(site.awaits_its_folder, MOVED))), "they are awaited")
+    site.reboot()
+    expect(eventually(lambda: site.look(wait=3) == 0), "the step is not on the new flash")
+
+
+def test_a_step_returns_with_its_folders(lab: Lab) -> None:
     site = Site(lab)
     site.restart_without_folders()
     site.reboot()
