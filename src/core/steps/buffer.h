@@ -13,6 +13,7 @@
 #include "base/codec.h"
 #include "core/sets.h"
 #include "core/steps/authors.h"
+#include "core/steps/catalog_place.h"
 #include "core/steps/flash_record.h"
 #include "core/steps/placements.h"
 #include "core/steps/tiling.h"
@@ -95,6 +96,7 @@ struct Buffer {
   bool expired = false;
   std::uint64_t progress = 0;  // Counts the events that restart the fill timeout.
 
+  CatalogPlace catalog;
   std::vector<Put> puts;
   Placements placements;  // None once it is freed.
   std::uint64_t written_bytes = 0;
@@ -133,6 +135,15 @@ struct Buffer {
 
   [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
   [[nodiscard]] const Tiling& tiles() const { return *lookups->tiling; }
+  // Null while its catalog is away. Its puts have the same places when that is back.
+  [[nodiscard]] const Placements* FindPlacements() const {
+    return catalog.present() ? &placements : nullptr;
+  }
+  [[nodiscard]] std::size_t put_count() const { return puts.size() + catalog.puts; }
+  // Names declaration() in the ledger's pool.
+  [[nodiscard]] const Digest& pooled_as() const {
+    return catalog.present() ? declared : catalog.bare;
+  }
   [[nodiscard]] bool complete() const { return sealed.full(); }
   [[nodiscard]] bool has_room() const { return reservation && !short_of; }
   // It is to outlive a reboot of every node. See core/membership/disk_copies.h.
