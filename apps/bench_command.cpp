@@ -18,6 +18,7 @@ struct Arguments {
   std::optional<std::uint64_t> memory;
   std::optional<std::uint64_t> flash;
   std::optional<std::uint64_t> flash_rate;
+  std::optional<bench::ValueKind> values;
   bool async = false;
   bool no_barrier = false;
 };
@@ -35,6 +36,14 @@ void AddRankOptions(CLI::App& app, Arguments& arguments) {
       ->transform(Number(1, bench::kMaxSteps));
   app.add_option("--compute-ms", arguments.compute_ms, "In place of the producers' compute_ms")
       ->transform(Number(0, INT32_MAX));
+  const std::vector<std::string> kinds(bench::kValueKindNames.begin(),
+                                       bench::kValueKindNames.end());
+  const auto set_values = [&arguments, kinds](const std::string& name) {
+    arguments.values =
+        static_cast<bench::ValueKind>(std::ranges::find(kinds, name) - kinds.begin());
+  };
+  app.add_option_function<std::string>("--values", set_values, "In place of the workload's")
+      ->check(CLI::IsMember(kinds));
   app.add_flag("--async", arguments.async, "Make the producers' puts non-blocking");
   app.add_flag("--no-barrier", arguments.no_barrier, "Producers do not meet after each step");
 }
@@ -98,6 +107,7 @@ Result<bench::Workload> LoadWorkload(const Arguments& arguments) {
   std::erase_if(workload->events,
                 [&](const bench::Event& event) { return event.step >= workload->steps; });
   if (arguments.compute_ms) workload->producers.compute = Timeout(*arguments.compute_ms);
+  workload->values = arguments.values.value_or(workload->values);
   workload->producers.async |= arguments.async;
   workload->producers.barrier = !arguments.no_barrier;
   if (arguments.no_barrier && !workload->events.empty()) {

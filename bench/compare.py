@@ -75,9 +75,19 @@ def command_for(trial: Trial, options: argparse.Namespace) -> list[str]:
         words += [workload["steps"], compute_ms]
     else:
         program = options.baseline if trial.system == "sluice-baseline" else options.sluice
-        words = [program, "bench", path, "--json", "--ranks-per-process", 1]
+        words = [
+            "env",
+            "SLUICE_PACKING=off",
+            program,
+            "bench",
+            path,
+            "--json",
+            "--ranks-per-process",
+            1,
+        ]
         words += ["--compute-ms", compute_ms]
         words += ["--no-barrier"] if (trial.test, trial.system) == (CAPACITY, "sluice") else []
+        words += ["--values", "ramps"] if program is options.sluice else []  # As the peers' are.
         words += ["--async"] if trial.system == "sluice-async" else []
     return [str(word) for word in words]
 

@@ -174,7 +174,7 @@ class Consumer {
       const Array& array = workload_.arrays[index];
       if (!array.WrittenAt(step)) continue;
       const Pattern pattern = hole ? Pattern::OfHoles(workload_.seed, index)
-                                   : Pattern::OfData(workload_.seed, step, index);
+                                   : Pattern::OfData(workload_.values, workload_.seed, step, index);
       if (const std::optional<Extents> wrong = FindWrongValue(view, array.shape, pattern)) {
         return Fail(Code::kSystem, "wrong {} in step {}, at [{}] of {}",
                     hole ? "fill value" : "value", step, fmt::join(*wrong, ", "),

@@ -55,9 +55,25 @@ class Reporter {
     report["read_gb_per_s"] = static_cast<double>(read) / nanos;
     report["steps_per_s"] = static_cast<double>(completed) / nanos * 1e9;
     report["stall_ms"] = Percentiles(stalls);
+    report["first_stall_ms"] = Millis(steps_.front().stall);
     report["stall_share"] = std::accumulate(stalls.begin(), stalls.end(), 0.0) / nanos;
     report["seal_to_open_ms"] = SealToOpen(first);
     report["refusals"] = measured_.refusals;
+  }
+
+  // What the nodes would have received of raw puts of the average size, over what they did.
+  [[nodiscard]] Report PackingRatio(const Decomposition& decomposition) const {
+    const ClusterFigures& cluster = measured_.cluster;
+    if (cluster.totals.received_bytes == 0 || cluster.data_fragments == 0) return {};
+    std::uint64_t raw = 0;
+    for (Step step = 0; step < steps_.size(); ++step) {
+      const std::uint64_t bytes = decomposition.WrittenBytes(step);
+      const Striping striping =
+          Striping::For(bytes / workload_.producers.Ranks(), cluster.data_fragments,
+                        {.parity = cluster.parity_fragments});
+      raw += bytes * striping.width() / striping.data;
+    }
+    return static_cast<double>(raw) / static_cast<double>(cluster.totals.received_bytes);
   }
 
   void AddCluster(Report& report) const {
@@ -180,10 +196,12 @@ Report MakeReport(const Workload& workload, const Decomposition& decomposition,
   const Reporter reporter(workload, measured);
   Report report = {{"name", workload.name},
                    {"verified", false},
+                   {"values", kValueKindNames.at(static_cast<std::size_t>(workload.values))},
                    {"producers", workload.producers.Ranks()},
                    {"consumers", workload.ConsumerRanks()}};
   reporter.AddRates(decomposition, report);
   reporter.AddCluster(report);
+  report["packing_ratio"] = reporter.PackingRatio(decomposition);
   report["events"] = reporter.Events();
   report["per_step"] = reporter.PerStep();
   return report;

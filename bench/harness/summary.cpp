@@ -77,8 +77,13 @@ std::string Summarize(const Report& report) {
                fmt::format("{:.3f} GB/s written, {:.3f} GB/s read, {:.2f} steps/s",
                            report["gb_per_s"].get<double>(), report["read_gb_per_s"].get<double>(),
                            report["steps_per_s"].get<double>()));
-  text += Line("stall", fmt::format("{}; {:.1f}% of the time", Times(report["stall_ms"]),
+  text += Line("stall", fmt::format("{}, first {}; {:.1f}% of the time", Times(report["stall_ms"]),
+                                    Time(report["first_stall_ms"]),
                                     100 * report["stall_share"].get<double>()));
+  if (const Report& ratio = report["packing_ratio"]; !ratio.is_null()) {
+    text += Line("packing", fmt::format("{:.2f} times, with the values \"{}\"", ratio.get<double>(),
+                                        report["values"].get<std::string>()));
+  }
   if (const Report& delay = report["seal_to_open_ms"]; !delay.is_null()) {
     text += Line("seal to open", Times(delay));
   }

@@ -1,5 +1,6 @@
 #include "harness/values.h"
 
+#include <algorithm>
 #include <array>
 #include <type_traits>
 #include <utility>
@@ -14,6 +15,17 @@
 namespace sluice::bench {
 namespace {
 
+// A number that is linear in an element's row and column.
+struct Linear {
+  std::uint64_t first = 0;
+  std::uint64_t by_row = 0;
+  std::uint64_t by_column = 0;
+
+  [[nodiscard]] std::uint64_t At(std::uint64_t row, std::uint64_t column) const {
+    return first + row * by_row + column * by_column;
+  }
+};
+
 // Up to two last axes of a view. Rows are often short, so the kernels take many at a time.
 struct Plane {
   std::byte* data = nullptr;
@@ -21,9 +33,9 @@ struct Plane {
   std::uint64_t rows = 1;
   std::uint64_t columns = 1;
   std::int64_t row_stride = 0;
-  std::uint64_t first_term = 0;
-  std::uint64_t row_slope = 0;
-  std::uint64_t slope = 0;
+  ValueKind kind = ValueKind::kRamps;
+  Linear term{};
+  Linear phase{};  // Of a field's wave. One turn is the range of a Term.
   // If set, the index in the array of each row or column.
   const std::int64_t* row_indices = nullptr;
   const std::int64_t* column_indices = nullptr;
@@ -34,24 +46,68 @@ template <class T>
 using Term = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
 
 template <class T>
-[[gnu::always_inline]] inline T ValueOf(Term<T> term) {
+[[gnu::always_inline]] inline T TopOf(Term<T> term) {
   return static_cast<T>(term >> 8 * (sizeof(Term<T>) - sizeof(T)));
 }
 
+// Each takes one multiplication of 32 bits, which every vector unit has.
+[[gnu::always_inline]] inline std::uint32_t Mixed(std::uint32_t term) {
+  return (term ^ term >> 15U) * 0x2C1B3C6DU;
+}
+[[gnu::always_inline]] inline std::uint64_t Mixed(std::uint64_t term) {
+  const std::uint64_t folded = term ^ term >> 29U;
+  return term ^ (folded & UINT32_MAX) * (term >> 32U);
+}
+
+// These turn an element's term and phase into its value.
+struct Ramps {
+  auto operator()(auto term, auto /*phase*/) const { return term; }
+};
+struct Noise {
+  auto operator()(auto term, auto /*phase*/) const {
+    const auto mixed = Mixed(term);
+    return mixed ^ mixed >> 4 * sizeof mixed;
+  }
+};
+// As floats, a triangular wave between 8 and 32, with as many bits of noise as make it pack like
+// an ocean model's output. Land is where the wave is low, and holds 0.
+template <class T>
+struct Ocean {
+  using Bits = Term<T>;
+  static constexpr Bits kHighest = Bits{1} << (8 * sizeof(Bits) - 1);
+  static constexpr Bits kEight = sizeof(T) == 8 ? 0x4020000000000000 : 0x41000000;
+  static constexpr unsigned kHeightShift = sizeof(T) == 8 ? 10 : sizeof(T) == 4 ? 7 : 0;
+  static constexpr unsigned kNoiseShift = sizeof(T) == 8 ? 18 : sizeof(T) == 4 ? 14 : 5;
+
+  Bits operator()(Bits term, Bits phase) const {
+    const Bits height = std::min<Bits>(phase, -phase);
+    const Bits wet = kEight + (height >> kHeightShift) + (Mixed(term) >> kNoiseShift);
+    return height < shore ? 0 : wet;
+  }
+
+  Bits shore = 0;
+};
+
 // Calls visit(lane, element, expected) on each element, in blocks of kLanes columns that compile to
 // whole vectors. A row's last block overlaps the one before it, which is cheaper than a remainder.
-template <class T, std::size_t kLanes, class Visit>
-[[gnu::always_inline]] inline void VisitBlocks(const Plane plane, Visit visit) {
-  std::array<Term<T>, kLanes> ramp{};
-  for (std::size_t lane = 0; lane < kLanes; ++lane) ramp[lane] = lane * plane.slope;
+template <class T, std::size_t kLanes, class Make, class Visit>
+[[gnu::always_inline]] inline void VisitBlocks(const Plane plane, Make make, Visit visit) {
+  std::array<Term<T>, kLanes> terms{};
+  std::array<Term<T>, kLanes> phases{};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    terms[lane] = lane * plane.term.by_column;
+    phases[lane] = lane * plane.phase.by_column;
+  }
   for (std::uint64_t row = 0; row < plane.rows; ++row) {
     T* elements = reinterpret_cast<T*>(plane.data + row * plane.row_stride);
     const std::uint64_t index = plane.row_indices != nullptr ? plane.row_indices[row] : row;
-    const auto visit_block = [&](std::uint64_t column) {
-      const Term<T> term = plane.first_term + index * plane.row_slope + column * plane.slope;
+    const auto visit_block = [&](std::uint64_t column) __attribute__((always_inline)) {
+      const Term<T> term = plane.term.At(index, column);
+      const Term<T> phase = plane.phase.At(index, column);
 #pragma GCC unroll 1
       for (std::size_t lane = 0; lane < kLanes; ++lane) {
-        visit(lane, elements[column + lane], ValueOf<T>(term + ramp[lane]));
+        visit(lane, elements[column + lane],
+              TopOf<T>(make(term + terms[lane], phase + phases[lane])));
       }
     };
     const std::uint64_t last = plane.columns - kLanes;
@@ -60,31 +116,43 @@ template <class T, std::size_t kLanes, class Visit>
   }
 }
 
-template <class T>
-constexpr std::size_t kVectorLanes = 64 / sizeof(T);
-
-template <class T, class Visit>
-[[gnu::always_inline]] inline void VisitAs(const Plane& plane, Visit visit) {
-  if (plane.columns >= kVectorLanes<T>) return VisitBlocks<T, kVectorLanes<T>>(plane, visit);
-  VisitBlocks<T, 1>(plane, visit);
-}
-
-template <class T>
-[[gnu::always_inline]] inline void FillListedColumns(const Plane plane) {
+template <class T, class Make, class Visit>
+[[gnu::always_inline]] inline void VisitListedColumns(const Plane plane, Make make, Visit visit) {
+  const Term<T> term_slope = plane.term.by_column;
+  const Term<T> phase_slope = plane.phase.by_column;
   for (std::uint64_t row = 0; row < plane.rows; ++row) {
     T* elements = reinterpret_cast<T*>(plane.data + row * plane.row_stride);
-    const Term<T> first = plane.first_term + row * plane.row_slope;
+    const Term<T> term = plane.term.At(row, 0);
+    const Term<T> phase = plane.phase.At(row, 0);
     for (std::uint64_t column = 0; column < plane.columns; ++column) {
-      elements[column] = ValueOf<T>(first + static_cast<Term<T>>(plane.column_indices[column]) *
-                                                static_cast<Term<T>>(plane.slope));
+      const auto index = static_cast<Term<T>>(plane.column_indices[column]);
+      visit(0, elements[column],
+            TopOf<T>(make(term + index * term_slope, phase + index * phase_slope)));
     }
   }
 }
 
 template <class T>
-[[gnu::always_inline]] inline void FillAs(const Plane& plane) {
-  if (plane.column_indices != nullptr) return FillListedColumns<T>(plane);
-  VisitAs<T>(plane, [](std::size_t /*lane*/, T& element, T expected) { element = expected; });
+constexpr std::size_t kVectorLanes = 64 / sizeof(T);
+
+template <class T, class Make, class Visit>
+[[gnu::always_inline]] inline void VisitMade(const Plane& plane, Make make, Visit visit) {
+  if (plane.column_indices != nullptr) return VisitListedColumns<T>(plane, make, visit);
+  if (plane.columns >= kVectorLanes<T>) return VisitBlocks<T, kVectorLanes<T>>(plane, make, visit);
+  VisitBlocks<T, 1>(plane, make, visit);
+}
+
+template <class T, class Visit>
+[[gnu::always_inline]] inline void VisitAs(const Plane& plane, Visit visit) {
+  if (plane.kind == ValueKind::kRamps) return VisitMade<T>(plane, Ramps(), visit);
+  if (plane.kind == ValueKind::kNoise) return VisitMade<T>(plane, Noise(), visit);
+  VisitMade<T>(plane, Ocean<T>{plane.kind == ValueKind::kLand ? Ocean<T>::kHighest / 3 : 0}, visit);
+}
+
+template <class T>
+[[gnu::always_inline]] inline void FillAs(const Plane& plane, bool spoil) {
+  const T flipped = spoil ? ~T{} : 0;
+  VisitAs<T>(plane, [=](std::size_t /*lane*/, T& element, T right) { element = right ^ flipped; });
 }
 
 template <class T>
@@ -96,10 +164,10 @@ template <class T>
   return differences == decltype(differences){};
 }
 
-SLUICE_VECTORISED void Fill(const Plane& plane) {
-  if (plane.element_bytes == 8) return FillAs<std::uint64_t>(plane);
-  if (plane.element_bytes == 4) return FillAs<std::uint32_t>(plane);
-  return FillAs<std::uint8_t>(plane);
+SLUICE_VECTORISED void Fill(const Plane& plane, bool spoil) {
+  if (plane.element_bytes == 8) return FillAs<std::uint64_t>(plane, spoil);
+  if (plane.element_bytes == 4) return FillAs<std::uint32_t>(plane, spoil);
+  return FillAs<std::uint8_t>(plane, spoil);
 }
 
 SLUICE_VECTORISED bool Matches(const Plane& plane) {
@@ -108,10 +176,20 @@ SLUICE_VECTORISED bool Matches(const Plane& plane) {
   return MatchesAs<std::uint8_t>(plane);
 }
 
+// How far the wave moves with each element. A row has a whole number of waves of up to 500 columns,
+// and a little more, so that it is like the row before, and each tile gets its share of land.
+std::uint64_t WaveSlope(const View& view, const Extents& shape) {
+  const std::uint64_t row = shape.empty() ? 1 : shape.back();
+  const std::uint64_t waves = row < 128 ? 0 : DivideUp(row, 500);
+  const std::uint64_t slope = UINT64_MAX / row * waves + UINT64_MAX / row / 331;
+  return view.element_bytes == 8 ? slope : slope >> 32U;
+}
+
 // Calls `visit` on each plane until it returns false. `position` counts along the axes before.
 template <class Visit>
-bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Visit& visit,
-               std::size_t axis = 0, std::uint64_t position = 0, std::int64_t offset = 0) {
+bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, std::uint64_t wave,
+               const Visit& visit, std::size_t axis = 0, std::uint64_t position = 0,
+               std::int64_t offset = 0) {
   const auto& [start, count] = view.box;
   const std::size_t axes = shape.size();
   const auto indices = [&](std::size_t along) {
@@ -120,7 +198,7 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
   if (axes - axis > 2) {
     for (std::uint64_t i = 0; i < count[axis]; ++i) {
       const std::uint64_t index = indices(axis) != nullptr ? indices(axis)[i] : start[axis] + i;
-      if (!AllPlanes(view, shape, pattern, visit, axis + 1, position * shape[axis] + index,
+      if (!AllPlanes(view, shape, pattern, wave, visit, axis + 1, position * shape[axis] + index,
                      offset + static_cast<std::int64_t>(i) * view.strides[axis])) {
         return false;
       }
@@ -128,10 +206,12 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
     return true;
   }
   for (; axis < axes; ++axis) position = position * shape[axis] + start[axis];
-  Plane plane{.data = view.data + offset,
-              .element_bytes = view.element_bytes,
-              .first_term = pattern.offset + position * pattern.slope,
-              .slope = pattern.slope};
+  Plane plane{
+      .data = view.data + offset,
+      .element_bytes = view.element_bytes,
+      .kind = pattern.kind,
+      .term = {.first = pattern.offset + position * pattern.slope, .by_column = pattern.slope},
+      .phase = {.first = pattern.offset + position * wave, .by_column = wave}};
   if (axes >= 1) {
     plane.columns = count.back();
     plane.column_indices = indices(axes - 1);
@@ -139,7 +219,8 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
   if (axes >= 2) {
     plane.rows = count[axes - 2];
     plane.row_stride = view.strides[axes - 2];
-    plane.row_slope = shape.back() * pattern.slope;
+    plane.term.by_row = shape.back() * pattern.slope;
+    plane.phase.by_row = shape.back() * wave;
     plane.row_indices = indices(axes - 2);
   }
   // One packed column is as well a row, which the kernels take in vectors.
@@ -147,9 +228,24 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
       std::cmp_equal(plane.row_stride, plane.element_bytes)) {
     std::swap(plane.rows, plane.columns);
     std::swap(plane.row_indices, plane.column_indices);
-    plane.slope = plane.row_slope;
+    plane.term.by_column = plane.term.by_row;
+    plane.phase.by_column = plane.phase.by_row;
   }
   return visit(plane);
+}
+
+void FillView(const View& view, const Extents& shape, Pattern pattern, bool spoil) {
+  Extents fused;
+  if (view.cells) {
+    fused = shape;
+    fused[view.axis] = Product(std::span(shape).subspan(view.axis, view.cells->axes));
+    fused.erase(fused.begin() + view.axis + 1, fused.begin() + view.axis + view.cells->axes);
+  }
+  AllPlanes(view, view.cells ? fused : shape, pattern, WaveSlope(view, shape),
+            [spoil](const Plane& plane) {
+              Fill(plane, spoil);
+              return true;
+            });
 }
 
 }  // namespace
@@ -162,10 +258,10 @@ std::uint64_t Scramble(std::uint64_t value) {
   return value ^ (value >> 31U);
 }
 
-Pattern Pattern::OfData(std::uint64_t seed, Step step, std::size_t array) {
+Pattern Pattern::OfData(ValueKind kind, std::uint64_t seed, Step step, std::size_t array) {
   // Odd, and irregular in both halves, so that no two nearby elements agree at any width.
   constexpr std::uint64_t kSlope = 0xD1B54A329E3779B1;
-  return {.offset = Scramble(OfHoles(seed, array).offset + step), .slope = kSlope};
+  return {.offset = Scramble(OfHoles(seed, array).offset + step), .slope = kSlope, .kind = kind};
 }
 
 Pattern Pattern::OfHoles(std::uint64_t seed, std::size_t array) {
@@ -181,26 +277,17 @@ View View::Part(const Box& inner) const {
 }
 
 void Generate(const View& view, const Extents& shape, Pattern pattern) {
-  Extents fused;
-  if (view.cells) {
-    fused = shape;
-    fused[view.axis] = Product(std::span(shape).subspan(view.axis, view.cells->axes));
-    fused.erase(fused.begin() + view.axis + 1, fused.begin() + view.axis + view.cells->axes);
-  }
-  AllPlanes(view, view.cells ? fused : shape, pattern, [](const Plane& plane) {
-    Fill(plane);
-    return true;
-  });
+  FillView(view, shape, pattern, false);
 }
 
 void Spoil(const View& view, const Extents& shape, Pattern pattern) {
-  // ~(a + i * b) is ~a - i * b, so every bit differs at any width.
-  Generate(view, shape, {.offset = ~pattern.offset, .slope = -pattern.slope});
+  FillView(view, shape, pattern, true);
 }
 
 std::optional<Extents> FindWrongValue(const View& view, const Extents& shape, Pattern pattern) {
   const auto is_right = [&](const View& part) {
-    return AllPlanes(part, shape, pattern, [](const Plane& plane) { return Matches(plane); });
+    return AllPlanes(part, shape, pattern, WaveSlope(view, shape),
+                     [](const Plane& plane) { return Matches(plane); });
   };
   if (is_right(view)) return std::nullopt;
   Box suspect = view.box;

@@ -16,13 +16,15 @@ inline constexpr std::byte kPoison{0xDE};
 // Spreads the bits of `value`. The same on every machine and standard library.
 [[nodiscard]] std::uint64_t Scramble(std::uint64_t value);
 
-// The element at position i of an array, in C order, is made of `offset + i * slope`. That is one
-// vector addition for each store, and any misplaced, stale or foreign run of elements differs.
+// The element at position i of an array, in C order, is made of `offset + i * slope`, with a
+// few vector operations for each store. Any misplaced, stale or foreign run of elements differs,
+// unless both it and the right one are land, which lies elsewhere in each step and array.
 struct Pattern {
   std::uint64_t offset = 0;
   std::uint64_t slope = 0;
+  ValueKind kind = ValueKind::kRamps;
 
-  static Pattern OfData(std::uint64_t seed, Step step, std::size_t array);
+  static Pattern OfData(ValueKind kind, std::uint64_t seed, Step step, std::size_t array);
   static Pattern OfHoles(std::uint64_t seed, std::size_t array);
 };
 

@@ -23,13 +23,17 @@ void StatusHistory::Add(Nanos asked, Nanos answered, const ClusterStatus& status
 
   // Bytes on their way in or out are in memory but not live, so of equal peaks the quietest counts.
   std::uint64_t live = 0;
+  std::uint64_t least_stored = 0;  // If less is in use, some of those steps have left memory.
   for (const BufferStatus& buffer : status.buffers) {
-    if (buffer.memory_bytes > 0) live += buffer.written_bytes;
+    if (buffer.memory_bytes == 0) continue;
+    live += buffer.written_bytes;
+    least_stored +=
+        std::min(buffer.written_bytes, std::max(buffer.memory_bytes, buffer.flash_bytes));
   }
   const bool higher =
       live > figures_.peak_live_bytes ||
       (live == figures_.peak_live_bytes && memory_used < figures_.memory_at_peak_live);
-  if (higher && memory_used >= live) {
+  if (higher && memory_used >= least_stored) {
     figures_.peak_live_bytes = live;
     figures_.memory_at_peak_live = memory_used;
   }

@@ -72,6 +72,9 @@ class Parser {
   Workload Read(Field top) && {
     workload_.name = top.Member("name").Text();
     if (auto seed = top.OptionalMember("seed")) workload_.seed = seed->Whole(0, UINT64_MAX);
+    if (auto values = top.OptionalMember("values")) {
+      workload_.values = static_cast<ValueKind>(values->OneOf(kValueKindNames));
+    }
     workload_.steps = top.Member("steps").Whole(1, kMaxSteps);
     workload_.cluster = ReadCluster(top.Member("cluster"));
     for (Field& item : top.Member("arrays").Items(1, kMaxArrays)) ReadArray(item);
@@ -314,12 +317,12 @@ std::string_view ActionName(Action action) {
 Digest Fingerprint(const Workload& workload) {
   // A field that is added to either struct stops these from compiling.
   const auto& [name, seed, steps, cluster, arrays, producers, groups, queue_limit, fill_timeout,
-               events] = workload;
+               events, values] = workload;
   const auto& [grid, skew, halo, masked, scatter, boxes, compute, put_timeout, barrier, lockstep,
                async] = producers;
   const auto encode = [](const auto&... fields) { return std::vector{Encode(fields)...}; };
   return DigestOf(
-      Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events, grid,
+      Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events, values, grid,
                     std::bit_cast<std::uint64_t>(skew), halo, std::bit_cast<std::uint64_t>(masked),
                     scatter, boxes, compute, put_timeout, barrier, lockstep, async)));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -37,6 +38,11 @@ struct ClusterSize {
   std::uint64_t flash = 0;
   std::uint64_t flash_bytes_per_s = 0;
 };
+
+// What the producers write, which decides how well it packs.
+enum class ValueKind : std::uint8_t { kLand, kSea, kNoise, kRamps };
+inline constexpr std::array<std::string_view, 4> kValueKindNames = {"land", "sea", "noise",
+                                                                    "ramps"};
 
 struct Array {
   std::string name;
@@ -130,6 +136,7 @@ struct Workload {
   std::uint32_t queue_limit = 0;
   Timeout fill_timeout = std::chrono::seconds(30);
   std::vector<Event> events;  // In the order in which they fire.
+  ValueKind values = ValueKind::kLand;
 
   // The steps that rates and stalls leave out. One step is always left to measure.
   [[nodiscard]] std::uint32_t WarmUpSteps() const { return std::min(2U, steps - 1); }

@@ -24,6 +24,8 @@ TEST(Report, LeavesOutWarmUpAndStepsGivenUp) {
                               .ended = began + 100 * kMs});
   }
   measured.steps[4].given_up = 1;
+  measured.cluster = {
+      .data_fragments = 2, .parity_fragments = 1, .totals = {.received_bytes = 4'500'000}};
   measured.faults = {
       {.node = 1, .struck = 405 * kMs, .revived = 406 * kMs, .protected_again = 450 * kMs}};
 
@@ -33,6 +35,8 @@ TEST(Report, LeavesOutWarmUpAndStepsGivenUp) {
   EXPECT_DOUBLE_EQ(report["steps_per_s"], 3 / 0.4);
   EXPECT_DOUBLE_EQ(report["gb_per_s"], 0.003 / 0.4);
   EXPECT_EQ(report["stall_ms"], (Report{{"p50", 25}, {"p99", 40}, {"max", 40}}));
+  EXPECT_EQ(report["first_stall_ms"], 90);
+  EXPECT_DOUBLE_EQ(report["packing_ratio"], 2);
   EXPECT_DOUBLE_EQ(report["stall_share"], 0.25);
   EXPECT_EQ(report["seal_to_open_ms"]["max"], 2);
   EXPECT_EQ(report["events"][0]["stall_ms"], 40);

@@ -106,7 +106,7 @@ TEST_F(OwnCluster, HeldConsumersFallBehind) {
 }
 
 TEST_F(OwnCluster, ARefusalEndsAHold) {
-  const json report = Verified(Bench(R"({"steps": 30, "cluster": {"nodes": 3},
+  const json report = Verified(Bench(R"({"steps": 30, "cluster": {"nodes": 3}, "values": "noise",
     "arrays": [{"name": "a", "dtype": "uint8", "shape": [2000, 4000]}],
     "producers": {"put_timeout_ms": 2000},
     "events": [{"step": 0, "do": "hold_consumers", "group": "stats", "steps": 29}]})"));

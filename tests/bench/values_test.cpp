@@ -8,16 +8,18 @@
 namespace sluice::bench {
 namespace {
 
-class Values : public testing::TestWithParam<DType> {
+class Values : public testing::TestWithParam<std::tuple<DType, ValueKind>> {
  protected:
   Values() { Generate(view_, shape_, pattern_); }
 
   const Extents shape_ = {3, 4, 9, 150};
-  const Workload workload_{.arrays = {{.name = "a", .dtype = GetParam(), .shape = shape_}}};
+  const Workload workload_{
+      .arrays = {{.name = "a", .dtype = std::get<DType>(GetParam()), .shape = shape_}}};
   const RankMemory memory_ = test::Must(
       RankMemory::Allocate(workload_, {{.view = {.box = {{1, 1, 2, 5}, {2, 3, 4, 131}}}}}, {1, 2}));
   const View view_ = memory_.tiles().front().view;
-  const Pattern pattern_ = Pattern::OfData(7, 3, 0);
+  const ValueKind kind_ = std::get<ValueKind>(GetParam());
+  const Pattern pattern_ = Pattern::OfData(kind_, 7, 3, 0);
 };
 
 TEST_P(Values, AnyPartVerifiesByItself) {
@@ -38,8 +40,8 @@ TEST_P(Values, AWrongBitIsFoundWhereverItIs) {
 }
 
 TEST_P(Values, DependOnSeedStepArrayAndPosition) {
-  for (const Pattern other : {Pattern::OfData(8, 3, 0), Pattern::OfData(7, 4, 0),
-                              Pattern::OfData(7, 3, 1), Pattern::OfHoles(7, 0)}) {
+  for (const Pattern other : {Pattern::OfData(kind_, 8, 3, 0), Pattern::OfData(kind_, 7, 4, 0),
+                              Pattern::OfData(kind_, 7, 3, 1), Pattern::OfHoles(7, 0)}) {
     EXPECT_TRUE(FindWrongValue(view_, shape_, other));
   }
   for (std::size_t axis = 0; axis < shape_.size(); ++axis) {
@@ -70,8 +72,15 @@ TEST_P(Values, LeaveTheHaloPoisoned) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachWidth, Values,
-                         testing::Values(DType::kUint8, DType::kFloat32, DType::kInt64),
-                         [](const auto& info) { return std::string(DTypeName(info.param)); });
+                         testing::Combine(testing::Values(DType::kUint8, DType::kFloat32,
+                                                          DType::kInt64),
+                                          testing::Values(ValueKind::kLand, ValueKind::kSea,
+                                                          ValueKind::kNoise, ValueKind::kRamps)),
+                         [](const auto& info) {
+                           return fmt::format("{}_{}", DTypeName(std::get<DType>(info.param)),
+                                              kValueKindNames.at(static_cast<std::size_t>(
+                                                  std::get<ValueKind>(info.param))));
+                         });
 
 }  // namespace
 }  // namespace sluice::bench
