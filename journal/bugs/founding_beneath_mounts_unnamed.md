@@ -8,7 +8,17 @@ Its files are whole beneath the mount points.
 
 **Cause.** A node writes only in its own folder and beside the cluster file, so no process sees both foundings. If the devices are mounted while the nodes run, they leave a note, and later starts refuse.
 
-**Not fixed.** It needs a third place that outlasts a boot. `/var/tmp` would often do, but it is cleaned by age, and is private to each start of many services. `/etc/fstab` would show most mounts that are still to come, but not those of
-units or scripts. Neither was built.
+**The missing rule.** The absence of a note proves nothing unless one could have been left. Empty nodes found a cluster unasked only if one of them would recall an earlier founding. It would if it can write beside
+the cluster file, or if its host has been up since `sluice init`, because its memory would still be there. Otherwise they wait for their folders or for consent.
 
-**Test.** `test_founding_beneath_mounts_unnamed`, which is expected to fail.
+| Option | Why, or why not |
+|---|---|
+| A third place, such as `/var/tmp` | It is cleaned by age, and is private to each start of many services |
+| Reading `/etc/fstab` | It misses the mounts of units and scripts |
+| Always asking where the folder is read-only | Every new job with such a folder would need an operator |
+| The file's time of modification | A copy renews it, as does a secret that is mounted at each boot |
+| **A time in the file, against the host's uptime** | A new job on running hosts needs nobody. Machines that first boot after `sluice init` ask once |
+
+**What no rule can tell.** Memory that is deleted with no reboot, with all disks unmounted and no writable note, leaves exactly what a new job finds. The manual says so.
+
+**Test.** `test_founding_beneath_mounts_unnamed`. It used to expect the second founding to be named afterwards, and now expects that there is none. Its reboot now resets the uptime too, in a time namespace.

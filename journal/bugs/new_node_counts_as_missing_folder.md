@@ -10,10 +10,7 @@ as a stranger that may have lost its disk.
 
 **Wrong guess.** That any new node which starts before the salvage would do it. One that starts after the leader has stepped down is only a bystander, and the cluster goes on.
 
-**The way out.** Stopping the new node is not enough: the cluster then waits for it to start again, also after a restart of all other nodes, which keep their logs in memory. Stop it, and reboot the other hosts.
-The salvage then keeps the steps on flash, and the new node can join.
+**The missing rule.** A stranger's disk can have counted only if its join reached enough other disks. If fewer than that are missing, the furthest copy would know of the join, so strangers do not count.
+The old code had that rule only for no disk missing. Never counting strangers would be wrong: among two living hosts one disk is enough for a join, and that may be the one that is lost.
 
-**Not fixed.** It was found after the last change to the code.
-
-**Tests.** `test_new_node_counts_as_missing_folder`, which is expected to fail. The join must reach the leader before it steps down, so the test tries up to five clusters.
-`test_a_reboot_without_the_new_node_ends_the_wait` shows the way out.
+**Tests.** `test_new_node_counts_as_missing_folder`. The join must reach the leader before it steps down, so the test tries five clusters.

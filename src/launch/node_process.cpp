@@ -18,8 +18,8 @@
 #include "launch/addresses.h"
 #include "launch/flash_folder.h"
 #include "launch/folder_watch.h"
+#include "launch/founding_notes.h"
 #include "launch/guarded_directory.h"
-#include "launch/landmark_note.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -390,7 +390,7 @@ class NodeProcess {
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
-    config.past = RecallPast();
+    config.past = Notes().Recall(cluster_, record_);
     config.state_dir = folder_.path();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     config.disk_is_absent = !tenancy_;
@@ -418,7 +418,7 @@ class NodeProcess {
                          .owner = options_.owner,
                          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
                          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
-                         .on_disk_counts = std::bind_front(NoteLandmark, FoundedFile()),
+                         .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
                          .on_flash_given_up = [this] { ForgetMissingFlash(); },
                          .folder_trouble = [this] { return watch_->Trouble(); },
                          .wants_restart = [this] { return watch_->WantsRestart(); }});
@@ -430,44 +430,17 @@ class NodeProcess {
   [[nodiscard]] bool OwnsClusterFile() const {
     return Meets() || IsLocalCluster(ClusterFilePath().parent_path());
   }
-  // Beside a file from `sluice init`, each node has its own, since it may be taken down alone.
-  [[nodiscard]] fs::path FoundedFile() const {
-    fs::path file = wire::FoundedFileFor(ClusterFilePath());
-    return OwnsClusterFile() ? file : file += fmt::format("-{}", options_.id);
+  [[nodiscard]] FoundingNotes Notes() const {
+    return {ClusterFilePath(), OwnsClusterFile(), record_};
   }
 
-  // The founding that held nothing when this node last stopped, or 0. A note that cannot be removed
-  // may have outlasted a later run.
-  [[nodiscard]] FoundingId EndedEmpty() const {
-    const fs::path note = EndedFileOf(record_);
-    if (OwnsClusterFile() || ::access(note.parent_path().c_str(), W_OK) != 0) return 0;
-    return wire::ReadFounding(note, record_.cluster_id);
-  }
-  void NoteEndedEmpty() const {
-    if (OwnsClusterFile()) return;
-    std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, record_.founding);
-    WriteRecordNote(record_);
-  }
-
-  [[nodiscard]] node::Past RecallPast() const {
-    const FoundingId noted = wire::ReadFounding(FoundedFile(), record_.cluster_id);
-    node::Past past{.known = OwnsClusterFile(),
-                    .foundings = {record_.founding, noted},
-                    .ended_empty = EndedEmpty(),
-                    .has_left = record_.has_left,
-                    .last_served = noted,
-                    .on_disk = ReadLandmark(FoundedFile(), record_.cluster_id)};
-    past.foundings.erase(0);
-    return past;
-  }
-
-  // The cluster file's folder may be read-only.
   void NoteFounding(FoundingId founding) {
     const std::scoped_lock lock(record_mutex_);
-    const node::Past past = RecallPast();
+    const FoundingNotes notes = Notes();
+    const node::Past past = notes.Recall(cluster_, record_);
     record_.succeeded.insert(past.foundings.begin(), past.foundings.end());
     record_.succeeded.erase(founding);
-    if (record_.succeeded.contains(past.ended_empty)) record_.ended_empty = past.ended_empty;
+    if (record_.succeeded.contains(past.ended.founding)) record_.ended_empty = past.ended.founding;
     // The cluster has gone on without this node's device, so it makes a new folder.
     if (!tenancy_ && record_.succeeded.contains(record_.founding)) {
       if (record_.flash_mount == record_.home_mount) record_.flash_mount.clear();
@@ -478,15 +451,11 @@ class NodeProcess {
     // Its host has rebooted in a cluster that goes on, so this is no new job.
     if (!kept_memory_) empty_devices_due_.reset();
     if (record_.folder_id == 0) record_.folder_id = RandomId();
-    if (!OwnsClusterFile()) {
-      ::unlink(EndedFileOf(record_).c_str());
-      record_.founded_file = FoundedFile();
-    }
+    if (!OwnsClusterFile()) record_.founded_file = notes.founded_file();
     SaveOrWarn();
     WriteMemoryNote(record_);
     DataFolder{record_.flash_folder}.NoteFounding(founding);
-    if (wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
-    std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);
+    notes.NoteServing(founding);
   }
 
   // They may have been mounted for the last job only. The watch then makes new folders.
@@ -514,10 +483,10 @@ class NodeProcess {
   Status Leave(const Daemon::Ending& ending) {
     record_.removed = ending.why == Daemon::Exit::kRemoved;
     record_.has_left |= record_.removed;
-    if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current &&
-        !ending.holdings.Unreleased()) {
-      record_.left_nothing = !ending.needs_flash;
-      NoteEndedEmpty();
+    if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current) {
+      const bool unreleased = ending.holdings.Unreleased();
+      if (!unreleased) record_.left_nothing = !ending.needs_flash;
+      if (!unreleased || options_.discard_on_exit) Notes().NoteEnd({record_.founding, unreleased});
     }
     const bool is_over =
         ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed);

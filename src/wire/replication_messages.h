@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "protocol/node_commands.h"
+#include "wire/founding_end.h"
 #include "wire/lifeline.h"
 #include "wire/shunning.h"
 
@@ -38,7 +39,8 @@ struct Seek {
   bool blank = false;              // It has nothing of any earlier cluster.
   std::set<NodeId> unreached{};    // Answered by Whereabouts.
   std::set<FoundingId> recalls{};  // Foundings of which a record has outlived its ledger.
-  FoundingId ended_empty = 0;      // It held no unreleased step when the node last stopped.
+  FoundingEnd ended{};
+  bool would_recall = true;  // An empty `recalls` shows that the cluster is new.
 };
 // A node that has restarted knows only the addresses in its last snapshot, and needs the others to
 // refound the ledger. The nodes that the cluster file lists have them, since all seek them out.

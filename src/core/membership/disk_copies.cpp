@@ -14,11 +14,6 @@ bool IsOneOf(const StreamCommand::Action& action) {
   return (std::holds_alternative<Kinds>(action) || ...);
 }
 
-// How many of so many awaited domains must have an entry. One is spared, if any can be.
-std::size_t DisksNeeded(const Overview& state, std::size_t awaited) {
-  return std::clamp<std::size_t>(awaited, 2, DisksThatMayBeLost(state) + 2) - 1;
-}
-
 // The last entry that so many domains have on disk, among the nodes that count.
 LogIndex OnDiskIn(std::size_t domains, const Overview& state, const auto& counts) {
   std::map<NodeId, LogIndex> by_domain;
@@ -163,6 +158,10 @@ std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCo
 
 bool LongDead(const Overview& state, const Node& node) {
   return node.dead && node.listed_at <= state.on_disk;
+}
+
+std::size_t DisksNeeded(const Overview& state, std::size_t awaited) {
+  return std::clamp<std::size_t>(awaited, 2, DisksThatMayBeLost(state) + 2) - 1;
 }
 
 bool Awaited(const Overview& state, const Node& node) {

@@ -53,6 +53,8 @@ enum class Awaits : std::uint8_t {
 
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 [[nodiscard]] std::size_t DisksThatMayBeLost(const Overview& state);
+// How many of so many awaited domains must have an entry. One is spared, if any can be.
+[[nodiscard]] std::size_t DisksNeeded(const Overview& state, std::size_t awaited);
 // Its death is on disk.
 [[nodiscard]] bool LongDead(const Overview& state, const Node& node);
 // The disks list it as alive, so every salvage waits for it. Its death may be news to them.

@@ -22,6 +22,16 @@ bool ShowsItsDisk(const Overview& state, const Node& node, const DiskIds& disks)
   return shown != disks.end() && HasItsDisk(state, shown->first, shown->second);
 }
 
+// A node's disk counts only once so many others know that it has joined, or more. A death may be
+// on disk without the state's knowing it.
+std::size_t DisksThatKnowOfAJoin(const Overview& state) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (!node.dead && Awaited(state, node)) domains.insert(node.domain);
+  }
+  return DisksNeeded(state, domains.size());
+}
+
 }  // namespace
 
 // Another salvage misses at most so many of the awaited domains, so it has one of any more.
@@ -61,7 +71,8 @@ bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
       ++strangers;
     }
   }
-  return domains.empty() || domains.size() + strangers <= DisksThatMayBeLost(state);
+  if (domains.size() < DisksThatKnowOfAJoin(state)) strangers = 0;
+  return domains.size() + strangers <= DisksThatMayBeLost(state);
 }
 
 void AwaitTheDead(Overview& state, const DiskIds& disks) {

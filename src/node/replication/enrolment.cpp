@@ -96,8 +96,13 @@ std::string Enrolment::Awaiting() const {
     std::vector<core::NodeInfo> nodes;
     for (const NodeId node : lack.disks) nodes.push_back(seekers_.at(node).seek.node);
     return fmt::format(
-        "the cluster has run before, and no node has its ledger, so it is not founded anew until "
-        "these have their own folders again: {}. {}",
+        "{}, and no node has its ledger, so it is not founded anew until these have their own "
+        "folders again: {}. {}",
+        Recalled().empty() && CannotTell()
+            ? "the hosts have booted since the cluster file was made, and its folder is read-only, "
+              "so the cluster may have run before (if it is new, let nodes write there, and "
+              "restart them)"
+            : "the cluster has run before",
         NameFolders(nodes), impasse_.WayOut());
   }
   if (Absent().empty()) return "the listed nodes are empty, and give others a moment to speak";
@@ -108,7 +113,7 @@ std::string Enrolment::Awaiting() const {
 consensus::Lack Enrolment::Lacking() const {
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore() || !Absent().empty())
     return {};
-  const bool has_run = !Recalled().empty();
+  const bool has_run = !Recalled().empty() || CannotTell();
   consensus::Lack lack;
   for (const NodeId node : contacts_) {
     if (has_run || seekers_.at(node).seek.node.disk == core::kNoDisk) lack.disks.insert(node);
@@ -154,9 +159,14 @@ std::set<FoundingId> Enrolment::Recalled() const {
   // One node's word is not enough, since the others may have gone on.
   std::erase_if(foundings, [this](FoundingId founding) {
     return std::ranges::all_of(
-        contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended_empty == founding; });
+        contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended.founding == founding; });
   });
   return foundings;
+}
+
+bool Enrolment::CannotTell() const {
+  return std::ranges::none_of(contacts_,
+                              [&](NodeId node) { return seekers_.at(node).seek.would_recall; });
 }
 
 // A second founding would forget acknowledged data, so it takes the word of every node in the
@@ -172,8 +182,9 @@ void Enrolment::ConsiderFounding() {
 }
 
 void Enrolment::Seek() {
-  const wire::Seek seek{self_.info,      member_.seat().id, Blank(), peers_.TakeUnreached(),
-                        past_.foundings, past_.ended_empty};
+  const wire::Seek seek{
+      self_.info,      member_.seat().id, Blank(),           peers_.TakeUnreached(),
+      past_.foundings, past_.ended,       past_.would_recall};
   if (seek.blank) peers_.Send(contacts_.front(), seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.
@@ -216,6 +227,10 @@ void Enrolment::MeetForeigners() {
 
 void Enrolment::Found() {
   std::set<FoundingId> earlier = Recalled();
+  const bool may_lack_streams =
+      !earlier.empty() || CannotTell() || std::ranges::any_of(contacts_, [&](NodeId node) {
+        return seekers_.at(node).seek.ended.discarded_steps;
+      });
   const auto founders = std::exchange(seekers_, {});
   std::vector<core::NodeInfo> nodes;
   nodes.reserve(contacts_.size());
@@ -224,7 +239,7 @@ void Enrolment::Found() {
   genesis.index = consensus::kGenesisIndex;
   genesis.era = genesis.vouched_since = FirstEra(self_.loop.Random());
   genesis.founded_as = NewFounding(self_.loop.Random());
-  genesis.may_lack_streams = !earlier.empty();
+  genesis.may_lack_streams = may_lack_streams;
   genesis.other_foundings = std::move(earlier);
   std::vector<consensus::Candidate> candidates;
   candidates.reserve(contacts_.size());

@@ -5,6 +5,7 @@
 
 #include "base/era.h"
 #include "protocol/history_commands.h"
+#include "wire/founding_end.h"
 
 namespace sluice::node {
 
@@ -12,8 +13,10 @@ struct Past {
   // The records that would be in `foundings` cannot be missing or out of date, since whatever
   // starts this node has made the cluster file too.
   bool known = true;
+  // False if nothing but its own folder, which may be missing, could tell it of a founding.
+  bool would_recall = true;
   std::set<FoundingId> foundings{};  // By the node's record, and the one beside the cluster file.
-  FoundingId ended_empty = 0;        // It held no unreleased step when the node last stopped.
+  wire::FoundingEnd ended{};
   bool has_left = false;       // An earlier process was removed from this cluster, and so saw it.
   FoundingId last_served = 0;  // By the record beside the cluster file alone.
   core::Landmark on_disk{};    // Of that founding, by the same record. Usually empty.

@@ -2,11 +2,13 @@
 
 from mounting import Hosts
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 
 
 def found_anew_beneath_the_mount_points(lab: Lab) -> tuple[Hosts, str, list[int], list[int]]:
-    """Also returns the second founding, and the steps on flash of the first and of that."""
+    """Their memory is deleted with no reboot, so they cannot tell that the cluster has run.
+
+    Also returns the second founding, and the steps on flash of the first and of that."""
     hosts = Hosts(lab, "state", notes=False)
     hosts.boot(*hosts.all)
     earlier = hosts.backlog("earlier")
@@ -46,9 +48,36 @@ def test_a_covered_founding_is_named_after_a_reboot(lab: Lab) -> None:
     expect(hosts.gives(earlier, "earlier"), "the choice did not last")
 
 
-@open_bug("founding_beneath_mounts_unnamed")
 def test_founding_beneath_mounts_unnamed(lab: Lab) -> None:
-    """No process sees both folders, since the devices are mounted only at the next boot."""
-    hosts, later, *_ = found_anew_beneath_the_mount_points(lab)
+    """No process would see both foundings, if the devices were mounted only at the next boot."""
+    hosts = Hosts(lab, "state", notes=False)
+    hosts.boot(*hosts.all)
+    earlier = hosts.backlog()
+    hosts.await_protected()
     hosts.power_off(*hosts.all)
-    expect_refusal(hosts, later)
+    hosts.cluster.reset_uptime()
+    hosts.start(*hosts.all)
+    hosts.cluster.await_refusal(*hosts.all)
+    expect("read-only" in hosts.cluster.status()["awaiting"], "it does not say why")
+    expect(hosts.cluster.try_put(0, b"hidden", stream="later", wait=2).code != 0, "it took a step")
+
+    hosts.mount(*hosts.all)
+    expect(hosts.gives(earlier), "it does not go on with its folders")
+    hosts.power_off(*hosts.all)
+    hosts.boot(*hosts.all)
+    expect(hosts.gives(earlier), "a further reboot hides the steps")
+
+
+def test_hosts_that_first_boot_after_init_found_with_consent(lab: Lab) -> None:
+    hosts = Hosts(lab, "state", notes=False)
+    hosts.cluster.reset_uptime()
+    hosts.boot(*hosts.all)
+    hosts.cluster.accept_loss(*hosts.all)
+    hosts.await_protected()
+
+
+def test_they_need_none_if_they_can_keep_notes(lab: Lab) -> None:
+    hosts = Hosts(lab, "state")
+    hosts.cluster.reset_uptime()
+    hosts.boot(*hosts.all)
+    hosts.await_protected()

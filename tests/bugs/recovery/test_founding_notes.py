@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lab import SLUICE, Lab, Nodes, expect, open_bug, run
+from lab import SLUICE, Lab, Nodes, expect, run
 
 
 def used_cluster(lab: Lab) -> Nodes:
@@ -81,9 +81,7 @@ def test_stale_end_notes_hide_loss(lab: Lab) -> None:
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
 
 
-@pytest.mark.parametrize(
-    "discards", [False, pytest.param(True, marks=open_bug("discarded_job_holds_up_the_next"))]
-)
+@pytest.mark.parametrize("discards", [False, True])
 def test_discarded_job_holds_up_the_next(lab: Lab, discards: bool) -> None:
     """A job reuses the cluster file on cleared disks, after one that left nothing to wait for."""
     cluster = lab.nodes(3)
@@ -98,3 +96,4 @@ def test_discarded_job_holds_up_the_next(lab: Lab, discards: bool) -> None:
     for node in range(3):
         cluster.start(node)
     expect(cluster.reaches(lambda now: now["quorum"], 15 if discards else 60), "it waits")
+    expect(cluster.status()["may_lack_streams"] == discards, "it misreports the last job's end")

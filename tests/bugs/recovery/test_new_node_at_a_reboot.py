@@ -1,11 +1,10 @@
 """The leader's two followers lose power, and one its disk, just as a new node asks to join."""
 
-import signal
 import time
 
 import pytest
 
-from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug
+from lab import MIB, Lab, Nodes, Status, expect, noise
 
 FOUNDERS = (0, 1, 2)
 NEW = 3
@@ -55,23 +54,15 @@ def join(cluster: Nodes) -> None:
     cluster.await_status(lambda now: any(one["id"] == NEW and one["up"] for one in now["nodes"]))
 
 
-def held_up_cluster(lab: Lab) -> Nodes | None:
-    """The join must reach the leader before it steps down, so this tries several clusters."""
-    for attempt in range(ATTEMPTS):
-        cluster = with_a_step_on_flash(lab, f"cluster-{attempt}")
-        if not reboot_followers(cluster, new_node=True)["quorum"]:
-            return cluster
-        assert cluster.gives(ON_FLASH, STEP)
-        cluster.wipe(*cluster.running())
-    return None
+@pytest.mark.parametrize("attempt", range(ATTEMPTS))
+def test_new_node_counts_as_missing_folder(lab: Lab, attempt: int) -> None:
+    """The parity covers one lost disk, so the cluster goes on without an operator.
 
-
-@open_bug("new_node_counts_as_missing_folder")
-def test_new_node_counts_as_missing_folder(lab: Lab) -> None:
-    """The parity covers one lost disk, so the cluster goes on without an operator."""
-    if cluster := held_up_cluster(lab):
-        expect(cluster.reaches(lambda now: now["quorum"], 5), cluster.status()["awaiting"])
-        expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
+    The join must reach the leader before it steps down, so several clusters try."""
+    cluster = with_a_step_on_flash(lab, f"cluster-{attempt}")
+    status = reboot_followers(cluster, new_node=True)
+    expect(status["quorum"], status["awaiting"])
+    expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
 
 
 def test_a_new_node_that_starts_after_the_salvage_holds_nothing_up(lab: Lab) -> None:
@@ -79,16 +70,3 @@ def test_a_new_node_that_starts_after_the_salvage_holds_nothing_up(lab: Lab) -> 
     expect(reboot_followers(cluster, new_node=False)["quorum"], "it waits for an operator")
     join(cluster)
     expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
-
-
-def test_a_reboot_without_the_new_node_ends_the_wait(lab: Lab) -> None:
-    """The way out that the README gives."""
-    cluster = held_up_cluster(lab)
-    if cluster is None:
-        pytest.skip("no cluster was held up")
-    cluster.kill(NEW, how=signal.SIGTERM)
-    cluster.power_off(*FOUNDERS)
-    for node in FOUNDERS:
-        cluster.start(node)
-    expect(cluster.gives(ON_FLASH, STEP), "it still waits, or a step on flash is gone")
-    join(cluster)

@@ -1,0 +1,89 @@
+#include "launch/founding_notes.h"
+
+#include <sys/sysinfo.h>
+#include <unistd.h>
+
+#include "wire/settings_file.h"
+
+namespace sluice::launch {
+namespace {
+
+std::chrono::system_clock::time_point LastBoot() {
+  struct sysinfo host {};
+  ::sysinfo(&host);
+  return std::chrono::system_clock::now() - std::chrono::seconds(host.uptime);
+}
+
+}  // namespace
+
+FoundingNotes::FoundingNotes(const std::filesystem::path& cluster_file, bool is_own,
+                             const NodeRecord& record)
+    : is_own_(is_own),
+      cluster_id_(record.cluster_id),
+      founded_file_(wire::FoundedFileFor(cluster_file)) {
+  if (is_own) return;
+  // Beside a file from `sluice init`, each node has its own, since it may be taken down alone.
+  founded_file_ += fmt::format("-{}", record.id);
+  ended_file_ = EndedFileOf(record);
+}
+
+node::Past FoundingNotes::Recall(const wire::ClusterFile& cluster, const NodeRecord& record) const {
+  const FoundingId noted = wire::ReadFounding(founded_file_, cluster_id_);
+  const bool writable = ::access(founded_file_.parent_path().c_str(), W_OK) == 0;
+  // Until its host reboots, a node has its memory to recall a founding by.
+  const bool remembers = cluster.made_at >= LastBoot();
+  node::Past past{.known = is_own_,
+                  .would_recall = is_own_ || writable || remembers,
+                  .foundings = {record.founding, noted},
+                  // A note that cannot be removed may have outlasted a later run.
+                  .ended = !is_own_ && writable ? ReadEnd() : wire::FoundingEnd(),
+                  .has_left = record.has_left,
+                  .last_served = noted,
+                  .on_disk = ReadLandmark()};
+  past.foundings.erase(0);
+  return past;
+}
+
+void FoundingNotes::NoteServing(FoundingId founding) const {
+  if (!is_own_) ::unlink(ended_file_.c_str());
+  if (wire::ReadFounding(founded_file_, cluster_id_) == founding) return;
+  std::ignore = wire::WriteFounding(founded_file_, cluster_id_, founding);
+}
+
+void FoundingNotes::NoteLandmark(FoundingId founding, const core::Landmark& landmark) const {
+  const auto rewrite = [&](nlohmann::json note) -> Status {
+    if (note.at("founding") != founding) return {};
+    note["reign"] = landmark.reign;
+    note["on_disk"] = landmark.index;
+    return wire::WriteJson(founded_file_, note);
+  };
+  std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
+}
+
+void FoundingNotes::NoteEnd(const wire::FoundingEnd& end) const {
+  if (is_own_) return;
+  std::ignore = wire::WriteJson(ended_file_, {{"cluster_id", cluster_id_},
+                                              {"founding", end.founding},
+                                              {"discarded_steps", end.discarded_steps}});
+}
+
+core::Landmark FoundingNotes::ReadLandmark() const {
+  const auto interpret = [&](const nlohmann::json& note) -> Result<core::Landmark> {
+    if (note.at("cluster_id") != cluster_id_ || !note.contains("on_disk")) return {};
+    const auto index = note.at("on_disk").get<LogIndex>();
+    return core::Landmark{
+        .reign = note.at("reign").get<std::uint64_t>(), .index = index, .on_disk = index};
+  };
+  return wire::ReadJson(founded_file_, interpret, wire::Trust::kOwn).value_or(core::Landmark());
+}
+
+wire::FoundingEnd FoundingNotes::ReadEnd() const {
+  const auto interpret = [&](const nlohmann::json& note) -> Result<wire::FoundingEnd> {
+    if (note.at("cluster_id") != cluster_id_) return {};
+    return wire::FoundingEnd{note.at("founding").get<FoundingId>(),
+                             note.at("discarded_steps").get<bool>()};
+  };
+  return wire::ReadJson(ended_file_, interpret, wire::Trust::kOwn).value_or(wire::FoundingEnd());
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,39 @@
+// What a node notes beside the cluster file about the founding that it serves. Those notes outlast
+// its own folder, so they tell a cluster whose disks are missing from a new one.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "launch/node_folder.h"
+#include "node/replication/past.h"
+#include "wire/cluster_file.h"
+
+namespace sluice::launch {
+
+// The folder may be read-only, and nothing is noted then.
+class FoundingNotes {
+ public:
+  // `is_own`: whatever starts this node has made the cluster file too.
+  FoundingNotes(const std::filesystem::path& cluster_file, bool is_own, const NodeRecord& record);
+
+  [[nodiscard]] const std::filesystem::path& founded_file() const { return founded_file_; }
+  [[nodiscard]] node::Past Recall(const wire::ClusterFile& cluster, const NodeRecord& record) const;
+
+  void NoteServing(FoundingId founding) const;
+  // The entry at which this node's disk replaced another. Every sound salvage has that entry, and
+  // the folder that was replaced lacks it.
+  void NoteLandmark(FoundingId founding, const core::Landmark& landmark) const;
+  void NoteEnd(const wire::FoundingEnd& end) const;
+
+ private:
+  [[nodiscard]] core::Landmark ReadLandmark() const;
+  [[nodiscard]] wire::FoundingEnd ReadEnd() const;
+
+  bool is_own_;
+  std::string cluster_id_;
+  std::filesystem::path founded_file_;
+  std::filesystem::path ended_file_;
+};
+
+}  // namespace sluice::launch
