@@ -52,7 +52,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
 | [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
-| [A window and a cap for each stream](windows.md) | One rule for room, which is built as a patch and not yet applied |
+| [A window and a cap for each stream](windows.md) | One rule for room. A program declares its window, or one function estimates it |
 | [Room for what nobody has declared](undeclared-needs.md) | Which needs admission can foresee, and why no rule covers every program |
 
 ## Moving bytes

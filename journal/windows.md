@@ -1,13 +1,11 @@
 # A window and a cap for each stream
 
-**This is not in the product yet.** All of it is in [one patch](alternatives/windows.patch), with its tests and its pages of the manual. It was finished too late for anyone else to try it.
-
 **Problem.** Admission had 15 documented cases, and guessed how programs are written. [No guess serves every program](undeclared-needs.md), so three kinds of put waited for ever beside
 free memory. And its claims were no guarantee: while any stream's oldest step waited, no other stream got a second one. A stopped reader and a waiting newcomer
 took a healthy stream from 96 steps in 10 s to none.
 
 **Choice.** Each stream has a window, which it declares or which one function estimates. A step is admitted if it fits its window, or fits under its quota in what all windows
-and the reserve leave. The patch's `docs/admission.md` has the rule.
+and the reserve leave. [The manual](../docs/admission.md) has the rule.
 
 ## Allowed, and granted
 
@@ -78,7 +76,7 @@ A put cannot tell a reader that is slow from one that waits for it. So the error
 
 A new stream behind a full backlog gets no early error. That is also how a job looks that starts while another's backlog is read, and a step there may take 25 s. Its message says what to do.
 
-## What the patch has passed
+## What it had passed as a patch
 
 | Check | Result |
 |---|---|
@@ -91,8 +89,7 @@ A new stream behind a full backlog gets no early error. That is also how a job l
 `LossyLink.CostsTheLeaderItsLead` failed with the patch on one earlier commit, with 45 steps for 46, and passed without it there. On a later commit it passes with it. The cause was not found.
 
 The C calls, the Fortran arguments and the ADIOS2 setting `OpenSteps` compile, but no test declares a window through them. The ADIOS2 tests, the history check, the sanitizers and most other families of
-`tests/bugs` were not run with it. After applying it, write the golden files again, and take four known issues out of the README: `waiting_stream_stops_others`, `unforeseen_open_steps_wait`, `first_rank_in_turn_held` and
-`no_room_to_repair_large_steps`. Before applying it, delete the first one's page in `bugs`, and `tests/bugs/room/test_waiting_newcomers.py`, which the patch replaces.
+`tests/bugs` were not run with it.
 
 ## Not done
 
