@@ -1,111 +1,17 @@
 #include "archive/records.h"
 
 #include <algorithm>
-#include <fstream>
 
-#include <boost/algorithm/hex.hpp>
-
-#include "archive/files.h"
+#include "archive/record_json.h"
 #include "core/streams/portable.h"
 #include "geometry/box.h"
 #include "migration/migration.h"
 #include "protocol/declaration.h"
-#include "wire/settings_file.h"
 
 namespace sluice::archive {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::json;
-
-constexpr const char* kFileName = ".sluice.json";
-constexpr int kFormat = 3;
-
-Checksum ChecksumOfText(std::string_view text) { return ChecksumOf(as_bytes(std::span(text))); }
-
-std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
-
-std::vector<std::byte> BytesFrom(const Json& hex) {
-  const std::string raw = boost::algorithm::unhex(hex.get<std::string>());
-  const ByteView bytes = as_bytes(std::span(raw));
-  return {bytes.begin(), bytes.end()};
-}
-
-// Names may hold any bytes, and JSON's strings only UTF-8.
-Json TextJson(const std::string& text) {
-  const Json plain = text;
-  const auto dump = [&](Json::error_handler_t bad) { return plain.dump(-1, ' ', false, bad); };
-  const bool valid = dump(Json::error_handler_t::ignore) == dump(Json::error_handler_t::replace);
-  return valid ? plain : Json{{"hex", Hex(as_bytes(std::span(text)))}};
-}
-
-std::string TextFrom(const Json& text) {
-  return text.is_string() ? text.get<std::string>()
-                          : boost::algorithm::unhex(text.at("hex").get<std::string>());
-}
-
-template <class Items, class Convert>
-auto Each(const Items& items, Convert convert) {
-  std::vector<decltype(convert(*items.begin()))> converted;
-  converted.reserve(items.size());
-  for (const auto& item : items) converted.push_back(convert(item));
-  return converted;
-}
-
-template <class T>
-Json OptionalJson(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
-}
-
-template <class T>
-std::optional<T> OptionalFrom(const Json& object, const char* key) {
-  const Json value = object.value(key, Json());
-  return value.is_null() ? std::nullopt : std::optional(value.get<T>());
-}
-
-DType DTypeFrom(const Json& name) {
-  for (auto type = DType{}; SizeOf(type) != 0; type = DType(static_cast<int>(type) + 1)) {
-    if (DTypeName(type) == name.get<std::string>()) return type;
-  }
-  throw std::runtime_error("it has an unknown type");
-}
-
-Json AttributeJson(const Attribute& attribute) {
-  return {{"name", TextJson(attribute.name)},  {"is_text", attribute.is_text},
-          {"is_list", attribute.is_list},      {"dtype", DTypeName(attribute.dtype)},
-          {"numbers", Hex(attribute.numbers)}, {"texts", Each(attribute.texts, TextJson)}};
-}
-
-Attribute AttributeFrom(const Json& json) {
-  return {.name = TextFrom(json.at("name")),
-          .is_text = json.at("is_text"),
-          .is_list = json.at("is_list"),
-          .dtype = DTypeFrom(json.at("dtype")),
-          .numbers = BytesFrom(json.at("numbers")),
-          .texts = Each(json.at("texts"), TextFrom)};
-}
-
-Json ArrayJson(const ArraySpec& array) {
-  return {{"name", TextJson(array.name)},
-          {"dtype", DTypeName(array.dtype)},
-          {"shape", array.shape},
-          {"fill", Hex(array.fill)},
-          {"dims", Each(array.dims, TextJson)},
-          {"units", TextJson(array.units)},
-          {"attributes", Each(array.attributes, AttributeJson)},
-          {"shared", array.shared}};
-}
-
-ArraySpec ArrayFrom(const Json& json) {
-  return {.name = TextFrom(json.at("name")),
-          .dtype = DTypeFrom(json.at("dtype")),
-          .shape = json.at("shape").get<std::vector<std::uint64_t>>(),
-          .fill = BytesFrom(json.at("fill")),
-          .dims = Each(json.at("dims"), TextFrom),
-          .units = TextFrom(json.at("units")),
-          .attributes = Each(json.at("attributes"), AttributeFrom),
-          .shared = json.at("shared")};
-}
 
 Json DeclarationJson(const Declaration& declaration) {
   const auto group_json = [](const ConsumerGroup& group) {
@@ -254,36 +160,6 @@ Index::Stream StreamFrom(const Json& json) {
   return stream;
 }
 
-Status WriteRecord(const fs::path& folder, const Json& contents) {
-  const Json record{
-      {"format", kFormat}, {"checksum", ChecksumOfText(contents.dump())}, {"contents", contents}};
-  return SaveText(folder / kFileName, record.dump() + "\n").and_then([&] {
-    return SyncFolder(folder);
-  });
-}
-
-template <class Interpret>
-auto ReadRecord(const fs::path& folder, Interpret interpret)
-    -> Result<decltype(interpret(Json()))> {
-  const fs::path path = folder / kFileName;
-  std::ifstream file(path);
-  if (!file && errno == ENOENT) {
-    return Fail(Code::kUnavailable, "{} does not exist", Quoted(path.native()));
-  }
-  if (!file) return Fail(wire::FileError("open", path, errno));
-  try {
-    const Json record = Json::parse(file);
-    if (record.at("format") > kFormat) {
-      return Fail(Code::kDenied, "{} is from a later release", Quoted(path.native()));
-    }
-    const Json& contents = record.at("contents");
-    if (record.at("checksum") == ChecksumOfText(contents.dump())) return interpret(contents);
-    throw std::runtime_error("its checksum is wrong");
-  } catch (const std::exception& error) {
-    return Fail(Code::kDataLost, "{} is damaged: {}", Quoted(path.native()), Escaped(error.what()));
-  }
-}
-
 void CheckSound(const Manifest& manifest) {
   if (const Status valid = core::CheckDeclaration(manifest.declaration); !valid) {
     throw std::runtime_error(valid.error().message);
@@ -339,6 +215,11 @@ std::uint64_t Manifest::FilledBytes() const {
   return bytes;
 }
 
+bool Manifest::HasHoles(std::size_t array) const {
+  const auto& shape = declaration.arrays[array].shape;
+  return Filled(array).Elements() != geometry::Elements(shape);
+}
+
 Result<Manifest> Manifest::Read(const fs::path& step_folder) {
   return ReadRecord(step_folder, [](const Json& contents) {
     Manifest manifest{contents.at("fingerprint"), DeclarationFrom(contents.at("declaration")),
@@ -360,7 +241,7 @@ Status Manifest::Write(const fs::path& step_folder) const {
                                    {"findings", FindingsJson(findings)}});
 }
 
-fs::path Manifest::FileIn(const fs::path& step_folder) { return step_folder / kFileName; }
+fs::path Manifest::FileIn(const fs::path& step_folder) { return step_folder / kRecordFile; }
 
 std::string FileNameFor(const std::string& name) {
   constexpr std::size_t kLongest = 200;

@@ -80,6 +80,7 @@ struct Manifest {
   }
   [[nodiscard]] std::uint64_t FilledBytes(std::size_t array) const;
   [[nodiscard]] std::uint64_t FilledBytes() const;
+  [[nodiscard]] bool HasHoles(std::size_t array) const;
 
   // What it returns is a valid declaration, with boxes that lie inside their arrays.
   [[nodiscard]] static Result<Manifest> Read(const std::filesystem::path& step_folder);

@@ -7,7 +7,6 @@
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
-#include "protocol/declaration.h"
 
 namespace sluice::archive {
 namespace {
@@ -43,24 +42,29 @@ std::uint64_t DrawMark(std::uint64_t fingerprint) {
   return kLeast + HashOf(fingerprint) % kLeast;
 }
 
+bool IsMarkedUnsigned(const ArraySpec& spec) {
+  return std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
+    return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
+  });
+}
+
 Storage::Storage(const Manifest& manifest, std::size_t array)
-    : declared_(manifest.declaration.arrays[array].dtype), stored_(declared_) {
-  const ArraySpec& spec = manifest.declaration.arrays[array];
+    : Storage(manifest.declaration.arrays[array], manifest.HasHoles(array), manifest.mark) {
   // Mending must write the bytes that the checksums are of, and format 1 ignored that attribute.
-  is_unsigned_ =
-      !manifest.Filled(array).of_format_1 &&
-      std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
-        return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
-      });
+  if (manifest.Filled(array).of_format_1) is_unsigned_ = false;
+}
+
+Storage::Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark)
+    : declared_(spec.dtype), stored_(declared_), is_unsigned_(IsMarkedUnsigned(spec)) {
   // A declared fill value marks what is missing, unless it is zero, which may well be data.
   if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
     fill_ = spec.fill;
-  } else if (manifest.FilledBytes(array) != core::ArrayBytes(spec)) {
+  } else if (has_holes) {
     fill_ = WithType(declared_, [&]<class T>(T) {
       if constexpr (std::integral<T>) {
         stored_ = DTypeOf<Wide<T>>();
         marked_ = true;
-        return FillValue(MarkOf<T>(manifest.mark));
+        return FillValue(MarkOf<T>(mark));
       } else {
         return FillValue(T(std::numeric_limits<float>::quiet_NaN()));
       }
@@ -68,10 +72,10 @@ Storage::Storage(const Manifest& manifest, std::size_t array)
   }
 }
 
-void Storage::Prepare(ByteSpan chunk) const {
-  if (fill_.empty()) return void(std::memset(chunk.data(), 0, chunk.size()));
-  std::ranges::copy(fill_, chunk.begin());
-  for (std::size_t done = fill_.size(); done < chunk.size(); done *= 2) {
+void FillWith(ByteView element, ByteSpan chunk) {
+  if (element.empty()) return void(std::memset(chunk.data(), 0, chunk.size()));
+  std::ranges::copy(element, chunk.begin());
+  for (std::size_t done = element.size(); done < chunk.size(); done *= 2) {
     std::memcpy(&chunk[done], chunk.data(), std::min(done, chunk.size() - done));
   }
 }

@@ -16,8 +16,16 @@ namespace sluice::archive {
 // holds one step's mark, perhaps from an export, does not hold the next one's.
 [[nodiscard]] std::uint64_t DrawMark(std::uint64_t fingerprint);
 
+// By netCDF's attribute, whatever its type says.
+[[nodiscard]] bool IsMarkedUnsigned(const ArraySpec& spec);
+
+// With zeros, if there is no element.
+void FillWith(ByteView element, ByteSpan chunk);
+
 class Storage {
  public:
+  // `mark` is for the holes among 64-bit integers.
+  Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark);
   Storage(const Manifest& manifest, std::size_t array);
 
   [[nodiscard]] DType dtype() const { return stored_; }
@@ -25,7 +33,7 @@ class Storage {
   [[nodiscard]] const Bytes& fill() const { return fill_; }
 
   // A chunk is saved in three moves: Prepare it, get its elements into its start, and Encode it.
-  void Prepare(ByteSpan chunk) const;
+  void Prepare(ByteSpan chunk) const { FillWith(fill_, chunk); }
   // `put` says, when called, which elements are no holes. False if one of those equals the holes'
   // mark, which only 64-bit integers can.
   [[nodiscard]] bool Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const;
@@ -37,7 +45,7 @@ class Storage {
   DType stored_;
   Bytes fill_;
   bool marked_ = false;
-  bool is_unsigned_ = false;  // By netCDF's attribute, whatever its type says.
+  bool is_unsigned_ = false;
 };
 
 }  // namespace sluice::archive

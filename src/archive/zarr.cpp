@@ -5,8 +5,6 @@
 #include <cmath>
 #include <cstring>
 
-#include <nlohmann/json.hpp>
-
 #include "archive/chunks.h"
 #include "archive/files.h"
 #include "archive/with_type.h"
@@ -16,7 +14,6 @@ namespace sluice::archive {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::json;
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -46,35 +43,7 @@ Json SpellNonFinite(Json number) {
   return number > 0 ? "Infinity" : "-Infinity";
 }
 
-// In an attribute a text would stay one. Zarr's own writer leaves such numbers bare.
-std::string JsonText(const Json& json) {
-  std::vector<std::string> parts;
-  if (json.is_array()) {
-    std::ranges::transform(json, std::back_inserter(parts), JsonText);
-    return fmt::format("[{}]", fmt::join(parts, ", "));
-  }
-  if (json.is_object()) {
-    for (const auto& item : json.items()) {
-      parts.push_back(fmt::format("  {}: {}", JsonText(item.key()), JsonText(item.value())));
-    }
-    return fmt::format("{{\n{}\n}}", fmt::join(parts, ",\n"));
-  }
-  const Json spelt = SpellNonFinite(json);
-  if (json.is_number() && spelt.is_string()) return spelt;
-  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
-}
-
 bool IsNan(const Json& value) { return value.is_number_float() && std::isnan(value.get<double>()); }
-
-Json AttributesJson(std::span<const Attribute> attributes) {
-  Json all = Json::object();
-  for (const Attribute& attribute : attributes) {
-    const Json values =
-        attribute.is_text ? Json(attribute.texts) : NumbersJson(attribute.dtype, attribute.numbers);
-    all[attribute.name] = attribute.is_list ? values : values.at(0);
-  }
-  return all;
-}
 
 // As NumPy writes it: "<f4". Its kind is the first letter of its name.
 std::string TypeCode(DType dtype) {
@@ -93,54 +62,95 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
   attributes["missing_value"] = std::move(missing);
 }
 
-Status WriteNode(const fs::path& folder, const char* kind, Json description,
-                 const Json& attributes) {
+Status WriteNode(const fs::path& folder, const ZarrNode& node) {
   const auto save = [&](const char* name, const Json& json) {
     return SaveText(folder / name, JsonText(json) + "\n");
   };
-  description["zarr_format"] = 2;
   return launch::CreateFolders(folder)
-      .and_then([&] { return attributes.empty() ? Status() : save(".zattrs", attributes); })
-      .and_then([&] { return save(kind, description); })
+      .and_then(
+          [&] { return node.attributes.empty() ? Status() : save(".zattrs", node.attributes); })
+      .and_then([&] { return save(node.file, node.description); })
       .and_then([&] { return SyncFolder(folder); });
 }
 
 }  // namespace
 
-Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes) {
-  return WriteNode(folder, ".zgroup", Json::object(), AttributesJson(attributes));
+// In an attribute a text would stay one. Zarr's own writer leaves such numbers bare.
+std::string JsonText(const Json& json) {
+  std::vector<std::string> parts;
+  if (json.is_array()) {
+    std::ranges::transform(json, std::back_inserter(parts), JsonText);
+    return fmt::format("[{}]", fmt::join(parts, ", "));
+  }
+  if (json.is_object()) {
+    for (const auto& item : json.items()) {
+      parts.push_back(fmt::format("  {}: {}", JsonText(item.key()), JsonText(item.value())));
+    }
+    return fmt::format("{{\n{}\n}}", fmt::join(parts, ",\n"));
+  }
+  const Json spelt = SpellNonFinite(json);
+  if (json.is_number() && spelt.is_string()) return spelt;
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
 }
 
-Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
-  const ArraySpec& spec = manifest.declaration.arrays[array];
-  const fs::path folder = step_folder / FileNameFor(spec.name);
-  if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
-  const Storage storage(manifest, array);
-  Json attributes = AttributesJson(spec.attributes);
-  // These mask nothing, and would keep strict parsers from reading the others.
-  for (const char* mark : {"_FillValue", "missing_value"}) {
-    if (IsNan(attributes.value(mark, Json()))) attributes.erase(mark);
+Json AttributesJson(std::span<const Attribute> attributes) {
+  Json all = Json::object();
+  for (const Attribute& attribute : attributes) {
+    const Json values =
+        attribute.is_text ? Json(attribute.texts) : NumbersJson(attribute.dtype, attribute.numbers);
+    all[attribute.name] = attribute.is_list ? values : values.at(0);
   }
-  if (!spec.units.empty()) attributes["units"] = spec.units;
+  return all;
+}
+
+std::vector<std::string> DimensionsOf(const ArraySpec& spec) {
   std::vector<std::string> dims = spec.dims;
   while (dims.size() < spec.shape.size()) {
     dims.push_back(fmt::format("{}_dim_{}", spec.name, dims.size()));
   }
-  attributes["_ARRAY_DIMENSIONS"] = dims;
-  const Dims chunks = ChunkShapeOf(manifest, array);
-  Json description{{"shape", spec.shape},
+  return dims;
+}
+
+ZarrNode DescribeGroup(std::span<const Attribute> attributes) {
+  return {".zgroup", {{"zarr_format", 2}}, AttributesJson(attributes)};
+}
+
+ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks, const Json& compressor) {
+  Json attributes = AttributesJson(stored.attributes);
+  // These mask nothing, and would keep strict parsers from reading the others.
+  for (const char* mark : {"_FillValue", "missing_value"}) {
+    if (IsNan(attributes.value(mark, Json()))) attributes.erase(mark);
+  }
+  if (!stored.units.empty()) attributes["units"] = stored.units;
+  attributes["_ARRAY_DIMENSIONS"] = DimensionsOf(stored);
+  Json description{{"zarr_format", 2},
+                   {"shape", stored.shape},
                    {"chunks", std::vector(chunks.begin(), chunks.end())},
-                   {"dtype", TypeCode(storage.dtype())},
+                   {"dtype", TypeCode(stored.dtype)},
                    {"fill_value", nullptr},
                    {"order", "C"},
-                   {"compressor", nullptr},
+                   {"compressor", compressor},
                    {"filters", nullptr}};
-  if (!storage.fill().empty()) {
-    const Json fill = NumbersJson(storage.dtype(), storage.fill())[0];
+  if (!stored.fill.empty()) {
+    const Json fill = NumbersJson(stored.dtype, stored.fill)[0];
     description["fill_value"] = SpellNonFinite(fill);
     KeepFillAttribute(attributes, fill);
   }
-  return WriteNode(folder, ".zarray", std::move(description), attributes);
+  return {".zarray", std::move(description), std::move(attributes)};
+}
+
+Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes) {
+  return WriteNode(folder, DescribeGroup(attributes));
+}
+
+Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
+  ArraySpec stored = manifest.declaration.arrays[array];
+  const fs::path folder = step_folder / FileNameFor(stored.name);
+  if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
+  const Storage storage(manifest, array);
+  stored.dtype = storage.dtype();
+  stored.fill = storage.fill();
+  return WriteNode(folder, DescribeArray(stored, ChunkShapeOf(manifest, array), nullptr));
 }
 
 }  // namespace sluice::archive

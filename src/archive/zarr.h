@@ -1,12 +1,29 @@
-// The files that make an export a Zarr store, in version 2 of that format. An import reads none.
+// The files that make a folder a Zarr store, in version 2 of that format. Sluice reads none.
 #pragma once
 
 #include <filesystem>
 #include <span>
 
+#include "archive/record_json.h"
 #include "archive/records.h"
 
 namespace sluice::archive {
+
+// A group or an array.
+struct ZarrNode {
+  const char* file = nullptr;  // That has the description.
+  Json description;
+  Json attributes;
+};
+
+[[nodiscard]] ZarrNode DescribeGroup(std::span<const Attribute> attributes = {});
+// `stored` has the type and the fill value of the chunks.
+[[nodiscard]] ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks,
+                                     const Json& compressor);
+// A name for each axis, also if the array declares none.
+[[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
+[[nodiscard]] Json AttributesJson(std::span<const Attribute> attributes);
+[[nodiscard]] std::string JsonText(const Json& json);
 
 // Each creates the folder if need be, and syncs it.
 [[nodiscard]] Status WriteGroup(const std::filesystem::path& folder,
