@@ -17,7 +17,13 @@ class Recover {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    const auto before = client->GetStatus(connection_.Remaining());
+    const auto before = client->GetStatus(connection_.Remaining() / (accepts_loss_ ? 2 : 1));
+    // Voters whose ledgers differ give no status.
+    if (!before && before.error().code == Code::kUnavailable && accepts_loss_) {
+      return client->AcceptLoss(connection_.Remaining()).map([] {
+        fmt::print("The cluster goes on, without any node or folder that it waited for\n");
+      });
+    }
     if (!before) return Fail(before.error());
     if (before->has_quorum) {
       fmt::print("The cluster waits for nothing, so nothing was given up\n");

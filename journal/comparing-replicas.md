@@ -44,7 +44,7 @@ With one of three voters down, a tie went to the first hash in the log, and a da
 1. Each voter reads its copy on disk, which is a checksummed snapshot and the entries since, and applies the feed's newer entries. That undoes any damage since the snapshot. It takes memory for a second ledger meanwhile.
 2. If the snapshot has the damage too, they still differ, and wait for a third voter.
 3. A third that had to take a snapshot from one of them only repeats its word, so its vote says that it is a copy, and counts for nothing.
-4. Then only an operator knows which host's memory failed. Once that node is stopped and declared dead, the other's state stands.
+4. Then only an operator knows which host's memory failed. Once that node is stopped, `sluice recover --accept-loss` lets the other's state stand.
 
 | Option | Why not |
 |---|---|
@@ -52,7 +52,8 @@ With one of three voters down, a tie went to the first hash in the log, and a da
 | Hand out no snapshot during a tie | The third could then never get its vote back |
 | End the tie by restarting the node that is trusted | A restart may take the other's snapshot |
 
-A further fault during step 3 can still hand the tie to the damaged state. That is [an open bug](bugs/fault_during_tie_spreads_damage.md).
+A death was first taken for the operator's word, and a restart forgot steps 2 and 3. [Both let the damaged state win](bugs/fault_during_tie_spreads_damage.md), and are fixed.
+A snapshot can still [replace the sound state](bugs/sound_ledger_replaced_during_tie.md) while all wait.
 
 ## Why wrong answers from bad memory cannot be ended
 

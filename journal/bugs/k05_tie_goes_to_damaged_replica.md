@@ -13,4 +13,4 @@ My first version let an outvoted replica vote as a witness until it had reloaded
 **Tests.** The first three of `Tie`, in six placements each.
 
 **What is left.** A damaged replica answers until the next comparison. That [cannot be ended](../comparing-replicas.md#why-wrong-answers-from-bad-memory-cannot-be-ended), and is one of the manual's limits.
-[A further fault during a tie](fault_during_tie_spreads_damage.md) is open.
+[A further fault during a tie](fault_during_tie_spreads_damage.md) was fixed later.

@@ -10,6 +10,7 @@
 #include "launch/machine.h"
 #include "launch/mounts.h"
 #include "node/replication/disk_copy.h"
+#include "node/replication/standing_note.h"
 #include "wire/cluster_file.h"
 #include "wire/settings_file.h"
 
@@ -424,7 +425,8 @@ void NodeFolder::RemoveLedger() const {
     for (const fs::path& file : EntriesStartingWith(ledger_folder(), prefix))
       ::unlink(file.c_str());
   }
-  for (const char* name : {node::DiskCopy::kName, node::DiskCopy::kNoteName}) {
+  for (const char* name :
+       {node::DiskCopy::kName, node::DiskCopy::kNoteName, node::StandingNote::kName}) {
     ::unlink((ledger_folder() / name).c_str());
   }
   ::rmdir(ledger_folder().c_str());

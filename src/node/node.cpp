@@ -64,6 +64,7 @@ class StagingNode final : public Node {
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
         disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config),
                    config.log_slack_bytes),
+        standing_note_(self_.loop, *io_.disk, *io_.disk_loop, OwnerOf(config)),
         replica_(self_, ledger_, peers_, feed_, impasse_,
                  {std::bind_front(&StagingNode::OnApplied, this), [this] { OnJumped(); },
                   [this] {
@@ -92,6 +93,7 @@ class StagingNode final : public Node {
     if (config.some_flash_is_missing)
       missing_flash_.emplace(self_, state(), *store_, proposer_, keeper_);
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
+    if (Status loaded = replica_checker_.Load(); !loaded) return loaded;
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
@@ -147,9 +149,9 @@ class StagingNode final : public Node {
     if (leader_) leader_->FlushSoon();
   }
 
-  // Until the member is open, the snapshot is from this node's own log.
+  // Also to the snapshot in this node's own log, which may be a copy that it had yet to note.
   void OnJumped() {
-    if (member_) replica_checker_.OnCopied();
+    replica_checker_.OnCopied();
     OnRestored();
   }
 
@@ -181,9 +183,11 @@ class StagingNode final : public Node {
       FollowLeadership();
     } else if constexpr (std::is_same_v<Message, wire::Seek>) {
       enrolment_->Receive(from, std::move(message));
-    } else if constexpr (std::is_same_v<Message, wire::Stalled> ||
-                         std::is_same_v<Message, wire::Consent>) {
+    } else if constexpr (std::is_same_v<Message, wire::Stalled>) {
       impasse_.Receive(std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Consent>) {
+      impasse_.Receive(message);
+      replica_checker_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
       peers_.Overhear(message.node, message.control);
     } else if constexpr (std::is_same_v<Message, wire::Reload>) {
@@ -435,17 +439,14 @@ class StagingNode final : public Node {
   Peers peers_;
   Impasse impasse_{self_, state(), peers_};
   DiskCopy disk_copy_;
+  StandingNote standing_note_;
   Replica replica_;
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
-  ReplicaChecker replica_checker_{self_,
-                                  ledger_,
-                                  peers_,
-                                  feed_,
-                                  proposer_,
-                                  disk_copy_,
-                                  std::bind_front(&StagingNode::OnReloaded, this)};
+  ReplicaChecker replica_checker_{
+      self_,     ledger_,    peers_,         feed_,
+      proposer_, disk_copy_, standing_note_, std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
   std::optional<MissingFlash> missing_flash_;

@@ -193,6 +193,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   void Serve(std::uint64_t id, wire::AcceptLoss loss, Instant deadline) {
+    parts_.replica_checker.PassOnConsent();
     Start(id, parts_.surveyor.Serve(deadline, std::move(loss.nodes)));
   }
 

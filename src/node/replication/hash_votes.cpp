@@ -6,22 +6,38 @@
 
 namespace sluice::node {
 
+bool IsWitness(const core::StateHash& vote) {
+  return vote.hash != kNoHash && vote.standing != core::StateHash::Standing::kCopied;
+}
+
+namespace {
+
+// For each hash that a vote stands up for.
+std::map<std::uint64_t, std::size_t> CountWitnesses(std::span<const core::StateHash> votes) {
+  std::map<std::uint64_t, std::size_t> witnesses;
+  for (const core::StateHash& vote : votes) {
+    if (vote.hash != kNoHash) witnesses[vote.hash] += IsWitness(vote) ? 1 : 0;
+  }
+  return witnesses;
+}
+
+}  // namespace
+
+bool HashesDiffer(std::span<const core::StateHash> votes) {
+  return CountWitnesses(votes).size() > 1;
+}
+
 HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over) {
-  using Standing = core::StateHash::Standing;
   if (votes.empty() || votes.size() <= votes.back().voters / 2) return {};
   const std::size_t voters = votes.back().voters;
-  const auto with = [&](Standing standing) -> std::size_t {
-    return std::ranges::count(votes, standing, &core::StateHash::standing);
-  };
-  const bool only_copies = with(Standing::kCopied) == votes.size();
-  std::map<std::uint64_t, std::size_t> witnesses;  // By hash.
-  for (const core::StateHash& vote : votes) {
-    if (only_copies || vote.standing != Standing::kCopied) ++witnesses[vote.hash];
-  }
+  const auto witnesses = CountWitnesses(votes);
+  if (witnesses.empty()) return {.tied = true};
   const auto [hash, most] = *std::ranges::max_element(
       witnesses, {}, &std::pair<const std::uint64_t, std::size_t>::second);
-  if (std::ranges::count(std::views::values(witnesses), most) > 1 ||
-      (most == 1 && with(Standing::kDisputed) > 0)) {
+  const bool contested =
+      witnesses.size() > 1 || std::ranges::count(votes, core::StateHash::Standing::kDisputed,
+                                                 &core::StateHash::standing) > 0;
+  if (std::ranges::count(std::views::values(witnesses), most) > 1 || (contested && most < 2)) {
     return {.tied = true};
   }
   if (most > voters / 2 || over || votes.size() >= voters) return {hash};

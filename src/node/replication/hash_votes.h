@@ -8,6 +8,12 @@
 
 namespace sluice::node {
 
+// In a vote that stands up for no state.
+inline constexpr std::uint64_t kNoHash = 0;
+
+[[nodiscard]] bool IsWitness(const core::StateHash& vote);
+[[nodiscard]] bool HashesDiffer(std::span<const core::StateHash> votes);
+
 struct HashVerdict {
   std::optional<std::uint64_t> right_hash;
   // Most voters have voted, and nothing shows which of their states is right.
@@ -16,7 +22,7 @@ struct HashVerdict {
 
 // A replica that was copied from another only repeats that one's word, so it is no witness. The
 // state with most witnesses is right: at once if those are most voters, and otherwise when most
-// have voted and the vote is `over`. One witness is too few while another that runs has differed.
+// have voted and the vote is `over`. It takes two witnesses if any vote differs, or is disputed.
 [[nodiscard]] HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over);
 
 }  // namespace sluice::node

@@ -22,14 +22,22 @@ Duration PeriodOf(const core::Overview& state) {
 
 ReplicaChecker::ReplicaChecker(const Self& self, core::Ledger& ledger, Peers& peers,
                                const Feed& feed, Proposer& proposer, DiskCopy& disk_copy,
-                               std::function<void(bool)> on_reloaded)
+                               StandingNote& note, std::function<void(bool)> on_reloaded)
     : self_(self),
       ledger_(ledger),
       peers_(peers),
       feed_(feed),
       proposer_(proposer),
       disk_copy_(disk_copy),
+      note_(note),
       on_reloaded_(std::move(on_reloaded)) {}
+
+Status ReplicaChecker::Load() {
+  return note_.Load().map([this](const StandingNote::Facts& noted) {
+    standing_ = noted;
+    if (!standing_.parties.empty()) tie_.emplace();
+  });
+}
 
 // If the other is the odd one, it goes on differing until it has reloaded. That must not keep this
 // replica from answering, hence the pace.
@@ -78,24 +86,25 @@ void ReplicaChecker::OnApplied(const core::Applied& applied) {
   round_ = {ledger_.state().index, *applied.hash};
   unchecked_ = false;
   if (voters_ == 0) return;
-  proposer_.Propose(
-      core::StateHash{self_.id(), round_->index, round_->own_hash, voters_, OwnStanding()});
+  proposer_.Propose(VoteIn(*round_));
 }
 
 void ReplicaChecker::OnCopied() {
-  copied_ = true;
+  if (ledger_.state().index == consensus::kGenesisIndex) return;  // Every replica begins so.
+  standing_.copied = true;
+  note_.Keep(standing_);
   if (tie_) doubted_at_ = ledger_.state().index;  // It may have jumped over the verdict.
 }
 
-// Stopping a node is how an operator says which side of a tie to give up.
-core::StateHash::Standing ReplicaChecker::OwnStanding() const {
+// A copy that knows of a dispute keeps it open, but takes no side. Once an operator has given up a
+// party, it yields to the witness that is left, since it may be a copy of that party.
+core::StateHash ReplicaChecker::VoteIn(const Round& round) const {
   using Standing = core::StateHash::Standing;
-  const std::vector<core::Node>& nodes = ledger_.state().nodes;
-  const auto runs = [&](NodeId id) {
-    return id < nodes.size() && !nodes[id].dead && !nodes[id].removed;
-  };
-  if (copied_) return Standing::kCopied;
-  return tie_ && std::ranges::any_of(tie_->rivals, runs) ? Standing::kDisputed : Standing::kOwn;
+  const bool disputed = !standing_.parties.empty();
+  const bool yields = disputed || reloading() || (tie_ && tie_->waived && tie_->has_witness);
+  const Standing undisputed = standing_.copied ? Standing::kCopied : Standing::kOwn;
+  return {self_.id(), round.index, standing_.copied && yields ? kNoHash : round.own_hash, voters_,
+          disputed ? Standing::kDisputed : undisputed};
 }
 
 void ReplicaChecker::Count(const core::StateHash& vote) {
@@ -115,8 +124,9 @@ void ReplicaChecker::Judge(bool over) {
   if (doubted_at_ < round_->index) doubted_at_.reset();
   tie_.reset();
   sources_.clear();
-  copied_ = right_hash != round_->own_hash;
-  if (copied_) {
+  standing_ = {.copied = right_hash != round_->own_hash};
+  note_.Keep(standing_);
+  if (standing_.copied) {
     spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
                   round_->index);
     for (const core::StateHash& vote : round_->votes) {
@@ -128,11 +138,13 @@ void ReplicaChecker::Judge(bool over) {
 
 void ReplicaChecker::NoteTie() {
   const bool known = tie_.has_value();
-  if (!known) tie_.emplace();
-  for (const core::StateHash& vote : round_->votes) {
-    if (vote.standing == core::StateHash::Standing::kCopied) continue;
-    tie_->parties.insert(vote.node);
-    if (vote.hash != round_->own_hash) tie_->rivals.insert(vote.node);
+  if (!known) tie_ = Tie{.since = round_->index};
+  tie_->has_witness = std::ranges::any_of(round_->votes, IsWitness);
+  if (HashesDiffer(round_->votes)) {
+    for (const core::StateHash& vote : round_->votes) {
+      if (vote.hash != kNoHash) standing_.parties.insert(vote.node);
+    }
+    note_.Keep(standing_);
   }
   if (!known) spdlog::error("{}", Awaiting());
 }
@@ -140,9 +152,38 @@ void ReplicaChecker::NoteTie() {
 std::string ReplicaChecker::Awaiting() const {
   if (!tie_) return fmt::format("node {} is reloading its ledger", self_.id());
   return fmt::format(
-      "the ledgers of nodes {} differ, and nothing shows yet which is right; start the voters that "
-      "are down, and if that does not settle it, stop the node whose memory has failed",
-      fmt::join(tie_->parties, ", "));
+      "the ledgers of {} differ, and nothing shows yet which is right; start the voters that are "
+      "down. If that does not settle it, stop the node whose memory has failed, and no other, and "
+      "run `sluice recover --accept-loss`{}",
+      standing_.parties.empty() ? "the voters"
+                                : fmt::format("nodes {}", fmt::join(standing_.parties, ", ")),
+      tie_->has_witness
+          ? ""
+          : ". The voters that run have only copies, which may be of the damaged ledger");
+}
+
+// This consent names no node, so that it and the consent to a salvage cannot pass for each other.
+void ReplicaChecker::PassOnConsent() const {
+  const core::State& state = ledger_.state();
+  const auto runs = [&](NodeId id) {
+    return id < state.nodes.size() && !state.nodes[id].dead && !state.nodes[id].removed;
+  };
+  if (std::ranges::all_of(standing_.parties, runs)) return;
+  for (const core::Node& node : state.nodes) {
+    if (!runs(node.info.id)) continue;
+    peers_.Send(node.info.id, wire::Consent{node.info.incarnation, state.index, {}});
+  }
+}
+
+// The tie itself lasts until the voters that are left have come to a verdict.
+void ReplicaChecker::Receive(const wire::Consent& consent) {
+  if (!tie_ || !consent.nodes.empty() || consent.incarnation != self_.info.incarnation ||
+      consent.as_of < tie_->since) {
+    return;
+  }
+  tie_->waived = true;
+  standing_.parties.clear();
+  note_.Keep(standing_);
 }
 
 // The copy may be too far behind the feed, and is then read again once it has caught up.
@@ -158,13 +199,14 @@ void ReplicaChecker::OnReread(const Result<std::shared_ptr<const core::Ledger>>&
 
 void ReplicaChecker::Tick(bool leads, std::size_t voters) {
   voters_ = voters;
+  note_.Keep(standing_);
   const Instant now = self_.loop.Now();
   const core::Overview& state = ledger_.state();
   if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
   if (reloading() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
   }
-  if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !copied_ &&
+  if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !standing_.copied &&
       replays_.Due(now, PeriodOf(state))) {
     tie_->replay = Tie::Replay::kUnderWay;
     disk_copy_.Reread(lifetime_.Guard(std::bind_front(&ReplicaChecker::OnReread, this)));
@@ -206,7 +248,8 @@ void ReplicaChecker::EndReload(bool gone_back) {
   if (gone_back) {
     doubted_at_.reset();
     tie_.reset();
-    copied_ = true;
+    standing_ = {.copied = true};
+    note_.Keep(standing_);
   }
   unchecked_ = true;
   on_reloaded_(gone_back);

@@ -7,6 +7,7 @@
 //
 // On a tie nobody answers. Each voter replays its copy on disk, whose checksums make it a record of
 // what the replica should be. If they still differ, they wait for another voter: see hash_votes.h.
+// Only two witnesses or an operator end a tie. Silence does not, and restarts forget nothing of it.
 //
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
@@ -24,6 +25,7 @@
 #include "core/ledger.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/proposer.h"
+#include "node/replication/standing_note.h"
 
 namespace sluice::node {
 
@@ -31,8 +33,11 @@ class ReplicaChecker {
  public:
   // `on_reloaded` is told whether the replica has given up its history.
   ReplicaChecker(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-                 Proposer& proposer, DiskCopy& disk_copy,
+                 Proposer& proposer, DiskCopy& disk_copy, StandingNote& note,
                  std::function<void(bool gone_back)> on_reloaded);
+
+  // Before the replica takes any snapshot but that of its copy on disk.
+  [[nodiscard]] Status Load();
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
   [[nodiscard]] bool differs() const {
@@ -48,12 +53,15 @@ class ReplicaChecker {
   void Compare(LogIndex index, std::uint64_t outcomes_hash);
   void Hear(const wire::Pulse& pulse);
   void OnApplied(const core::Applied& applied);
-  // The replica has jumped to another's snapshot.
+  // The replica has jumped to a snapshot that is, or may be, another's.
   void OnCopied();
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
   void Receive(NodeId from, wire::Reload request);
   void Receive(const wire::Reloaded& reply);
+  // An operator gives up the parties to a tie that are dead. Tells the other nodes, if any is.
+  void PassOnConsent() const;
+  void Receive(const wire::Consent& consent);
 
  private:
   struct Round {
@@ -64,8 +72,9 @@ class ReplicaChecker {
 
   struct Tie {
     enum class Replay : std::uint8_t { kDue, kUnderWay, kDone };
-    std::set<NodeId> parties;  // The voters whose own states have differed,
-    std::set<NodeId> rivals;   // and those among them that had another than this one.
+    LogIndex since = 0;
+    bool has_witness = true;  // Unless the last round had none.
+    bool waived = false;      // By an operator.
     Replay replay = Replay::kDue;
   };
 
@@ -75,7 +84,7 @@ class ReplicaChecker {
   void Count(const core::StateHash& vote);
   void Judge(bool over);
   void NoteTie();
-  [[nodiscard]] core::StateHash::Standing OwnStanding() const;
+  [[nodiscard]] core::StateHash VoteIn(const Round& round) const;
   void OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy);
   // Takes the snapshot, and applies the feed's newer entries to it. False if it cannot.
   bool ReloadFrom(LogIndex index, ByteView snapshot);
@@ -86,13 +95,14 @@ class ReplicaChecker {
   const Feed& feed_;
   Proposer& proposer_;
   DiskCopy& disk_copy_;
+  StandingNote& note_;
   std::function<void(bool)> on_reloaded_;
 
   std::optional<Round> round_;
   std::optional<LogIndex> doubted_at_;  // Until a round at a later entry has ended.
   bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::optional<Tie> tie_;
-  bool copied_ = false;  // From another replica since the last verdict, or about to be.
+  StandingNote::Facts standing_;  // Since the last verdict.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
   std::optional<wire::Reloaded> early_;       // Until the replica has come as far.

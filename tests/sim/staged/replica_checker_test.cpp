@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/periods.h"
+#include "node/replication/hash_votes.h"
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -78,8 +79,34 @@ class Tie : public testing::TestWithParam<NodeId> {
     EXPECT_FALSE(users_.world.RunUntil([&] { return Answers(sound_) || Answers(odd_); }, 10s));
     EXPECT_FALSE(Damaged(sound_));
   }
-  bool AnswersFromDamageWithin(Duration duration) {
-    return users_.world.RunUntil([&] { return Damaged(odd_) && Answers(odd_); }, duration);
+  // The third returns with nothing, and takes the state of one of the two.
+  void TieAndCopy() {
+    DamageTheCopyToo();
+    Compare();
+    third_.disk = users_.cluster.BlankDisk();
+    users_.cluster.Start(third_);
+    ExpectNoAnswers();
+  }
+  void Restart(Machine& machine) {
+    users_.cluster.Kill(machine);
+    users_.cluster.Start(machine);
+  }
+  void RebootEveryHost() {
+    for (Machine& machine : users_.cluster.machines()) users_.cluster.CutPower(machine);
+    for (Machine& machine : users_.cluster.machines()) users_.cluster.Start(machine);
+  }
+  void ExpectNoAnswersFrom(const std::vector<const Machine*>& machines) {
+    const auto answers = [](const Machine* machine) { return Answers(*machine); };
+    EXPECT_FALSE(
+        users_.world.RunUntil([&] { return std::ranges::any_of(machines, answers); }, 20s));
+  }
+  void ExpectTheOperatorToSettleIt() {
+    users_.cluster.Kill(odd_);
+    ExpectNoAnswersFrom({&sound_, &third_});
+    user_->AcceptLoss();
+    ExpectMended({&sound_, &third_});
+    users_.cluster.Start(odd_);
+    ExpectMended({&odd_, &sound_, &third_});
   }
   void ExpectMended(const std::vector<const Machine*>& machines) {
     users_.Pass(15s);
@@ -116,39 +143,89 @@ TEST_P(Tie, WaitsForTheThirdIfTheCopyIsDamagedToo) {
 }
 
 TEST_P(Tie, IsNotSettledByAThirdThatCopiesOneOfThem) {
-  DamageTheCopyToo();
-  Compare();
-  third_.disk = users_.cluster.BlankDisk();
-  users_.cluster.Start(third_);
-  ExpectNoAnswers();
+  TieAndCopy();
   sound_.process->Pause();
   EXPECT_FALSE(users_.world.RunUntil([&] { return Answers(odd_) || Answers(third_); }, 4s));
   sound_.process->Resume();
   ExpectNoAnswers();
-  users_.cluster.Kill(odd_);
-  ExpectMended({&sound_, &third_});
+  ExpectTheOperatorToSettleIt();
 }
 
-// Two open bugs, which share the name fault_during_tie_spreads_damage. Each is skipped if it shows.
 TEST_P(Tie, IsNotSettledByTheSilenceOfTheSoundNode) {
-  DamageTheCopyToo();
-  Compare();
-  third_.disk = users_.cluster.BlankDisk();
-  users_.cluster.Start(third_);
-  ExpectNoAnswers();
+  TieAndCopy();
   sound_.process->Pause();
-  if (AnswersFromDamageWithin(20s)) GTEST_SKIP() << "open bug: the damaged state was taken";
+  ExpectNoAnswersFrom({&odd_, &third_});
+  sound_.process->Resume();
+  ExpectNoAnswers();
+  ExpectTheOperatorToSettleIt();
 }
 
 TEST_P(Tie, IsNotSettledByARestartOfTheThirdThatCopied) {
+  TieAndCopy();
+  Restart(third_);
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  ExpectTheOperatorToSettleIt();
+}
+
+TEST_P(Tie, IsNotSettledByARestartOfTheThirdAsSoonAsItHasCopied) {
   DamageTheCopyToo();
   Compare();
   third_.disk = users_.cluster.BlankDisk();
   users_.cluster.Start(third_);
+  ASSERT_TRUE(users_.world.RunUntil([&] { return StateOf(third_).index != 0; }, 10s));
+  Restart(third_);
   ExpectNoAnswers();
-  users_.cluster.Kill(third_);
-  users_.cluster.Start(third_);
-  if (AnswersFromDamageWithin(20s)) GTEST_SKIP() << "open bug: the damaged state was taken";
+  ExpectTheOperatorToSettleIt();
+}
+
+TEST_P(Tie, IsNotForgottenWhenTheOthersRestartWithoutTheSoundNode) {
+  TieAndCopy();
+  users_.cluster.Kill(sound_);
+  Restart(odd_);
+  Restart(third_);
+  ExpectNoAnswersFrom({&odd_, &third_});
+}
+
+TEST_P(Tie, IsNotSettledWhileTheSoundNodeIsDown) {
+  TieAndCopy();
+  users_.cluster.Kill(sound_);
+  ExpectNoAnswersFrom({&odd_, &third_});
+  users_.cluster.Start(sound_);
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  ExpectTheOperatorToSettleIt();
+}
+
+TEST_P(Tie, IsNotSettledByARebootOfEveryHost) {
+  TieAndCopy();
+  RebootEveryHost();
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  const auto status = user_->Wait(user_->Start(5s, &client::Session::GetStatus));
+  EXPECT_TRUE(test::FailsWith(status, Code::kUnavailable, "may be of the damaged ledger"));
+}
+
+// The open bug sound_ledger_replaced_during_tie. It is skipped where that shows.
+TEST_P(Tie, LeavesTheSoundStateToChooseAfterAReboot) {
+  TieAndCopy();
+  RebootEveryHost();
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  if (Damaged(sound_)) GTEST_SKIP() << "open bug: the sound state was replaced";
+  ExpectTheOperatorToSettleIt();
+}
+
+TEST_P(Tie, IsNotSettledByConsentWhileEveryPartyRuns) {
+  TieAndCopy();
+  EXPECT_TRUE(test::FailsWith(user_->Wait(user_->Start(5s, &client::Session::AcceptLoss)),
+                              Code::kUnavailable, "stop the node whose memory has failed"));
+  sound_.process->Pause();
+  ExpectNoAnswersFrom({&odd_, &third_});
+}
+
+TEST(HashVotes, OneWitnessDoesNotOutvoteACopyOfAnotherState) {
+  using Standing = core::StateHash::Standing;
+  std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kOwn}, {1, 1, 8, 3, Standing::kCopied}};
+  EXPECT_TRUE(node::JudgeHashes(votes, true).tied);
+  votes[1].hash = 7;
+  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 7);
 }
 
 TEST(ReplicaChecker, AnIdleClusterStopsComparing) {
