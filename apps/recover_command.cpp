@@ -17,8 +17,9 @@ class Recover {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    const auto before = client->GetStatus(connection_.Remaining() / (accepts_loss_ ? 2 : 1));
-    // Voters whose ledgers differ give no status.
+    // Voters whose ledgers differ give no status, however long it waits.
+    const Timeout all = connection_.Remaining();
+    const auto before = client->GetStatus(accepts_loss_ ? std::min<Timeout>(all / 2, 5s) : all);
     if (!before && before.error().code == Code::kUnavailable && accepts_loss_) {
       return client->AcceptLoss(connection_.Remaining()).map([] {
         fmt::print("The cluster goes on, without any node or folder that it waited for\n");

@@ -53,7 +53,7 @@ With one of three voters down, a tie went to the first hash in the log, and a da
 | End the tie by restarting the node that is trusted | A restart may take the other's snapshot |
 
 A death was first taken for the operator's word, and a restart forgot steps 2 and 3. [Both let the damaged state win](bugs/fault_during_tie_spreads_damage.md), and are fixed.
-A snapshot can still [replace the sound state](bugs/sound_ledger_replaced_during_tie.md) while all wait.
+So is a snapshot that [replaced the sound state](bugs/sound_ledger_replaced_during_tie.md) while all waited.
 
 ## Why wrong answers from bad memory cannot be ended
 

@@ -50,7 +50,6 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [spreading/2-table-in-groups.patch](spreading/2-table-in-groups.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
 | [spreading/3-excerpts.patch](spreading/3-excerpts.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
 | [spreading/4-placement-as-a-cycle.patch](spreading/4-placement-as-a-cycle.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
-| [ties-end-by-witnesses.patch](ties-end-by-witnesses.patch) | `f6f0e55` | [fault_during_tie_spreads_damage](../bugs/fault_during_tie_spreads_damage.md) |
 | [wider-log-windows.patch](wider-log-windows.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |
 | [windows.patch](windows.patch) | `20e9818` | [windows](../windows.md) |
 | [../trials/tracing.patch](../trials/tracing.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |

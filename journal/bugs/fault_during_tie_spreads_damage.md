@@ -1,6 +1,6 @@
 # fault_during_tie_spreads_damage
 
-**Fixed.** A [narrower bug](sound_ledger_replaced_during_tie.md) is left.
+**Fixed.** So is [a third case](sound_ledger_replaced_during_tie.md), which the fix showed.
 
 **Found by** the model that wrote [the rule for ties](../comparing-replicas.md#ties), and shown by another, in the simulator only.
 
@@ -37,5 +37,5 @@ None of these was built.
 
 **What is left.** A note that cannot be written is tried again every 100 ms. A node that restarts before one succeeds has forgotten the dispute, and if a copy of the ledger did get written meanwhile, that it was a copy. No test shows this.
 
-**Tests.** `Tie.IsNotSettled*` and `Tie.IsNotForgotten*`, in six placements each, and `HashVotes`. `IsNotSettledByAThirdThatCopiesOneOfThem` took the death of the damaged node to settle the tie. It now asks that
+**Tests.** `Tie.IsNotSettled*` and `Tie.IsNotForgotten*`, in six placements each, and `HashVotes`. `test_ties.py` runs the operator's command on real nodes. `IsNotSettledByAThirdThatCopiesOneOfThem` took the death of the damaged node to settle the tie. It now asks that
 nobody answers until the operator has spoken.

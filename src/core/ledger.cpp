@@ -10,6 +10,7 @@
 #include "core/admission/quotas.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
+#include "core/membership/disputes.h"
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
@@ -238,6 +239,7 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
           applied.hash = 0;
           return {};
         } else if constexpr (std::is_same_v<Kind, StateHash>) {
+          NoteVote(state_, kind);
           applied.hashes.push_back(kind);
           return {};
         } else if constexpr (std::is_same_v<Kind, StreamCommand>) {
@@ -304,6 +306,15 @@ Outcome Ledger::Execute(StreamCommand& command) {
 void Ledger::Salvage(const NewEra& era) {
   EndMigration();
   core::Salvage(state_, era);
+}
+
+bool Ledger::SkipTo(ByteView snapshot) {
+  Ledger later;
+  if (state_.disputed_since == 0 || !later.Replace(snapshot) || !MaySkipTo(state_, later.state())) {
+    return false;
+  }
+  core::SkipTo(state_, later.state());
+  return true;
 }
 
 Bytes Ledger::Snapshot() const {

@@ -69,6 +69,8 @@ class Ledger {
   [[nodiscard]] Result<bool> Restore(ByteView snapshot);
   // Takes it, wherever it stands.
   [[nodiscard]] Status Replace(ByteView snapshot);
+  // Whether it has come as far as the snapshot without taking it. See membership/disputes.h.
+  [[nodiscard]] bool SkipTo(ByteView snapshot);
   // See salvage.h.
   void Salvage(const NewEra& era);
 

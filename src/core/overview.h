@@ -52,6 +52,7 @@ struct Overview {
   LogIndex on_disk = 0;        // The last that is known to have.
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
   std::vector<Reign> reigns;   // The last few, oldest first.
+  LogIndex disputed_since = 0;  // 0 unless replicas differ. See membership/disputes.h.
   // See membership/missing_disks.h for these two.
   GivenUpFoundings given_up;
   std::optional<KeptFiles> kept_files;  // Until `sluice forget`.

@@ -65,6 +65,7 @@ struct Tags<core::State> {
     field(121, state.kept_files);
     field(180, state.quotas);
     field(181, state.quotas_changed_at);
+    field(280, state.disputed_since);
   }
 };
 

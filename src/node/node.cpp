@@ -66,7 +66,9 @@ class StagingNode final : public Node {
                    config.log_slack_bytes),
         standing_note_(self_.loop, *io_.disk, *io_.disk_loop, OwnerOf(config)),
         replica_(self_, ledger_, peers_, feed_, impasse_,
-                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnJumped(); },
+                 {std::bind_front(&StagingNode::OnApplied, this),
+                  [this] { return replica_checker_.is_copy(); },
+                  std::bind_front(&StagingNode::OnJumped, this),
                   [this] {
                     return consensus::Disk{self_.info.disk, disk_copy_.disk().pledged};
                   },
@@ -150,8 +152,8 @@ class StagingNode final : public Node {
   }
 
   // Also to the snapshot in this node's own log, which may be a copy that it had yet to note.
-  void OnJumped() {
-    replica_checker_.OnCopied();
+  void OnJumped(Replica::Jump jump) {
+    jump == Replica::Jump::kCopied ? replica_checker_.OnCopied() : replica_checker_.OnSkipped();
     OnRestored();
   }
 

@@ -46,13 +46,19 @@ struct StateHash {
   enum class Standing : std::uint8_t {
     kOwn,       // It has applied every entry itself, since the replicas last agreed.
     kCopied,    // It has taken another's snapshot since then.
-    kDisputed,  // Its own, but in a tie with that of a node which is not dead.
+    kDisputed,  // It has seen them tie since then.
+    kSkipped,   // Its own, but without some entries of a dispute that an operator has ended.
   };
   NodeId node = kNoNode;
   LogIndex index = 0;
   std::uint64_t hash = 0;
   std::uint64_t voters = 0;
   Standing standing = Standing::kOwn;
+};
+
+// See core/membership/disputes.h.
+struct EndDispute {
+  LogIndex settled_at = 0;  // The entry with which the votes came to a verdict.
 };
 
 // From an operator. A quota with no cap removes the one that there was.
@@ -65,7 +71,7 @@ struct SetQuota {
 using Command =
     std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
-                 CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota>;
+                 CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota, EndDispute>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

@@ -235,12 +235,24 @@ class ControlPort::Connection final : public io::Receiver {
     const auto [entry, added] = open_.try_emplace(id, Call{std::move(room), std::move(answer)});
     if (!added) return;
     ++port_.calls_;
-    entry->second.answer.Start([this, id](wire::Reply::What what) {
-      if (parts_.replica_checker.differs())
-        what = Error{Code::kUnavailable, parts_.replica_checker.Awaiting()};
+    entry->second.answer.Start([this, id, began = parts_.self.loop.Now()](wire::Reply::What what) {
+      if (parts_.replica_checker.differs() || parts_.replica_checker.DisputedSince(began))
+        what = Withheld(what);
       Reply(id, std::move(what));
       End(id);
     });
+  }
+
+  // In place of what a replica that may be damaged has answered. An operator must still learn which
+  // nodes a salvage waits for, since no tie ends before that.
+  [[nodiscard]] wire::Reply::What Withheld(const wire::Reply::What& what) const {
+    const std::string why = parts_.replica_checker.Awaiting();
+    const auto* const status = std::get_if<ClusterStatus>(&what);
+    if (status == nullptr || status->missing_nodes.empty()) return Error{Code::kUnavailable, why};
+    ClusterStatus bare;
+    bare.missing_nodes = status->missing_nodes;
+    bare.awaiting = fmt::format("{}. Also, {}", status->awaiting, why);
+    return bare;
   }
 
   void End(std::uint64_t id) { port_.calls_ -= open_.erase(id); }

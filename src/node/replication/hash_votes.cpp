@@ -12,10 +12,18 @@ bool IsWitness(const core::StateHash& vote) {
 
 namespace {
 
-// For each hash that a vote stands up for.
+bool HasSkipped(const core::StateHash& vote) {
+  return vote.standing == core::StateHash::Standing::kSkipped;
+}
+
+// For each hash that a vote stands up for. States that have skipped entries differ from all others,
+// however sound. So only the first of them stands, and only if no whole one does.
 std::map<std::uint64_t, std::size_t> CountWitnesses(std::span<const core::StateHash> votes) {
+  bool one_stands = std::ranges::any_of(
+      votes, [](const core::StateHash& vote) { return IsWitness(vote) && !HasSkipped(vote); });
   std::map<std::uint64_t, std::size_t> witnesses;
   for (const core::StateHash& vote : votes) {
+    if (HasSkipped(vote) && std::exchange(one_stands, true)) continue;
     if (vote.hash != kNoHash) witnesses[vote.hash] += IsWitness(vote) ? 1 : 0;
   }
   return witnesses;

@@ -62,6 +62,10 @@ void Replica::Apply(LogIndex index, ByteView entry) {
 }
 
 void Replica::Restore(ByteView snapshot) {
+  if (!hooks_.is_copy() && ledger_.SkipTo(snapshot)) {
+    feed_.Restart();
+    return hooks_.on_jumped(Jump::kSkipped);
+  }
   const Result<bool> restored =
       CheckIsKin(snapshot).and_then([&] { return ledger_.Restore(snapshot); });
   if (!restored && !std::exchange(unreadable_, restored.error())) {
@@ -69,7 +73,7 @@ void Replica::Restore(ByteView snapshot) {
   }
   if (!restored.value_or(false)) return;
   feed_.Restart();
-  hooks_.on_restored();
+  hooks_.on_jumped(Jump::kCopied);
 }
 
 // Peers vet each other, but the log in memory may have been written beside another folder.

@@ -21,9 +21,13 @@ struct Lineage {
 
 class Replica final : public consensus::Host {
  public:
+  // How the ledger has come as far as a snapshot.
+  enum class Jump : std::uint8_t { kCopied, kSkipped };
+
   struct Hooks {
     std::function<void(ByteView entry, core::Applied)> on_applied;
-    std::function<void()> on_restored;  // The ledger has jumped ahead, to a snapshot.
+    std::function<bool()> is_copy;  // Of another's state, so that it is not worth keeping in a tie.
+    std::function<void(Jump)> on_jumped;
     std::function<consensus::Disk()> disk;
     std::function<void(std::uint64_t ballot)> pledge;
   };

@@ -79,6 +79,7 @@ void ReplicaChecker::CallRound() {
 }
 
 void ReplicaChecker::OnApplied(const core::Applied& applied) {
+  if (disputed()) disputed_at_ = self_.loop.Now();
   unchecked_ = unchecked_ || applied.had_commands;
   for (const core::StateHash& vote : applied.hashes) Count(vote);
   if (!applied.hash) return;
@@ -91,9 +92,14 @@ void ReplicaChecker::OnApplied(const core::Applied& applied) {
 
 void ReplicaChecker::OnCopied() {
   if (ledger_.state().index == consensus::kGenesisIndex) return;  // Every replica begins so.
-  standing_.copied = true;
+  standing_.origin = Origin::kCopied;
   note_.Keep(standing_);
   if (tie_) doubted_at_ = ledger_.state().index;  // It may have jumped over the verdict.
+}
+
+void ReplicaChecker::OnSkipped() {
+  standing_.origin = Origin::kSkipped;
+  note_.Keep(standing_);
 }
 
 // A copy that knows of a dispute keeps it open, but takes no side. Once an operator has given up a
@@ -102,8 +108,9 @@ core::StateHash ReplicaChecker::VoteIn(const Round& round) const {
   using Standing = core::StateHash::Standing;
   const bool disputed = !standing_.parties.empty();
   const bool yields = disputed || reloading() || (tie_ && tie_->waived && tie_->has_witness);
-  const Standing undisputed = standing_.copied ? Standing::kCopied : Standing::kOwn;
-  return {self_.id(), round.index, standing_.copied && yields ? kNoHash : round.own_hash, voters_,
+  const Standing own = standing_.origin == Origin::kSkipped ? Standing::kSkipped : Standing::kOwn;
+  const Standing undisputed = is_copy() ? Standing::kCopied : own;
+  return {self_.id(), round.index, is_copy() && yields ? kNoHash : round.own_hash, voters_,
           disputed ? Standing::kDisputed : undisputed};
 }
 
@@ -124,9 +131,10 @@ void ReplicaChecker::Judge(bool over) {
   if (doubted_at_ < round_->index) doubted_at_.reset();
   tie_.reset();
   sources_.clear();
-  standing_ = {.copied = right_hash != round_->own_hash};
+  standing_ = {right_hash == round_->own_hash ? Origin::kOwn : Origin::kCopied};
   note_.Keep(standing_);
-  if (standing_.copied) {
+  if (disputed() && voters_ > 0) proposer_.Propose(core::EndDispute{ledger_.state().index});
+  if (is_copy()) {
     spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
                   round_->index);
     for (const core::StateHash& vote : round_->votes) {
@@ -150,14 +158,14 @@ void ReplicaChecker::NoteTie() {
 }
 
 std::string ReplicaChecker::Awaiting() const {
-  if (!tie_) return fmt::format("node {} is reloading its ledger", self_.id());
+  if (!disputed()) return fmt::format("node {} is reloading its ledger", self_.id());
   return fmt::format(
       "the ledgers of {} differ, and nothing shows yet which is right; start the voters that are "
       "down. If that does not settle it, stop the node whose memory has failed, and no other, and "
       "run `sluice recover --accept-loss`{}",
       standing_.parties.empty() ? "the voters"
                                 : fmt::format("nodes {}", fmt::join(standing_.parties, ", ")),
-      tie_->has_witness
+      !tie_ || tie_->has_witness
           ? ""
           : ". The voters that run have only copies, which may be of the damaged ledger");
 }
@@ -206,12 +214,13 @@ void ReplicaChecker::Tick(bool leads, std::size_t voters) {
   if (reloading() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
   }
-  if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !standing_.copied &&
+  if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !is_copy() &&
       replays_.Due(now, PeriodOf(state))) {
     tie_->replay = Tie::Replay::kUnderWay;
     disk_copy_.Reread(lifetime_.Guard(std::bind_front(&ReplicaChecker::OnReread, this)));
   }
-  const bool wanted = doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_));
+  const bool wanted =
+      doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_ || disputed()));
   if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
 }
 
@@ -248,7 +257,7 @@ void ReplicaChecker::EndReload(bool gone_back) {
   if (gone_back) {
     doubted_at_.reset();
     tie_.reset();
-    standing_ = {.copied = true};
+    standing_ = {Origin::kCopied};
     note_.Keep(standing_);
   }
   unchecked_ = true;

@@ -8,6 +8,7 @@
 // On a tie nobody answers. Each voter replays its copy on disk, whose checksums make it a record of
 // what the replica should be. If they still differ, they wait for another voter: see hash_votes.h.
 // Only two witnesses or an operator end a tie. Silence does not, and restarts forget nothing of it.
+// Until then no witness gives up its state, however far it falls behind.
 //
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
@@ -41,8 +42,11 @@ class ReplicaChecker {
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
   [[nodiscard]] bool differs() const {
-    return reloading() || doubted_at_ || tie_ || OfAnotherSalvage();
+    return reloading() || doubted_at_ || disputed() || OfAnotherSalvage();
   }
+  // The state that has won may lack what a call did that began then.
+  [[nodiscard]] bool DisputedSince(Instant moment) const { return disputed_at_ >= moment; }
+  [[nodiscard]] bool is_copy() const { return standing_.origin == Origin::kCopied; }
   // The leader's entries have this replica's indices, but do not follow from its state.
   [[nodiscard]] bool OfAnotherSalvage() const;
 
@@ -55,6 +59,8 @@ class ReplicaChecker {
   void OnApplied(const core::Applied& applied);
   // The replica has jumped to a snapshot that is, or may be, another's.
   void OnCopied();
+  // It has kept its state instead. See core/membership/disputes.h.
+  void OnSkipped();
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
   void Receive(NodeId from, wire::Reload request);
@@ -64,6 +70,8 @@ class ReplicaChecker {
   void Receive(const wire::Consent& consent);
 
  private:
+  using Origin = StandingNote::Origin;
+
   struct Round {
     LogIndex index = 0;
     std::uint64_t own_hash = 0;
@@ -79,6 +87,7 @@ class ReplicaChecker {
   };
 
   [[nodiscard]] bool reloading() const { return !sources_.empty(); }
+  [[nodiscard]] bool disputed() const { return tie_ || ledger_.state().disputed_since != 0; }
   void CallRound();
   void EndReload(bool gone_back);
   void Count(const core::StateHash& vote);
@@ -102,7 +111,8 @@ class ReplicaChecker {
   std::optional<LogIndex> doubted_at_;  // Until a round at a later entry has ended.
   bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::optional<Tie> tie_;
-  StandingNote::Facts standing_;  // Since the last verdict.
+  StandingNote::Facts standing_;        // Since the last verdict.
+  std::optional<Instant> disputed_at_;  // The last moment at which it was.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
   std::optional<wire::Reloaded> early_;       // Until the replica has come as far.

@@ -13,8 +13,14 @@ class StandingNote {
  public:
   static constexpr const char* kName = "ledger.standing";
 
+  enum class Origin : std::uint8_t {
+    kOwn,
+    kCopied,   // The replica has taken another's snapshot, or is about to.
+    kSkipped,  // It has kept its state, and done without some entries of a dispute.
+  };
+
   struct Facts {
-    bool copied = false;         // The replica has taken another's snapshot, or is about to.
+    Origin origin = Origin::kOwn;
     std::set<NodeId> parties{};  // The voters that were seen to differ.
     bool operator==(const Facts&) const = default;
   };

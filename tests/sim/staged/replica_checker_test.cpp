@@ -195,21 +195,47 @@ TEST_P(Tie, IsNotSettledWhileTheSoundNodeIsDown) {
   ExpectTheOperatorToSettleIt();
 }
 
-TEST_P(Tie, IsNotSettledByARebootOfEveryHost) {
+TEST_P(Tie, LeavesTheSoundStateToChooseAfterRebootsOfEveryHost) {
   TieAndCopy();
-  RebootEveryHost();
-  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
-  const auto status = user_->Wait(user_->Start(5s, &client::Session::GetStatus));
-  EXPECT_TRUE(test::FailsWith(status, Code::kUnavailable, "may be of the damaged ledger"));
+  for (int reboot = 0; reboot < 2; ++reboot) {
+    RebootEveryHost();
+    ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  }
+  ExpectTheOperatorToSettleIt();
 }
 
-// The open bug sound_ledger_replaced_during_tie. It is skipped where that shows.
-TEST_P(Tie, LeavesTheSoundStateToChooseAfterAReboot) {
+TEST_P(Tie, LeavesTheSoundStateToChooseIfTheDamagedHostStaysOffAfterAReboot) {
   TieAndCopy();
   RebootEveryHost();
-  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
-  if (Damaged(sound_)) GTEST_SKIP() << "open bug: the sound state was replaced";
   ExpectTheOperatorToSettleIt();
+}
+
+// The others restart, so that they have no entries left to send it.
+TEST_P(Tie, LeavesTheSoundStateAndItsStepsToChooseAfterItFellTooFarBehind) {
+  const User::WriterPtr writer = user_->OpenWriter("kept");
+  user_->Put(writer, 0);
+  TieAndCopy();
+  users_.cluster.CutPower(sound_);
+  ExpectNoAnswersFrom({&odd_, &third_});
+  Restart(third_);
+  Restart(odd_);
+  users_.cluster.Start(sound_);
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  ExpectTheOperatorToSettleIt();
+  EXPECT_TRUE(StateOf(third_).streams.at("kept").live.contains(0));
+  user_->Put(writer, 1);
+}
+
+TEST_P(Tie, WarnsIfOnlyCopiesAreLeft) {
+  TieAndCopy();
+  users_.cluster.CutPower(sound_);
+  sound_.disk = users_.cluster.BlankDisk();
+  users_.cluster.Start(sound_);
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  users_.cluster.Kill(odd_);
+  ExpectNoAnswersFrom({&sound_, &third_});
+  const auto status = user_->Wait(user_->Start(5s, &client::Session::GetStatus));
+  EXPECT_TRUE(test::FailsWith(status, Code::kUnavailable, "may be of the damaged ledger"));
 }
 
 TEST_P(Tie, IsNotSettledByConsentWhileEveryPartyRuns) {
@@ -226,6 +252,17 @@ TEST(HashVotes, OneWitnessDoesNotOutvoteACopyOfAnotherState) {
   EXPECT_TRUE(node::JudgeHashes(votes, true).tied);
   votes[1].hash = 7;
   EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 7);
+}
+
+TEST(HashVotes, AStateThatSkippedEntriesStandsOnlyIfNoWholeOneDoes) {
+  using Standing = core::StateHash::Standing;
+  std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kSkipped},
+                                     {1, 1, 8, 3, Standing::kSkipped}};
+  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 7);
+  votes[1].standing = Standing::kOwn;
+  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 8);
+  votes[1].standing = Standing::kDisputed;
+  EXPECT_TRUE(node::JudgeHashes(votes, true).tied);
 }
 
 TEST(ReplicaChecker, AnIdleClusterStopsComparing) {
