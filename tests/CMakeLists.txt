@@ -6,7 +6,7 @@ foreach(folder support scenarios bench cli sim cluster migration history fuzz bi
   add_subdirectory(${folder})
 endforeach()
 
-foreach(layer base geometry core consensus)
+foreach(layer base packing geometry core consensus)
   sluice_test(${layer}_test unit/${layer} SIMULATED sluice_${layer} rapidcheck sluice_fakes)
 endforeach()
 foreach(layer io wire store transfer)

@@ -175,7 +175,8 @@ class Consumer {
       if (!array.WrittenAt(step)) continue;
       const Pattern pattern = hole ? Pattern::OfHoles(workload_.seed, index)
                                    : Pattern::OfData(workload_.values, workload_.seed, step, index);
-      if (const std::optional<Extents> wrong = FindWrongValue(view, array.shape, pattern)) {
+      if (const std::optional<Extents> wrong =
+              FindWrongValue(view, array.shape, pattern.For(array))) {
         return Fail(Code::kSystem, "wrong {} in step {}, at [{}] of {}",
                     hole ? "fill value" : "value", step, fmt::join(*wrong, ", "),
                     Quoted(array.name));

@@ -260,8 +260,11 @@ Declaration Decomposition::Declare(Step step) const {
       Generate({.data = fill.data(), .element_bytes = fill.size()}, {},
                Pattern::OfHoles(workload_.seed, index));
     }
-    declaration.arrays.push_back(
-        {.name = array.name, .dtype = array.dtype, .shape = array.shape, .fill = std::move(fill)});
+    declaration.arrays.push_back({.name = array.name,
+                                  .dtype = array.dtype,
+                                  .shape = array.shape,
+                                  .fill = std::move(fill),
+                                  .keep_bits = array.keep_bits});
   }
   return declaration;
 }

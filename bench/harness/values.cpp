@@ -34,6 +34,7 @@ struct Plane {
   std::uint64_t columns = 1;
   std::int64_t row_stride = 0;
   ValueKind kind = ValueKind::kRamps;
+  std::uint64_t tolerance = 0;
   Linear term{};
   Linear phase{};  // Of a field's wave. One turn is the range of a Term.
   // If set, the index in the array of each row or column.
@@ -157,11 +158,12 @@ template <class T>
 
 template <class T>
 [[gnu::always_inline]] inline bool MatchesAs(const Plane& plane) {
-  std::array<T, kVectorLanes<T>> differences{};
+  const auto tolerance = static_cast<T>(plane.tolerance);
+  std::array<T, kVectorLanes<T>> most{};
   VisitAs<T>(plane, [&](std::size_t lane, T element, T expected) {
-    differences[lane] |= element ^ expected;
+    most[lane] = std::max<T>(most[lane], element - expected + tolerance);
   });
-  return differences == decltype(differences){};
+  return std::ranges::max(most) <= 2 * tolerance;
 }
 
 SLUICE_VECTORISED void Fill(const Plane& plane, bool spoil) {
@@ -210,6 +212,7 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, std::uin
       .data = view.data + offset,
       .element_bytes = view.element_bytes,
       .kind = pattern.kind,
+      .tolerance = pattern.tolerance,
       .term = {.first = pattern.offset + position * pattern.slope, .by_column = pattern.slope},
       .phase = {.first = pattern.offset + position * wave, .by_column = wave}};
   if (axes >= 1) {
@@ -266,6 +269,14 @@ Pattern Pattern::OfData(ValueKind kind, std::uint64_t seed, Step step, std::size
 
 Pattern Pattern::OfHoles(std::uint64_t seed, std::size_t array) {
   return {.offset = Scramble(Scramble(seed) + array), .slope = 0};
+}
+
+Pattern Pattern::For(const Array& array) const {
+  Pattern pattern = *this;
+  if (slope != 0 && array.keep_bits > 0) {
+    pattern.tolerance = std::uint64_t{1} << (MantissaBits(array.dtype) - array.keep_bits) >> 1U;
+  }
+  return pattern;
 }
 
 View View::Part(const Box& inner) const {

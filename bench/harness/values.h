@@ -23,9 +23,12 @@ struct Pattern {
   std::uint64_t offset = 0;
   std::uint64_t slope = 0;
   ValueKind kind = ValueKind::kRamps;
+  std::uint64_t tolerance = 0;  // How far a right element's bits may be from that, as a number.
 
   static Pattern OfData(ValueKind kind, std::uint64_t seed, Step step, std::size_t array);
   static Pattern OfHoles(std::uint64_t seed, std::size_t array);
+  // With the error that the array's precision allows.
+  [[nodiscard]] Pattern For(const Array& array) const;
 };
 
 // The indices that a rank owns along some neighbouring axes, which its memory has as one.

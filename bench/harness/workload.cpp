@@ -105,6 +105,10 @@ class Parser {
     field.Require(Product(array.shape) <= kMaxElements,
                   fmt::format("has more than {} elements", kMaxElements));
     if (auto every = field.OptionalMember("every")) array.every = every->Whole(1, kMaxSteps);
+    if (auto bits = field.OptionalMember("keep_bits")) {
+      bits->Require(MantissaBits(array.dtype) > 0, "is only for floats");
+      array.keep_bits = bits->Whole(1, std::max(MantissaBits(array.dtype), 1U));
+    }
     if (auto copies = field.OptionalMember("copies")) {
       const std::string stem = array.name;
       const std::uint64_t count = copies->Whole(1, kMaxArrays);

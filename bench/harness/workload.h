@@ -49,6 +49,7 @@ struct Array {
   DType dtype = DType::kUint8;
   Extents shape;
   std::uint32_t every = 1;
+  std::uint32_t keep_bits = 0;
 
   [[nodiscard]] bool WrittenAt(Step step) const { return step % every == 0; }
 };

@@ -144,6 +144,14 @@ sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sl
   });
 }
 
+sluice_code sluice_step_keep_bits(const sluice_step* step, const char* array, uint32_t* bits) {
+  return Guard([&] {
+    return IndexOf(step, array).map([&](std::size_t index) {
+      *Required(bits, "place for the bits") = step->step.declaration().arrays[index].keep_bits;
+    });
+  });
+}
+
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count) {
   return Guard([&] {

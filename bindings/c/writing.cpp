@@ -75,6 +75,7 @@ sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
     } else {
       spec.attributes = std::move(edited.arrays[index].attributes);
       spec.shared = edited.arrays[index].shared;
+      spec.keep_bits = edited.arrays[index].keep_bits;
       edited.arrays[index] = std::move(spec);
     }
   });
@@ -116,6 +117,11 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared) {
   return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).shared = shared; });
+}
+
+sluice_code sluice_declaration_set_keep_bits(sluice_declaration* declaration, const char* array,
+                                             uint32_t bits) {
+  return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).keep_bits = bits; });
 }
 
 sluice_code sluice_declaration_set_attribute(sluice_declaration* declaration, const char* array,

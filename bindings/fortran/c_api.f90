@@ -273,6 +273,17 @@ module sluice_c_api
       type(c_ptr), value :: declaration, array
       logical(c_bool), value :: shared
     end function
+    integer(c_int) function c_set_keep_bits(declaration, array, bits) &
+        bind(c, name="sluice_declaration_set_keep_bits")
+      import
+      type(c_ptr), value :: declaration, array
+      integer(c_int32_t), value :: bits
+    end function
+    integer(c_int) function c_keep_bits(step, array, bits) bind(c, name="sluice_step_keep_bits")
+      import
+      type(c_ptr), value :: step, array
+      integer(c_int32_t), intent(out) :: bits
+    end function
     integer(c_int) function c_set_attribute(declaration, array, attribute) &
         bind(c, name="sluice_declaration_set_attribute")
       import

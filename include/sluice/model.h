@@ -64,8 +64,17 @@ struct ArraySpec {
   std::vector<Attribute> attributes{};
   // Any number of ranks may put it, each of them whole and with the same bytes, as for the time.
   bool shared = false;
+  // Puts round float32 or float64 values to so many bits of mantissa, so that they pack smaller.
+  // Each then errs by at most 2^-(keep_bits + 1) of itself. 0: they stay as they are.
+  std::uint32_t keep_bits = 0;
   bool operator==(const ArraySpec&) const = default;
 };
+
+// The most that ArraySpec::keep_bits may be.
+constexpr std::uint32_t MantissaBits(DType dtype) {
+  if (dtype == DType::kFloat32) return 23;
+  return dtype == DType::kFloat64 ? 52 : 0;
+}
 
 // The bytes of `value`, for ArraySpec::fill.
 template <class T>

@@ -170,6 +170,9 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared);
+// Puts then round the array's floats to so many bits of mantissa. 0: they stay as they are.
+sluice_code sluice_declaration_set_keep_bits(sluice_declaration* declaration, const char* array,
+                                             uint32_t bits);
 // Copies an attribute to an array that has been set, or with NULL to the step. One of the same name
 // is replaced in place.
 sluice_code sluice_declaration_set_attribute(sluice_declaration* declaration, const char* array,
@@ -283,6 +286,8 @@ size_t sluice_step_array_count(const sluice_step* step);
 // Describe an array. What `array` then points to lives as long as `step`.
 sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_array* array);
 sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sluice_array* array);
+// The bits of mantissa that the array was rounded to, or 0 if it was not.
+sluice_code sluice_step_keep_bits(const sluice_step* step, const char* array, uint32_t* bits);
 // The attributes of an array, or with NULL of the step. They live as long as `step`.
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count);

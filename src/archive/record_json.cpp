@@ -70,7 +70,8 @@ Json ArrayJson(const ArraySpec& array) {
           {"dims", Each(array.dims, TextJson)},
           {"units", TextJson(array.units)},
           {"attributes", Each(array.attributes, AttributeJson)},
-          {"shared", array.shared}};
+          {"shared", array.shared},
+          {"keep_bits", array.keep_bits}};
 }
 
 ArraySpec ArrayFrom(const Json& json) {
@@ -81,7 +82,8 @@ ArraySpec ArrayFrom(const Json& json) {
           .dims = Each(json.at("dims"), TextFrom),
           .units = TextFrom(json.at("units")),
           .attributes = Each(json.at("attributes"), AttributeFrom),
-          .shared = json.at("shared")};
+          .shared = json.at("shared"),
+          .keep_bits = json.value("keep_bits", 0U)};
 }
 
 Status WriteRecord(const fs::path& folder, const Json& contents) {

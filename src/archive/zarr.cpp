@@ -122,6 +122,7 @@ ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks, const Json& 
     if (IsNan(attributes.value(mark, Json()))) attributes.erase(mark);
   }
   if (!stored.units.empty()) attributes["units"] = stored.units;
+  if (stored.keep_bits > 0) attributes["quantization_nsb"] = stored.keep_bits;
   attributes["_ARRAY_DIMENSIONS"] = DimensionsOf(stored);
   Json description{{"zarr_format", 2},
                    {"shape", stored.shape},

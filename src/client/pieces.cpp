@@ -8,6 +8,7 @@
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
+#include "transfer/converted.h"
 
 namespace sluice::client {
 namespace {
@@ -202,7 +203,6 @@ template Result<std::vector<Numbered<Source>>> CheckPieces(const Schema&,
                                                            const std::vector<Source>&);
 template Result<std::vector<Numbered<Target>>> CheckPieces(const Schema&,
                                                            const std::vector<Target>&);
-template Arranged<Source> Arrange(std::span<const Numbered<Source>>);
 template Arranged<Target> Arrange(std::span<const Numbered<Target>>);
 
 void Fill(std::byte* base, const geometry::Strided& pattern, ByteView element,
@@ -220,15 +220,21 @@ void Fill(std::byte* base, const geometry::Strided& pattern, ByteView element,
   }
 }
 
-std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
-  std::vector<transfer::PutJob::Part> parts;
-  parts.reserve(sources.pieces.size());
-  for (const Source* piece : sources.pieces) {
-    parts.push_back({static_cast<const std::byte*>(piece->data),
-                     geometry::Strided::Of(piece->box.count, piece->strides, SizeOf(piece->dtype)),
-                     piece->may_change});
+transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array,
+                                  geometry::Strided pattern) {
+  transfer::PutJob::Part part{static_cast<const std::byte*>(piece.data), std::move(pattern),
+                              piece.may_change};
+  if (std::optional<packing::Conversion> conversion = packing::Conversion::ToStore(array)) {
+    part.converted = std::make_shared<const transfer::Converted>(
+        transfer::Converted{std::move(part.pattern), std::move(*conversion)});
+    part.pattern = {.run_bytes = part.converted->bytes()};
   }
-  return parts;
+  return part;
+}
+
+transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array) {
+  return StoredPart(piece, array,
+                    geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(piece.dtype)));
 }
 
 Status CheckPlan(const Schema& schema, const core::Layout& wanted, const core::Plan& plan,

@@ -63,7 +63,11 @@ struct Arranged {
 template <class P>
 [[nodiscard]] Arranged<P> Arrange(std::span<const Numbered<P>> pieces);
 
-[[nodiscard]] std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources);
+// What is stored of the piece's memory at `pattern`, with the precision that the array declares.
+[[nodiscard]] transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array,
+                                                geometry::Strided pattern);
+// Of a piece with no index list.
+[[nodiscard]] transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array);
 
 // A plan's own, or those of the earlier one that it repeats.
 using Matches = std::span<const core::Plan::Match>;

@@ -18,9 +18,7 @@ Status Take(const Source& piece, const ArraySpec& array, Bytes& value) {
     return RefuseValue(array, "it must be put whole, and with no index list");
   }
   value.resize(core::ArrayBytes(array));
-  geometry::Gather(static_cast<const std::byte*>(piece.data),
-                   geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(array.dtype)), 0,
-                   value);
+  StoredPart(piece, array).Gather(0, value);
   return {};
 }
 

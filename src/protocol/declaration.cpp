@@ -104,6 +104,13 @@ Status CheckArray(const ArraySpec& array) {
                               array.fill.given_as.value_or(array.dtype) != array.dtype)) {
     return fail(Code::kInvalidArgument, "has a fill value of another type");
   }
+  if (const std::uint32_t most = MantissaBits(array.dtype); array.keep_bits > most) {
+    return fail(Code::kInvalidArgument,
+                most == 0 ? fmt::format("holds {}, and keep_bits is only for float32 and float64",
+                                        DTypeName(array.dtype))
+                          : fmt::format("has keep_bits of {}, and the mantissa of {} has only {}",
+                                        array.keep_bits, DTypeName(array.dtype), most));
+  }
   if (!array.dims.empty() && array.dims.size() != array.shape.size()) {
     return fail(Code::kInvalidArgument, "must name all its axes or none");
   }
@@ -225,6 +232,9 @@ std::string Difference(const Declaration& first, const Declaration& second) {
     }
     if (was->shared != now->shared)
       return differ(Quoted(was->name) + " shared:", was->shared, now->shared);
+    if (was->keep_bits != now->keep_bits) {
+      return differ(Quoted(was->name) + " keep_bits:", was->keep_bits, now->keep_bits);
+    }
     return fmt::format("another fill value, units or axis names for {}", Quoted(was->name));
   }
   if (first.consumers != second.consumers) {

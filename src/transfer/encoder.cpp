@@ -41,15 +41,13 @@ PutBytes::PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool)
 SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
   std::size_t index = std::ranges::upper_bound(ends_, offset) - ends_.begin();
   std::uint64_t from = offset - (index == 0 ? 0 : ends_[index - 1]);
-  if (const auto& [base, pattern, may_change] = parts_[index];
-      !may_change && pattern.InOneRun(from, from + length)) {
-    return std::make_shared<Fragment>(ByteView(base + pattern.OffsetOf(from), length));
+  if (const PutJob::Part& part = parts_[index]; part.Lends(from, from + length)) {
+    return std::make_shared<Fragment>(ByteView(part.base + part.pattern.OffsetOf(from), length));
   }
   Scratch scratch = pool_.Take(length);
   for (std::size_t done = 0; done < length; ++index, from = 0) {
     const std::size_t bytes = std::min(length - done, ends_[index] - offset - done);
-    geometry::Gather(parts_[index].base, parts_[index].pattern, from,
-                     scratch.bytes.subspan(done, bytes));
+    parts_[index].Gather(from, scratch.bytes.subspan(done, bytes));
     done += bytes;
   }
   return std::make_shared<Fragment>(scratch.bytes, std::move(scratch.owner));
@@ -85,7 +83,7 @@ SharedFragment StripeEncoder::Next() {
 
 std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole, const Striping& striping,
                                               GrowingScratch& pool) {
-  if (striping.stripes() != 1 || whole.may_change || !whole.pattern.InOneRun(0, striping.bytes)) {
+  if (striping.stripes() != 1 || !whole.Lends(0, striping.bytes)) {
     return nullptr;
   }
   const PutBytes put(std::span(&whole, 1), pool);

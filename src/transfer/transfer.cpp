@@ -1,5 +1,6 @@
 #include "transfer/transfer.h"
 
+#include "transfer/converted.h"
 #include "transfer/encoder.h"
 #include "transfer/get.h"
 #include "transfer/put.h"
@@ -63,6 +64,11 @@ class StripedDataPath final : public DataPath {
 
 }  // namespace
 
+void PutJob::Part::Gather(std::uint64_t from, ByteSpan out) const {
+  if (converted) return converted->Gather(base, from, out);
+  geometry::Gather(base, pattern, from, out);
+}
+
 std::uint64_t PutJob::bytes() const {
   std::uint64_t total = 0;
   for (const Part& part : parts) total += part.pattern.bytes();
@@ -77,9 +83,9 @@ std::uint64_t GetJob::bytes() const {
 
 std::pair<Bytes, Digest> Pack(std::span<const PutJob::Part> parts) {
   Bytes packed;
-  for (const auto& [base, pattern, may_change] : parts) {
-    packed.resize(packed.size() + pattern.bytes());
-    geometry::Gather(base, pattern, 0, ByteSpan(packed).last(pattern.bytes()));
+  for (const PutJob::Part& part : parts) {
+    packed.resize(packed.size() + part.pattern.bytes());
+    part.Gather(0, ByteSpan(packed).last(part.pattern.bytes()));
   }
   const Digest digest = Fragment(packed).DigestAt(0);
   return {std::move(packed), digest};

@@ -26,6 +26,7 @@ class Transfer {
   virtual ~Transfer() = default;
 };
 
+struct Converted;
 struct EncodedPut;
 
 struct PutJob {
@@ -33,6 +34,15 @@ struct PutJob {
     const std::byte* base = nullptr;
     geometry::Strided pattern;
     bool may_change = false;
+    // If set, this says where the values are, and `pattern` only how many bytes they make.
+    std::shared_ptr<const Converted> converted{};
+
+    // Whether positions [from, to) can be sent from where they are.
+    [[nodiscard]] bool Lends(std::uint64_t from, std::uint64_t to) const {
+      return !may_change && !converted && pattern.InOneRun(from, to);
+    }
+    // Copies the bytes to be stored, from that position on.
+    void Gather(std::uint64_t from, ByteSpan out) const;
   };
   // Stripes [first, end) of a try whose others are stored elsewhere: see sections.h.
   struct Section {

@@ -58,7 +58,9 @@ def build(
     return build_program
 
 
-@pytest.mark.parametrize("program", ["arrays", "lists", "mistakes", "described", "handed_over"])
+@pytest.mark.parametrize(
+    "program", ["arrays", "lists", "mistakes", "described", "handed_over", "precision"]
+)
 @pytest.mark.usefixtures("cluster")
 def test_the_programs_own_checks_hold(build: Build, program: str) -> None:
     assert run(build(SOURCES / f"{program}.f90")) == ""

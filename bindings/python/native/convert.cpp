@@ -77,6 +77,9 @@ ArraySpec ToArraySpec(py::handle array) {
   spec.units = ToText(array.attr("units"), "units");
   spec.attributes = ToAttributes(array.attr("_attributes"));
   spec.shared = array.attr("shared").cast<bool>();
+  if (const py::object bits = array.attr("keep_bits"); !bits.is_none()) {
+    spec.keep_bits = ToUint32(bits, "keep_bits");
+  }
   return spec;
 }
 
@@ -192,7 +195,9 @@ py::object FromDeclaration(const Declaration& declaration, const py::object& dec
              py::make_tuple(FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype),
                             spec.shape),
              py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
-                      "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared)));
+                      "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared,
+                      "keep_bits"_a =
+                          spec.keep_bits > 0 ? std::optional(spec.keep_bits) : std::nullopt)));
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;

@@ -67,6 +67,8 @@ class Array:
     units: str
     shared: bool
     """Any number of ranks may put it, each of them whole and with the same bytes."""
+    keep_bits: int | None
+    """Puts round to so many bits of mantissa. A value errs by at most 2**-(keep_bits + 1) of it."""
     _attributes: tuple[Encoded, ...] = field(repr=False)
     _fill: bytes = field(repr=False)  # As bytes, a NaN equals itself.
 
@@ -81,7 +83,12 @@ class Array:
         units: str = "",
         attrs: Mapping[str, object] | None = None,
         shared: bool = False,
+        keep_bits: int | None = None,
     ) -> None:
+        if isinstance(keep_bits, bool) or keep_bits == 0:
+            raise InvalidArgumentError(
+                f"array '{name}': keep_bits is {keep_bits}; give 1 or more, or None to keep all"
+            )
         vars(self).update(
             name=name,
             dtype=np.dtype(dtype),
@@ -89,6 +96,7 @@ class Array:
             dims=(dims,) if isinstance(dims, str) else tuple(() if dims is None else dims),
             units=units,
             shared=bool(shared),
+            keep_bits=keep_bits,
             _attributes=encode_all(attrs),
         )
         vars(self)["_fill"] = b"" if fill is None else self._encode(fill)

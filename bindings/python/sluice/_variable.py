@@ -43,6 +43,11 @@ class Variable:
         return self._array.attrs
 
     @property
+    def keep_bits(self) -> int | None:
+        """The bits of mantissa that its values were rounded to, if they were."""
+        return self._array.keep_bits
+
+    @property
     def ndim(self) -> int:
         return len(self.shape)
 

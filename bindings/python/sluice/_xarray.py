@@ -82,6 +82,9 @@ def _attributes(arrays: Sequence[Array], decode_times: bool) -> dict[str, dict[s
         array.name: ({"units": array.units} if array.units else {}) | dict(array.attrs)
         for array in arrays
     }
+    for array in arrays:
+        if array.keep_bits is not None:
+            described[array.name]["quantization_nsb"] = array.keep_bits
     for attrs in described.values():
         bounds = attrs.get("bounds")
         if decode_times and is_time(attrs) and isinstance(bounds, str) and bounds in described:

@@ -195,3 +195,18 @@ def test_a_grid_that_is_kept_for_observers_comes_back(
     target = move(stream)
     np.testing.assert_array_equal(target.observer(stream).latest()["depth"], arrays["depth"])
     assert list(target.reader(stream, "analysis")) == []
+
+
+def test_an_export_says_how_an_array_was_rounded(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    array = sluice.Array("t", "float32", 2, keep_bits=3)
+    with client.writer(stream) as writer:
+        declaration = sluice.Declaration([array], consumers={"analysis": 1})
+        writer.put(0, {"t": np.array([1.1, 19.5], "float32")}, declaration)
+    step = move(stream).reader(stream, "analysis").next()
+    saved = zarr.open_group(str(move.folder), mode="r")[f"{stream}/0/t"]
+    assert step.declaration.arrays == (array,)
+    assert saved.attrs["quantization_nsb"] == 3
+    assert list(step["t"]) == list(saved) == [1.125, 20]
+    step.release()

@@ -11,17 +11,18 @@ using Part = transfer::PutJob::Part;
 
 Part PartOf(const Bytes& bytes) { return {bytes.data(), {.run_bytes = bytes.size()}}; }
 
-void AddArrays(std::span<const Numbered<Source>> group, const ArraySpec& array,
+void AddArrays(std::span<const Numbered<Source>> group, std::span<const ArraySpec> arrays,
                std::vector<Part>& parts) {
   const Source* last = nullptr;
+  geometry::Strided pattern;
   for (const auto& [number, piece] : group) {
+    const ArraySpec& array = arrays[number];
     const bool as_last = last != nullptr && last->strides == piece->strides &&
                          &last->list.sorted() == &piece->list.sorted();
-    parts.push_back(
-        {static_cast<const std::byte*>(piece->data),
-         as_last ? parts.back().pattern
-                 : PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(array.dtype)),
-         piece->may_change});
+    if (!as_last) {
+      pattern = PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(piece->dtype));
+    }
+    parts.push_back(StoredPart(*piece, array, pattern));
     last = piece;
   }
 }
@@ -48,7 +49,7 @@ Status AddListed(const Schema& schema, Rank participant, std::span<const Numbere
     }
     head.entries.push_back({ArraysOf(group), number->second, first.axis, list.axes, first.box});
     head.entries.back().box.count[first.axis] = list.indices.size();
-    AddArrays(group, arrays[group.front().array], contents.parts);
+    AddArrays(group, arrays, contents.parts);
   }
   head.lists = lists.size();
   contents.head = std::make_shared<const Bytes>(Encode(head));
@@ -89,9 +90,12 @@ Result<PutContents> ContentsOf(const Schema& schema, Rank participant,
   const std::vector<Numbered<Source>> listed =
       TakeOut(*checked, [](const Numbered<Source>& each) { return bool{each.piece->list}; });
 
-  Arranged<Source> boxes = Arrange<Source>(*checked);
-  contents.parts = PartsOf(boxes);
-  contents.layout = std::move(boxes.layout);
+  contents.parts.reserve(checked->size());
+  for (const auto& [number, piece] : *checked) {
+    const ArraySpec& array = schema.declaration().arrays[number];
+    core::Append(contents.layout, number, SizeOf(array.dtype), piece->box);
+    contents.parts.push_back(StoredPart(*piece, array));
+  }
   if (listed.empty()) return contents;
   return AddListed(schema, participant, listed, contents).map([&] { return std::move(contents); });
 }

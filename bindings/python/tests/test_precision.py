@@ -1,0 +1,122 @@
+"""Arrays whose declarations ask for less precision."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+import sluice
+from sluice.errors import ConflictError, InvalidArgumentError
+from support import Values
+
+
+def declared(*arrays: sluice.Array, **options: Any) -> sluice.Declaration:
+    return sluice.Declaration(arrays, consumers={"g": 1}, **options)
+
+
+def field(shape: tuple[int, ...], dtype: str) -> Values:
+    random = np.random.default_rng(7)
+    return np.asarray(random.normal(size=shape) * 10.0 ** random.integers(-9, 9, shape), dtype)
+
+
+def rounded(values: Values, bits: int) -> Values:
+    """By arithmetic, where Sluice works on the bits."""
+    fraction, exponent = np.frexp(values)
+    return np.asarray(
+        np.ldexp(np.rint(fraction * 2.0 ** (bits + 1)), exponent - bits - 1), values.dtype
+    )
+
+
+@pytest.mark.parametrize("shape", [(), (3, 5), (70, 90), (9, 301, 407)])
+@pytest.mark.parametrize(("dtype", "bits"), [("f4", 1), ("f4", 12), ("f4", 23), ("f8", 30)])
+def test_puts_of_every_size_are_rounded_and_the_callers_array_is_not(
+    client: sluice.Client, stream: str, shape: tuple[int, ...], dtype: str, bits: int
+) -> None:
+    """The three bytes before it make fragments end inside its elements."""
+    values, odd = field(shape, dtype), np.ones(3, "u1")
+    declaration = declared(
+        sluice.Array("odd", "u1", 3),
+        sluice.Array("t", dtype, shape, keep_bits=bits),
+        sluice.Array("exact", dtype, shape),
+    )
+    client.writer(stream).put(0, {"odd": odd, "t": values, "exact": values}, declaration)
+    step = client.reader(stream, "g").next()
+    assert values.tobytes() == field(shape, dtype).tobytes() == step["exact"].read().tobytes()
+    assert step["t"].read().tobytes() == rounded(values, bits).tobytes()
+    assert (step["t"].keep_bits, step["exact"].keep_bits) == (bits, None)
+    assert step.to_xarray("t")["t"].attrs["quantization_nsb"] == bits
+    assert step.declaration == declaration
+    step.release()
+
+
+def test_halos_lists_and_shared_arrays_are_rounded_each_to_its_own_bits(
+    client: sluice.Client, stream: str
+) -> None:
+    values = field((6, 50_002), "f4")[::-1, 1:-1]
+    order = np.random.default_rng(1).permutation(50_000)
+    bits = {"halo": 9, "listed": 10, "also listed": 11}
+    arrays = [sluice.Array(name, "f4", values.shape, keep_bits=bits[name]) for name in bits]
+    start = (0, sluice.IndexList(order))
+    pieces = [
+        sluice.Piece("halo", values),
+        sluice.Piece("listed", values[:, order], start),
+        sluice.Piece("also listed", values[:, order], start),
+        sluice.Piece("time", values[:, 0]),
+    ]
+    time = sluice.Array("time", "f4", 6, shared=True, keep_bits=4)
+    client.writer(stream).put(0, pieces, declared(*arrays, time))
+    step = client.reader(stream, "g").next()
+    for name, kept in bits.items():
+        np.testing.assert_array_equal(step[name], rounded(values, kept))
+    np.testing.assert_array_equal(step["time"], rounded(values[:, 0], 4))
+    step.release()
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_marks_and_what_is_no_normal_number_stay(
+    client: sluice.Client, stream: str, dtype: str
+) -> None:
+    limits = np.finfo(dtype)
+    values = np.array(
+        [np.nan, 1e20, -999, 1024, 1024.5, -0.0, -np.inf, limits.max, limits.tiny / 3], dtype
+    )
+    values.view(f"u{values.itemsize}")[0] += 1
+    attrs = {"missing_value": [-999, 1024]}
+    array = sluice.Array("t", dtype, len(values), fill=1e20, attrs=attrs, keep_bits=3)
+    client.writer(stream).put(0, {"t": values}, declared(array))
+    step = client.reader(stream, "g").next()
+    assert step["t"].read().tobytes() == values.tobytes()
+    step.release()
+
+
+@pytest.mark.parametrize("length", [4, 500_000])
+def test_a_repeat_is_compared_after_rounding(
+    client: sluice.Client, stream: str, length: int
+) -> None:
+    values = field((length,), "f4")
+    declaration = declared(sluice.Array("t", "f4", length, keep_bits=8))
+    for again in (values, values, rounded(values, 8)):
+        client.writer(stream).put(0, {"t": again}, declaration)
+    with pytest.raises(ConflictError):
+        client.writer(stream).put(0, {"t": 2 * values}, declaration)
+    with pytest.raises(ConflictError, match="'t' keep_bits: 8, not 9"):
+        client.declare(stream, 0, declared(sluice.Array("t", "f4", length, keep_bits=9)))
+
+
+@pytest.mark.parametrize(
+    ("dtype", "bits", "words"),
+    [
+        ("f4", 24, "has only 23"),
+        ("f8", 53, "has only 52"),
+        ("i4", 8, "only for float32 and float64"),
+        ("c8", 8, "only for float32 and float64"),
+        ("f4", 0, "None to keep all"),
+        ("f4", True, "None to keep all"),
+        ("f4", -1, "out of range for keep_bits"),
+    ],
+)
+def test_bits_that_make_no_sense_are_refused(
+    client: sluice.Client, stream: str, dtype: str, bits: int, words: str
+) -> None:
+    with pytest.raises(InvalidArgumentError, match=words):
+        client.declare(stream, 0, declared(sluice.Array("t", dtype, 4, keep_bits=bits)))

@@ -1,0 +1,20 @@
+! An array has the precision that it declares, and a reader can see which.
+program less_precision
+  use checks
+  implicit none
+  type(sluice_array) :: array
+  real(real32) :: got(2)
+
+  call begin("ocean")
+  call layout%set_array("t", sluice_float32, status, [2], keep_bits=-1)
+  call refused(sluice_invalid_argument, "keep_bits")
+  call layout%set_array("t", sluice_float32, status, [5], keep_bits=3); call ok()
+  call layout%set_array("t", sluice_float32, status, [2]); call ok()
+  call writer%put(0, "t", [1.1_real32, 19.5_real32], status, declaration=layout); call ok()
+
+  call reader%next(step, status); call ok()
+  call step%inquire("t", array, status); call ok()
+  call expect(array%keep_bits == 3, "a new shape leaves the bits as they were")
+  call step%get("t", got, status); call ok()
+  call expect(all(abs(got - [1.125, 20.0]) < tiny(1.0)), "the values are rounded")
+end program
