@@ -69,7 +69,7 @@ TEST_F(Site, AFullSpillDiskIsNamedInTheLogAndTheStatus) {
     mount -t tmpfs none /dev/shm
     mkdir nvme && mount -t tmpfs -o size=1M none nvme
     sluice up --dir c --nodes 3 --memory 64M --flash 1G --flash-dir nvme
-    head -c 12M /dev/zero >data
+    head -c 12M /dev/urandom >data
     for step in 0 1 2 3; do
       sluice declare s $step --bytes 12MiB --participants 1 --consumers 1
       sluice put s $step --participant 0 --offset 0 --wait 1h data &

@@ -39,6 +39,7 @@ Tile::Tile(const StreamPlan& stream, const StepName& step, std::size_t array, Bo
            bool column_major, std::optional<TileList> list)
     : array_(&stream.declaration.arrays[array]),
       salt_(ChecksumOf(Encode(std::pair(step, array)))),
+      packs_(stream.packs),
       rows_put_(RowsPut(stream, *array_)),
       box_(std::move(box)),
       list_(std::move(list)),
@@ -54,6 +55,13 @@ std::uint64_t Tile::IndexAt(std::size_t axis, std::uint64_t place) const {
   return list_ && list_->axis == axis ? list_->indices[place] : box_.start[axis] + place;
 }
 
+std::uint32_t Tile::ValueAt(std::uint64_t point) const {
+  const auto noise = static_cast<std::uint32_t>(Rng(salt_ + point).Next());
+  if (!packs_) return noise;
+  const std::uint64_t quiet_bits = (salt_ + point / 2500) % 4 * 9;
+  return static_cast<std::uint32_t>(salt_ + 64 * point) + (noise >> quiet_bits);
+}
+
 std::vector<std::uint32_t> Tile::Expected() const {
   std::vector<std::uint32_t> values(memory_.size());
   const std::uint64_t width = array_->shape[1];
@@ -62,7 +70,7 @@ std::vector<std::uint32_t> Tile::Expected() const {
       const std::uint64_t point =
           box_.count.size() == 1 ? IndexAt(0, i) : IndexAt(0, i) * width + IndexAt(1, j);
       values[i * row_stride_ + j * column_stride_] =
-          point < rows_put_ * width ? static_cast<std::uint32_t>(Rng(salt_ + point).Next()) : kFill;
+          point < rows_put_ * width ? ValueAt(point) : kFill;
     }
   }
   return values;

@@ -42,10 +42,12 @@ class Tile {
   }
   [[nodiscard]] std::uint64_t columns() const { return box_.count.size() == 2 ? box_.count[1] : 1; }
   [[nodiscard]] std::uint64_t IndexAt(std::size_t axis, std::uint64_t place) const;
+  [[nodiscard]] std::uint32_t ValueAt(std::uint64_t point) const;
   [[nodiscard]] std::vector<std::uint32_t> Expected() const;
 
   const ArraySpec* array_;
   std::uint64_t salt_;
+  bool packs_;
   std::uint64_t rows_put_;
   Box box_;
   std::optional<TileList> list_;

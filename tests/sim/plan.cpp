@@ -41,6 +41,7 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   Rng aside(HashOf(Rng(rng).Next()));  // It leaves the seed's other draws as they are.
   stream.lists = aside.OneOf({Lists::kNone, Lists::kNone, Lists::kRows, Lists::kPoints});
   stream.steps_per_cut = aside.OneOf({1U, 3U, 100U});
+  stream.packs = aside.Percent(50);
   return stream;
 }
 
@@ -150,6 +151,7 @@ std::string Plan::Describe() const {
         "\n{}: {} steps of {} bytes, {} ranks x {} puts, {} groups, fill timeout {}", stream.name,
         stream.steps, core::ExpectedBytes(stream.declaration), stream.declaration.participants,
         stream.puts_per_rank, stream.declaration.consumers.size(), stream.declaration.fill_timeout);
+    if (stream.packs) text += "; values that pack";
     if (stream.lists == Lists::kNone) continue;
     text += fmt::format("; lists of {} that change every {} steps",
                         stream.lists == Lists::kRows ? "rows" : "points", stream.steps_per_cut);

@@ -26,6 +26,7 @@ struct StreamPlan {
   bool holes = false;                   // The last row of each array is never put.
   Lists lists = Lists::kNone;
   Step steps_per_cut = 1;  // The lists change this often, and at a rewind.
+  bool packs = false;  // Some runs of its values pack, each by another ratio. Else all are noise.
   // The most that a rank computes between steps.
   Duration producer_pace{};
   Duration consumer_pace{};

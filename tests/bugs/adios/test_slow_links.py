@@ -5,11 +5,12 @@ import numpy as np
 import sluice
 from lab import MIB, Lab, expect, run
 from lab.adios import adios
+from lab.steps import noise
 
 
 def test_adios_slow_transfer_throws(lab: Lab) -> None:
     """`OpenTimeoutSecs` limits the wait for a cluster that is away, and not a transfer."""
-    cluster, field = lab.up("--memory", "128MiB"), np.ones(2 * MIB)
+    cluster, field = lab.up("--memory", "128MiB"), np.frombuffer(noise(16 * MIB))
     array = sluice.Array("x", "float64", field.shape)
     with cluster.connect().writer("s") as writer:
         for step in range(2):

@@ -17,7 +17,7 @@ def test_import_of_tiles_fills_ledger(lab: Lab, tiles: int) -> None:
     specs = [sluice.Array(name, "float32", (SIDE, SIDE), fill=-1) for name in names]
     layout = sluice.Declaration(specs, participants=RANKS, consumers={"g": 1})
     corners = [(y, x) for y in range(0, SIDE, TILE) for x in range(0, SIDE, TILE)]
-    values = np.ones((TILE, TILE), "float32")
+    values = np.random.default_rng(0).integers(0, 2**32, (TILE, TILE), "uint32").view("float32")
     first = lab.up("--nodes", 6)
     client = first.connect()
     writers = [client.writer("s", rank) for rank in range(RANKS)]

@@ -291,7 +291,7 @@ def test_import_lockstep_stalls(lab: Lab) -> None:
     def read_in_step() -> None:
         for stream, number in order:
             with client.reader(stream, "g", timeout=PATIENCE).open(number) as step:
-                assert np.all(step["a"][:] == number)
+                assert np.array_equal(step["a"][:], filled(12 * MIB, number)["a"])
                 step.release()
 
     expect(error_of(read_in_step) is None and importer.wait() == 0, "the import stalled")

@@ -19,8 +19,10 @@ def declaration(size: int, **options: Any) -> sluice.Declaration:
 
 
 def filled(size: int, value: int = 1) -> dict[str, NDArray[np.uint8]]:
-    """What a put of that array takes."""
-    return {"a": np.full(size, value % 251, np.uint8)}
+    """What a put of that array takes: eight of the value, then noise that has no 0."""
+    some = np.random.default_rng(value).integers(1, 256, min(size, MIB), np.uint8)
+    some[:8] = value % 251
+    return {"a": np.resize(some, size)}
 
 
 def noise(size: int, seed: int = 0) -> bytes:

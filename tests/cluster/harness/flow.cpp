@@ -87,7 +87,8 @@ std::uint64_t Slice::PositionOf(std::size_t index) const {
 
 std::uint64_t Slice::ValueAt(std::size_t index) const {
   constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
-  return (seed_ + PositionOf(index)) * kOdd;
+  const std::uint64_t ramp = (seed_ + PositionOf(index)) * kOdd;
+  return (ramp ^ ramp >> 32U) * kOdd;  // Noise, since the tests count on raw sizes.
 }
 
 const Writer& Flow::writer(Rank producer) {

@@ -77,8 +77,14 @@ void Block::FillWithNoise(std::uint64_t seed) {
   std::vector<std::uint64_t> words(box_.count[1] * width_ / sizeof seed + 1);
   const std::span<const std::byte> noise = std::as_bytes(std::span(words));
   const std::uint64_t run = RowsAreRuns() ? box_.count[1] : 1;
+  // A third of the blocks pack: every other band of rows has noise only in its elements' low
+  // halves.
+  const bool packs = seed % 3 == 0;
+  const std::uint64_t low_halves =
+      UINT64_MAX / ((std::uint64_t{1} << 4 * std::min(width_, sizeof seed)) + 1);
   for (std::uint64_t row = 0; row < box_.count[0]; ++row) {
-    std::ranges::generate(words, std::ref(engine));
+    const bool quiet = packs && row * 3 / box_.count[0] != 1;
+    std::ranges::generate(words, [&] { return engine() & (quiet ? low_halves : UINT64_MAX); });
     for (std::uint64_t column = 0; column < box_.count[1]; column += run) {
       std::memcpy(&memory_[OffsetOf(box_.start[0] + row, box_.start[1] + column)],
                   &noise[column * width_], run * width_);
