@@ -11,6 +11,7 @@
 #include "launch/node_folder.h"
 #include "launch/node_process.h"
 #include "launch/take_down.h"
+#include "launch/task_number.h"
 #include "node/holdings.h"
 #include "node_flags.h"
 #include "wire/settings_file.h"
@@ -27,7 +28,7 @@ CLI::Option* AddRunName(CLI::App& app, std::string& run) {
 
 void AddNodeId(CLI::App& app, NodeId& id, const std::string& help) {
   app.add_option("--id", id, help)
-      ->envname("SLURM_PROCID")
+      ->envname(launch::TaskNumberVariable())
       ->required()
       ->transform(Number(0, kMaxNodes - 1));
 }

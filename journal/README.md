@@ -127,6 +127,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [One check before deleting](one-check-before-deleting.md) | What cannot be seen is a doubt, for every command alike |
 | [An arena that outlives its node, but not its job](arena-and-job.md) | A process of its own holds it for the job |
 | [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
+| [Changing addresses, NFS and shared hosts](real-sites.md) | A node lists itself again when it has moved, and counts its neighbours by machine |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
 | [An export carries its stream](stream-records.md) | It saves the stream's record, and an import restores that |

@@ -25,7 +25,9 @@ compute=(--exclude="${staging[0]#*=}" --nodes=$((SLURM_JOB_NUM_NODES - nodes)) -
 # is lost. The nodes' data outlives the nodes, but not the step beside them, however the job ends.
 on_each=(srun "${staging[@]}" --ntasks="$nodes" --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none)
 "${on_each[@]}" sluice discard-on-exit --dir "$run/staging" &
-"${on_each[@]}" sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB "$@" &
+# Many sites give a task one core, unless it asks for more.
+"${on_each[@]}" --whole --cpu-bind=none \
+  sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB "$@" &
 sluice wait --dir "$run/staging"
 
 srun "${compute[@]}" --ntasks=$readers --kill-on-bad-exit=1 --mpi=none \

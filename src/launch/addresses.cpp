@@ -15,6 +15,7 @@
 #include <boost/asio/ip/network_v4.hpp>
 
 #include "io/sockets.h"
+#include "launch/machine.h"
 
 namespace sluice::launch {
 namespace {
@@ -24,6 +25,12 @@ using Networks = std::vector<ip::network_v4>;
 
 ip::address_v4 AddressOf(const sockaddr* address) {
   return ip::address_v4(ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
+}
+
+bool IsNumeric(const std::string& host) {
+  boost::system::error_code not_numeric;
+  ip::make_address(host, not_numeric);
+  return !not_numeric;
 }
 
 std::string DefaultRouteInterface() {
@@ -136,6 +143,17 @@ bool IsOwnHost(const std::string& host) {
     return ::bind(socket.get(), endpoint.get(), endpoint.length) == 0;
   };
   return std::ranges::any_of(io::Resolve({host, 0}).value_or(std::vector<io::Endpoint>()), binds);
+}
+
+bool IsForeignAddress(const std::string& host) { return IsNumeric(host) && !IsOwnHost(host); }
+
+std::size_t CountHere(std::span<const Address> nodes, const std::string& own_host) {
+  const std::string name = HostName();
+  const std::string short_name = name.substr(0, name.find('.'));
+  return std::ranges::count_if(nodes, [&](const Address& node) {
+    const bool may_be = IsNumeric(node.host) || node.host.find(short_name) != std::string::npos;
+    return node.host == own_host || (may_be && IsOwnHost(node.host));
+  });
 }
 
 bool Listens(const Address& address) {

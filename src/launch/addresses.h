@@ -34,6 +34,14 @@ struct Whereabouts {
 // Whether that name or address is one of this machine's.
 [[nodiscard]] bool IsOwnHost(const std::string& host);
 
+// Whether it is a numeric address that this machine does not have, or has no longer.
+[[nodiscard]] bool IsForeignAddress(const std::string& host);
+
+// How many of `nodes` are on this machine, which is reached as `own_host` and perhaps through other
+// cards. Only names that contain its own, such as alpha-ib1, are looked up, since a thousand nodes
+// must not each resolve a thousand.
+[[nodiscard]] std::size_t CountHere(std::span<const Address> nodes, const std::string& own_host);
+
 // Whether something there accepts a connection within a moment.
 [[nodiscard]] bool Listens(const Address& address);
 

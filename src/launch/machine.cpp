@@ -63,15 +63,29 @@ bool InSubnet(const ip::address& address, const std::string& text) {
          ip::network_v6(address.to_v6(), subnet.prefix_length()).network() == subnet.network();
 }
 
-// The least number in `file` of the group and its ancestors. "max" is no number.
-std::uint64_t TightestLimit(const fs::path& mount, fs::path group, const char* file) {
-  std::uint64_t tightest = UINT64_MAX;
-  for (;; group = group.parent_path()) {
-    std::uint64_t limit = 0;
-    if (std::ifstream(mount / group.relative_path() / file) >> limit) {
-      tightest = std::min(tightest, limit);
+// The number after `key`, in a file of such lines.
+std::uint64_t Entry(const fs::path& file, std::string_view key) {
+  std::ifstream lines(file);
+  std::uint64_t number = 0;
+  for (std::string word, rest; lines >> word >> number && std::getline(lines, rest);) {
+    if (word == key) return number;
+  }
+  return 0;
+}
+
+// By the limits in `file` of the group and its ancestors. "max" is no number. A container may see
+// its own group at the mount point, and none by its path.
+void Tighten(MemoryLimit& limit, const fs::path& mount, fs::path group, const char* file,
+             std::string_view private_memory) {
+  for (bool is_own = true;; group = group.parent_path()) {
+    const fs::path folder = mount / group.relative_path();
+    std::ifstream text(folder / file);
+    if (std::uint64_t bytes = 0; text >> bytes && bytes <= limit.bytes) {
+      limit = {bytes, /*from_cgroup=*/true, is_own, Entry(folder / "memory.stat", private_memory)};
     }
-    if (!group.has_relative_path()) return tightest;
+    std::error_code unreadable;
+    is_own = is_own && !fs::exists(folder, unreadable);
+    if (!group.has_relative_path()) return;
   }
 }
 
@@ -98,7 +112,8 @@ Result<std::string> InterfaceAddress(const std::string& choice) {
 
 MemoryLimit FindMemoryLimit(const fs::path& root) {
   MemoryLimit limit{.bytes = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES)) *
-                             static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE))};
+                             static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE)),
+                    .taken = Entry(root / "proc/meminfo", "AnonPages:") * kKiB};
   const fs::path mount = root / "sys/fs/cgroup";
   std::ifstream groups(root / "proc/self/cgroup");
   std::string id;
@@ -106,19 +121,22 @@ MemoryLimit FindMemoryLimit(const fs::path& root) {
   std::string group;
   while (std::getline(groups, id, ':') && std::getline(groups, controllers, ':') &&
          std::getline(groups, group)) {
-    std::uint64_t bytes = UINT64_MAX;
-    if (controllers.empty()) bytes = TightestLimit(mount, group, "memory.max");
-    if (controllers == "memory") {
-      bytes = TightestLimit(mount / "memory", group, "memory.limit_in_bytes");
+    if (controllers.empty()) {
+      for (const char* file : {"memory.max", "memory.high"})
+        Tighten(limit, mount, group, file, "anon");
+    } else if (controllers == "memory") {
+      Tighten(limit, mount / "memory", group, "memory.limit_in_bytes", "total_rss");
     }
-    if (bytes < limit.bytes) limit = {.bytes = bytes, .from_cgroup = true};
   }
   return limit;
 }
 
 std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
-  // A cgroup is also charged for socket buffers and page tables. A bare machine has other tenants.
-  const std::uint64_t usable = limit.from_cgroup ? limit.bytes / 4 * 3 : limit.bytes / 2;
+  // A cgroup is also charged for socket buffers and page tables. A job has its model too, which may
+  // not have started yet, and a machine its other tenants.
+  const std::uint64_t free = limit.bytes - std::min(limit.bytes, limit.taken);
+  const std::uint64_t usable =
+      std::min(limit.is_own ? limit.bytes / 4 * 3 : limit.bytes / 2, free / 10 * 9);
   return std::max(node::kMinMemoryBytes, usable / nodes_here / kMiB * kMiB);
 }
 
@@ -137,6 +155,10 @@ std::uint64_t MemoryThatFits(std::uint64_t bytes) {
 std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
   const std::size_t share = DivideUp(io::UsableCores(), 2 * nodes_here);
   return std::min(share, node::DataThreadsFor(memory));
+}
+
+bool IsShortOfCores(std::uint64_t memory, std::size_t usable, std::size_t on_machine) {
+  return 4 * usable <= std::min(on_machine, node::DataThreadsFor(memory));
 }
 
 Status CheckMemory(std::uint64_t memory, std::size_t nodes_here, const MemoryLimit& limit) {

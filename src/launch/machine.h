@@ -17,6 +17,8 @@ namespace sluice::launch {
 struct MemoryLimit {
   std::uint64_t bytes = 0;
   bool from_cgroup = false;  // Otherwise it is all the machine's RAM.
+  bool is_own = false;       // It binds this process's group alone, and not a whole job or machine.
+  std::uint64_t taken = 0;   // By programs' private memory, such as a model's. Arenas are not that.
 };
 
 // The tightest limit on this process. `root` holds proc/ and sys/.
@@ -41,6 +43,9 @@ struct MemoryRoom {
 [[nodiscard]] constexpr bool HasCoresToPoll(std::size_t cores, std::size_t nodes_here) {
   return nodes_here <= DivideUp(cores, 2);
 }
+
+// Whether a launcher has left a node far fewer of the machine's cores than it could use.
+[[nodiscard]] bool IsShortOfCores(std::uint64_t memory, std::size_t usable, std::size_t on_machine);
 
 // Whether `nodes_here` nodes of `memory` each can run under `limit`.
 [[nodiscard]] Status CheckMemory(std::uint64_t memory, std::size_t nodes_here,

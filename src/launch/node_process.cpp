@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 #include <mutex>
+#include <ranges>
 
 #include "base/text.h"
 #include "io/file_size_limit.h"
@@ -59,16 +60,17 @@ class NodeProcess {
 
   // True if it is then to start again.
   Result<bool> Live() {
-    const auto ending = ReadCluster()
-                            .and_then([&] { return Recall(); })
-                            .and_then([&] { return Bind(); })
-                            .and_then([&] { return Meet(); })
-                            .map([&] { ChooseHost(); })
-                            .and_then([&] { return record_.has_moved ? ListAddress() : Status(); })
-                            .and_then([&] { return OpenMemory(); })
-                            .and_then([&] { return OpenDisk(); })
-                            .and_then([&] { return OpenFlash(); })
-                            .and_then([&] { return Serve(); });
+    const auto ending =
+        ReadCluster()
+            .and_then([&] { return Recall(); })
+            .and_then([&] { return Bind(); })
+            .and_then([&] { return Meet(); })
+            .map([&] { ChooseHost(); })
+            .and_then([&] { return IsListedElsewhere() ? ListAddress() : Status(); })
+            .and_then([&] { return OpenMemory(); })
+            .and_then([&] { return OpenDisk(); })
+            .and_then([&] { return OpenFlash(); })
+            .and_then([&] { return Serve(); });
     if (watch_) watch_->Stop();
     daemon_.reset();
     if (ending && ending->refusal) {
@@ -93,11 +95,6 @@ class NodeProcess {
 
   [[nodiscard]] bool Meets() const { return options_.Meets(); }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
-
-  [[nodiscard]] std::size_t NodesHere() const {
-    const auto count = std::ranges::count(cluster_.founders, record_.control.host, &Address::host);
-    return std::max<std::size_t>(count, 1);
-  }
 
   Status ReadCluster() {
     if (Meets()) {
@@ -208,20 +205,36 @@ class NodeProcess {
   }
 
   void ChooseHost() {
-    if (!options_.interface.empty()) return;
-    std::vector<Address> members;
-    for (const auto& [node, address] : cluster_.Contacts()) members.push_back(address);
-    record_.control.host = IsFounder() && !record_.has_moved
-                               ? cluster_.founders[options_.id].host
-                               : AddressTowards(members).value_or(record_.control.host);
+    const wire::NodeAddresses listed = cluster_.Contacts();
+    if (options_.interface.empty()) {
+      const auto own = listed.find(options_.id);
+      const std::string known = !IsFounder() || record_.has_moved ? ""
+                                : Meets() && own != listed.end()
+                                    ? own->second.host
+                                    : cluster_.founders[options_.id].host;
+      const auto members = std::views::values(listed);
+      record_.control.host = known.empty() || (Meets() && IsForeignAddress(known))
+                                 ? AddressTowards(std::vector(members.begin(), members.end()))
+                                       .value_or(record_.control.host)
+                                 : known;
+    }
+    nodes_here_ = std::max<std::size_t>(1, CountHere(cluster_.founders, record_.control.host));
   }
 
-  // Once every node has moved, clients would find none.
-  [[nodiscard]] Status ListAddress() const {
+  [[nodiscard]] bool IsListedElsewhere() const {
+    const wire::NodeAddresses listed = cluster_.Contacts();
+    const auto own = listed.find(options_.id);
+    return record_.has_moved || (Meets() && own != listed.end() && own->second != record_.control);
+  }
+
+  // Once every node has moved, clients would find none. Of nodes that move together, each learns
+  // here where those before it are.
+  [[nodiscard]] Status ListAddress() {
     const auto turn = TakeTurn(options_.shared_dir, options_.meeting_timeout);
     if (!turn) return Fail(turn.error());
     return wire::ReadOwnClusterFile(ClusterFilePath()).and_then([&](const wire::ClusterFile& now) {
-      wire::NodeAddresses nodes = now.Contacts();
+      wire::NodeAddresses& nodes = cluster_.nodes = now.Contacts();
+      cluster_.listed_at = now.listed_at;
       const bool listed = std::exchange(nodes[options_.id], record_.control) == record_.control;
       return listed ? Status() : wire::ListNodes(ClusterFilePath(), nodes, now.listed_at);
     });
@@ -242,8 +255,8 @@ class NodeProcess {
     const MemoryRoom room = MemoryRoom::Of(parent);
     if (record_.memory == 0 && kept && options_.memory) record_.memory = *options_.memory;
     if (record_.memory == 0) {
-      record_.memory = std::min({DefaultMemory(limit, NodesHere()), MemoryThatFits(room.free),
-                                 MemoryThatFits(room.total / NodesHere())});
+      record_.memory = std::min({DefaultMemory(limit, nodes_here_), MemoryThatFits(room.free),
+                                 MemoryThatFits(room.total / nodes_here_)});
     }
     if (kept && record_.memory != options_.memory.value_or(record_.memory)) {
       return Fail(Code::kConflict,
@@ -398,7 +411,15 @@ class NodeProcess {
     config.some_flash_is_missing = !record_.missing_flash.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
-        options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
+        options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, nodes_here_);
+    if (const std::size_t all = ::sysconf(_SC_NPROCESSORS_CONF);
+        options_.threads == 0 && IsShortOfCores(record_.memory, io::UsableCores(), all)) {
+      spdlog::warn(
+          "it may use only {} of this host's {} cores, which limits its speed: ask its launcher "
+          "for "
+          "more, as with `srun --cpus-per-task`. Giving --threads silences this",
+          io::UsableCores(), all);
+    }
     watch_.emplace(
         FolderWatch::Paths{folder_, tenancy_ ? &tenancy_->folder : nullptr, flash_place_,
                            ClusterFilePath()},
@@ -412,7 +433,7 @@ class NodeProcess {
     return daemon_->Run(std::move(config),
                         {.data_threads = threads,
                          .data_heaps = node::DataHeapsFor(record_.memory),
-                         .may_poll = HasCoresToPoll(io::UsableCores(), NodesHere()),
+                         .may_poll = HasCoresToPoll(io::UsableCores(), nodes_here_),
                          .data_bind = {bind_host_, options_.data_port},
                          .metrics_bind = {bind_host_, options_.metrics_port},
                          .owner = options_.owner,
@@ -520,6 +541,7 @@ class NodeProcess {
   node::MemoryShares shares_;
   std::optional<wire::ClusterFile> founded_;  // Before this process started.
   wire::ClusterFile cluster_;
+  std::size_t nodes_here_ = 1;
   bool replaces_run_ = false;
   bool stopped_before_ = false;  // No earlier process has left anything untold.
   bool kept_memory_ = false;

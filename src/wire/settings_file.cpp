@@ -32,6 +32,17 @@ bool IsBelieved(const std::filesystem::path& path, std::FILE* file, Trust trust)
          (folder.st_mode & S_IWOTH) == 0;
 }
 
+// NFS remembers for up to a minute that a name was missing, unless its folder is opened.
+File OpenAfresh(const std::filesystem::path& path) {
+  File file(std::fopen(path.c_str(), "re"), &std::fclose);
+  if (file || errno != ENOENT) return file;
+  std::filesystem::path folder = path.parent_path();
+  std::error_code absent;
+  while (folder.has_relative_path() && !exists(folder, absent)) folder = folder.parent_path();
+  const std::filesystem::directory_iterator opened(folder / ".", absent);
+  return {std::fopen(path.c_str(), "re"), &std::fclose};
+}
+
 }  // namespace
 
 Error FileError(std::string_view verb, const std::filesystem::path& path, int cause) {
@@ -40,7 +51,7 @@ Error FileError(std::string_view verb, const std::filesystem::path& path, int ca
 }
 
 Result<std::string> ReadText(const std::filesystem::path& path, Trust trust) {
-  const File file(std::fopen(path.c_str(), "re"), &std::fclose);
+  const File file = OpenAfresh(path);
   if (!file && (errno == ENOENT || errno == ESTALE)) {
     return Fail(Code::kUnavailable, "{} does not exist", Quoted(path.native()));
   }

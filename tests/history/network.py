@@ -47,6 +47,15 @@ class Network:
     def heal(self) -> None:
         self._nft("delete table ip lab")
 
+    def readdress(self, host: int, address: str) -> None:
+        shell(f"""
+            ip route del {self.address(host)}
+            ip route add {address} dev v{host}
+            nsenter --target {self._holders[host].pid} --net sh -ec '
+                ip addr add {address}/32 dev eth0
+                ip addr del {self.address(host)}/32 dev eth0'
+        """)
+
     def throttle(self, host: int, rate: str) -> None:
         """Limits what the host receives, to a rate such as "8mbit"."""
         shell(f"tc qdisc replace dev v{host} root tbf rate {rate} burst 20k latency 1500ms")

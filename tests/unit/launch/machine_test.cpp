@@ -39,13 +39,38 @@ TEST(MemoryLimit, IsTheMachinesWhenNoGroupHasOne) {
 }
 
 TEST(MemoryLimit, IsSharedByDefaultWithRoomToSpare) {
-  const launch::MemoryLimit limit{.bytes = 512 * kMiB, .from_cgroup = true};
+  const launch::MemoryLimit limit{.bytes = 512 * kMiB, .from_cgroup = true, .is_own = true};
   EXPECT_EQ(launch::DefaultMemory(limit, 1), 384 * kMiB);
   EXPECT_EQ(launch::DefaultMemory(limit, 3), 128 * kMiB);
   EXPECT_TRUE(Ok(launch::CheckMemory(128 * kMiB, 4, limit)));
   EXPECT_TRUE(FailsWith(launch::CheckMemory(launch::DefaultMemory(limit, 9), 9, limit),
                         Code::kTooLarge, "512 MiB that this cgroup allows"));
   EXPECT_FALSE(launch::CheckMemory(node::kMinMemoryBytes - 1, 1, limit));
+}
+
+TEST(MemoryLimit, OfAServiceMayBeItsThrottle) {
+  const ScratchFolder root;
+  root.Write("proc/self/cgroup", "0::/sluice.service\n");
+  root.Write("sys/fs/cgroup/sluice.service/memory.max", "1073741824\n");
+  root.Write("sys/fs/cgroup/sluice.service/memory.high", "536870912\n");
+  EXPECT_EQ(launch::DefaultMemory(FindMemoryLimit(root.path()), 1), 384 * kMiB);
+}
+
+TEST(MemoryLimit, OfAJobIsSharedWithItsModel) {
+  const ScratchFolder root;
+  root.Write("proc/self/cgroup", "0::/job_7/step_0\n");
+  root.Write("sys/fs/cgroup/job_7/memory.max", "1048576000\n");
+  root.Write("sys/fs/cgroup/job_7/step_0/memory.max", "1048576000\n");
+  EXPECT_EQ(launch::DefaultMemory(FindMemoryLimit(root.path()), 1), 500 * kMiB);
+  root.Write("sys/fs/cgroup/job_7/memory.stat", "file 4096\nanon 734003200\nshmem 104857600\n");
+  EXPECT_EQ(launch::DefaultMemory(FindMemoryLimit(root.path()), 1), 270 * kMiB);
+}
+
+TEST(Cores, AreMissedOnlyByALargeNodeOnALargeHost) {
+  EXPECT_TRUE(launch::IsShortOfCores(200 * kGiB, 2, 128));
+  EXPECT_FALSE(launch::IsShortOfCores(200 * kGiB, 16, 128));
+  EXPECT_FALSE(launch::IsShortOfCores(200 * kGiB, 2, 2));
+  EXPECT_FALSE(launch::IsShortOfCores(64 * kMiB, 1, 128));
 }
 
 TEST(Polling, IsLeftToNodesThatDoNotCrowdTheirMachine) {
