@@ -26,7 +26,7 @@ class Recover {
       });
     }
     if (!before) return Fail(before.error());
-    if (before->has_quorum) {
+    if (before->has_quorum && before->missing_nodes.empty()) {
       fmt::print("The cluster waits for nothing, so nothing was given up\n");
       return {};
     }

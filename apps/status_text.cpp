@@ -167,6 +167,8 @@ std::string Health(const ClusterStatus& status) {
   if (!status.has_quorum) {
     text +=
         fmt::format("There is no quorum, so this may be stale: {}.\n", Escaped(status.awaiting));
+  } else if (!status.awaiting.empty()) {
+    text += fmt::format("Steps are withheld: {}.\n", Escaped(status.awaiting));
   }
   return text;
 }

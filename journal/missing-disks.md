@@ -68,16 +68,10 @@ copy of the ledger aside, because nobody has looked. Release 0.3.0 gave such fil
 
 ## Stores that 0.3.0 left in those states
 
-| Option | Verdict |
-|---|---|
-| Keep the voucher for them | It is most of what was to be deleted |
-| Serve the withheld steps | The missing disks may have seen them end |
-| Refuse to upgrade | Stores must open |
-| Convert them as a loss that was accepted in advance | Chosen. The steps read as lost, and their files and the old copies of the ledger stay |
+They were first converted as a loss that was accepted in advance, which [lost steps that 0.3.0 would have handed back](bugs/upgrade_leaves_withheld_steps_lost.md). That entry has today's design.
 
-If the true folders are there at the first start, the cluster waits and changes nothing, and the operator can go back to their history. For that, each node shows a salvage the last entry that its
-folder knew to be on disk, and a salvage whose state has not passed it waits too. My first version read that from the node's state, which the node that coordinates has just replaced by the
-furthest one. It failed in 30 seeds of 30.
+Each node shows a salvage the last entry that its folder knew to be on disk, and a salvage whose state has not passed it waits too. My first version read that from the node's state,
+which the node that coordinates has just replaced by the furthest one. It failed in 30 seeds of 30.
 
 ## Found on the way
 

@@ -1,17 +1,31 @@
 # upgrade_leaves_withheld_steps_lost
 
-**Found by** a model that read the conversion of release 0.3.0's withheld steps. **Open.**
+**Found by** a model that read the conversion of release 0.3.0's withheld steps. **Fixed.**
 
-**How it shows.** Release 0.3.0 has gone on with wrong folders, and withholds steps. It is upgraded in that state, and then the true folders return.
-That release would have handed the steps back. Now they stay `data_lost`.
+**How it showed.** Release 0.3.0 has gone on with wrong folders, and withholds steps. It is upgraded in that state, and then the true folders return.
+That release would have handed the steps back. They stayed `data_lost`.
 
-**Cause.** Only the missing disks can say which of the steps have ended, and [the code that asked them is deleted](../missing-disks.md#stores-that-030-left-in-those-states).
+**Cause.** Only the missing disks can say which of the steps have ended, and [the code that asked them was deleted](../missing-disks.md). The conversion took the loss as accepted, though nobody had accepted it.
 
-**What was done.** The steps' files and the true folders' copies of the ledger were already kept, but nothing could read them. A copy that was put back lay beside a
-later `ledger.note`, so its folder counted as another disk, and the salvage waited for it for ever. The note is now set aside with the copy, and
-[the manual](../../docs/upgrading.md#from-release-030) has the steps that bring the data back. Those undo what the cluster has done meanwhile.
+**Fix.** The rules that were deleted still exist, in the sealed ledger. So the converted state keeps that release's last snapshot, and a returning node makes the entries that its old
+program would have. Every replica applies them to the snapshot by the sealed rules, converts it again, and takes over each stream that it hands back. Until then, every stream that could
+get a step back says `unavailable`. Nothing has happened to such a stream since the upgrade, so nothing is merged: its record is replaced.
 
-**A full fix** must keep the steps in the ledger, hidden from readers, and give each returning disk a command that says which of them it saw end. That is about half of what was deleted, for stores that
-are upgraded while they report `data_lost` and ask for their folders.
+| Option | Verdict |
+|---|---|
+| Convert into a salvage that waits, and serves nothing | Steps that were put meanwhile have their fragments in the wrong folders. Only a cluster that serves can rebuild them on the true ones, a node at a time |
+| Go on from the true folders' history | It loses those steps too, and revives what was aborted or released meanwhile |
+| Keep the steps in today's ledger, hidden, with a command for what a disk saw end | It leaves out the steps that only the missing disks know. With those it is most of what was deleted |
+| A recipe in the manual, which put the old copies back | This was the state before. It undid all that had happened since |
+| Let the sealed rules decide, and freeze the streams | Chosen |
 
-**Tests.** `test_upgrade_leaves_withheld_steps_lost` is expected to fail. `test_the_copies_that_were_set_aside_give_the_steps_back` follows the manual.
+**Cost.** A cluster that lost its disks for good under 0.3.0, and never ran `sluice forget`, takes no new stream after the upgrade until the loss is accepted. While it waits, each node holds the old snapshot
+beside its ledger, outside the ledger's budget.
+
+**True folders that return together.** The salvage then lacks the folders that stood in. If no step lives in those, it goes on, and puts every stream in doubt. Otherwise it waits, and an accepted loss gives up
+only what was put meanwhile. My first version looked for such steps without the log's unapplied entries, and went on.
+
+**What stays as it was.** The steps come back once the parity covers the folders that are still missing. One that had not reached every flash may read as lost until the last folder is back.
+If 0.3.0 left two histories, and the true folders' one can go on without any node of the other, it does so when it starts alone.
+
+**Tests.** `test_salvaged_stores.py` has five stores that 0.3.0 recorded: with an abort meanwhile, a release that only the true folders saw, steps that only they know, and two histories.

@@ -14,6 +14,7 @@
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
+#include "core/membership/withheld_steps.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
@@ -231,6 +232,7 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
       [&]<class Kind>(Kind& kind) -> Outcome {
         applied.had_commands |=
             !std::is_same_v<Kind, HashState> && !std::is_same_v<Kind, StateHash>;
+        if (Status served = CheckServed(state_, command); !served) return OutcomeOf(served);
         if constexpr (std::is_same_v<Kind, Barrier>) {
           return {};
         } else if constexpr (std::is_same_v<Kind, CombinedCommits>) {
@@ -244,6 +246,8 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
           return {};
         } else if constexpr (std::is_same_v<Kind, StreamCommand>) {
           return Execute(kind);
+        } else if constexpr (std::is_same_v<Kind, AddEarlierEntry>) {
+          return OutcomeOf(Apply(state_, kind, migration_));
         } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
           const auto found = state_.buffers.find(kind.generation);
           if (found == state_.buffers.end()) return {};

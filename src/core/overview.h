@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -23,6 +24,16 @@ struct Reign {
 struct KeptFiles {
   LogIndex since = 0;
   Generation through{};
+};
+
+// See membership/withheld_steps.h.
+struct WithheldSteps {
+  Bytes ledger;                   // A snapshot of release 0.3.0's,
+  LogIndex version = 0;           // and its index.
+  std::set<NodeId> nodes;         // Whose true folders it waits for,
+  std::set<std::uint64_t> disks;  // and the ids of those.
+  std::set<std::string> served;   // The streams to which it can give nothing back.
+  std::map<std::uint64_t, std::vector<Bytes>> arriving;  // Its next entries, by disk.
 };
 
 struct Overview {
@@ -56,6 +67,7 @@ struct Overview {
   // See membership/missing_disks.h for these two.
   GivenUpFoundings given_up;
   std::optional<KeptFiles> kept_files;  // Until `sluice forget`.
+  std::optional<WithheldSteps> withheld;
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index.

@@ -66,6 +66,7 @@ struct Tags<core::State> {
     field(180, state.quotas);
     field(181, state.quotas_changed_at);
     field(280, state.disputed_since);
+    field(350, state.withheld);
   }
 };
 

@@ -15,6 +15,12 @@ tl::unexpected<Error> FailAs(const old::Error& error) {
   return Fail(Error{static_cast<Code>(error.code), error.message});
 }
 
+core::State ConvertWhole(const old::core::Ledger& ledger) {
+  core::State state = Convert(ledger.state());
+  if (state.withheld) state.withheld->ledger = ledger.Snapshot();
+  return state;
+}
+
 // It opens the still earlier formats as its release did, so a log may have entries of them all.
 class SealedLedger final : public core::EarlierLedger {
  public:
@@ -36,11 +42,11 @@ class SealedLedger final : public core::EarlierLedger {
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
 
   [[nodiscard]] core::State Converted() const override {
-    if (!began_earlier_) return Convert(ledger_.state());
+    if (!began_earlier_) return ConvertWhole(ledger_);
     // Its own state may be behind, and to bring that up to date would end its migration.
     old::core::Ledger whole(old::migration::Open);
     Check(whole.Replace(Snapshot()).has_value(), "a ledger's own snapshot can be read");
-    return Convert(whole.state());
+    return ConvertWhole(whole);
   }
 
  private:

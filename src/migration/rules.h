@@ -18,13 +18,13 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // the same result. It may use today's rules, and must keep the state's sums in step.
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
-void LoseWithheldSteps(const old::core::State& was, core::State& state);
+void SetWithheldStepsAside(const old::core::State& was, core::State& state);
 void ConvertWriters(const old::core::Stream& was, core::Stream& stream);
 
 inline const std::initializer_list<StreamRule> kStreamRules{ConvertWriters};
 
 void NameFlashStages(const old::core::State& was, core::State& state);
 
-inline const std::initializer_list<StateRule> kStateRules{NameFlashStages, LoseWithheldSteps};
+inline const std::initializer_list<StateRule> kStateRules{NameFlashStages, SetWithheldStepsAside};
 
 }  // namespace sluice::migration

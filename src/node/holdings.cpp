@@ -109,6 +109,7 @@ Holdings InArena(const fs::path& folder) {
 
 Holdings Holdings::Of(const ClusterStatus& status) {
   Holdings holdings;
+  if (status.keeps_lost_files && !status.missing_nodes.empty()) holdings.doubt = status.awaiting;
   for (const BufferStatus& buffer : status.buffers) {
     if (!HasPuts(buffer)) continue;
     const bool only_kept = buffer.missing_count == 0 && buffer.lagging.empty();  // For observers.

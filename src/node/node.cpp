@@ -17,6 +17,7 @@
 #include "node/replication/enrolment.h"
 #include "node/replication/replica.h"
 #include "node/replication/replica_checker.h"
+#include "node/replication/true_folder.h"
 #include "node/upkeep/missing_flash.h"
 #include "port/data_server.h"
 #include "store/served.h"
@@ -421,7 +422,9 @@ class StagingNode final : public Node {
     replica_checker_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (!replica_checker_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     TendFolders(now);
-    enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage());
+    true_folder_.Tick();
+    enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage() &&
+                     !true_folder_.MayHaveToSpeak());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
@@ -456,6 +459,7 @@ class StagingNode final : public Node {
   Surveyor surveyor_;
   Lookout lookout_;
   Outreach outreach_{self_, state(), peers_};
+  TrueFolder true_folder_{self_, state(), feed_, proposer_, disk_copy_};
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;

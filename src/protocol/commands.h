@@ -71,7 +71,8 @@ struct SetQuota {
 using Command =
     std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
-                 CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota, EndDispute>;
+                 CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota, EndDispute,
+                 AddEarlierEntry, GiveUpWithheld>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

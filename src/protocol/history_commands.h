@@ -28,4 +28,15 @@ struct MeetFounding {
   FoundingId other = 0;
 };
 
+// See core/membership/withheld_steps.h for these two.
+// One of a returned disk's entries for the kept ledger. They take effect together, or not at all.
+struct AddEarlierEntry {
+  LogIndex version = 0;  // Of that ledger.
+  std::uint64_t disk = 0;
+  std::uint64_t position = 0;
+  std::uint64_t entries = 0;
+  Bytes entry;
+};
+struct GiveUpWithheld {};
+
 }  // namespace sluice::core

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "core/membership/withheld_steps.h"
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
@@ -154,6 +155,8 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       if (old.state().FindStream(was.stream)->withheld_at != 0) {
         ++withheld;
         EXPECT_TRUE(state.kept_files && Generation(generation) <= state.kept_files->through);
+        EXPECT_TRUE(FailsWith(core::CheckServed(state, was.stream), Code::kUnavailable));
+        // Once they are given up.
         const auto read =
             core::BufferToRead(state, was.stream, *state.FindStream(was.stream), was.step, {});
         EXPECT_TRUE(FailsWith(read, Code::kDataLost));

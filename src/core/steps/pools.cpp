@@ -50,6 +50,19 @@ void Use(State& state, Buffer& buffer, TilingId tiling) {
   buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
 }
 
+// An empty one, as the newest of the buffer's declaration.
+TilingId AddTiling(State& state, const Buffer& buffer) {
+  const TilingId id = ++state.last_tiling;
+  SharedTiling& tiling = state.tilings[id];
+  tiling.declared = buffer.declared;
+  tiling.index.value = std::make_shared<Tiling>(buffer.declaration());
+  tiling.saved = tiling.index.value->saved();
+  tiling.metadata_bytes = EmptyTilingMetadata();
+  state.metadata_bytes += tiling.metadata_bytes;
+  Refer(state, state.declarations.at(buffer.declared).tiling, id);
+  return id;
+}
+
 // What the ledger would save, if the tiling went and its `users` kept only their own layouts.
 std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling,
                          const std::vector<Buffer*>& users) {
@@ -88,14 +101,7 @@ void UseNewestTiling(State& state, Buffer& buffer) {
 }
 
 void Retile(State& state, Buffer& buffer) {
-  const TilingId id = ++state.last_tiling;
-  SharedTiling& tiling = state.tilings[id];
-  tiling.declared = buffer.declared;
-  tiling.index.value = std::make_shared<Tiling>(buffer.declaration());
-  tiling.saved = tiling.index.value->saved();
-  tiling.metadata_bytes = EmptyTilingMetadata();
-  state.metadata_bytes += tiling.metadata_bytes;
-  Refer(state, state.declarations.at(buffer.declared).tiling, id);
+  const TilingId id = AddTiling(state, buffer);
 
   // The old tiling holds the lists until the new one does.
   TilingId old = kNoTiling;
@@ -198,6 +204,19 @@ bool PruneTilings(State& state, const Stream& stream) {
     return true;
   }
   return false;
+}
+
+void TakeIntoPools(State& state, Buffer& buffer, TakenTilings& taken) {
+  buffer.lookups->declaration =
+      HoldDeclaration(state, buffer.declared, buffer.lookups->declaration).value;
+  TilingId& own = taken[std::exchange(buffer.tiling, kNoTiling)];
+  if (own != kNoTiling) return Use(state, buffer, own);
+  const std::shared_ptr<const Tiling> tiles = buffer.lookups->tiling;
+  own = AddTiling(state, buffer);
+  Use(state, buffer, own);
+  for (Tiling::Slot slot = 0; slot < tiles->size(); ++slot) {
+    Check(AddToTiling(state, buffer, tiles->BoxesAt(slot)) == slot, "slots are dealt in order");
+  }
 }
 
 void RebuildTilings(State& state) {

@@ -31,6 +31,10 @@ void AbandonOvergrownTiling(State& state, const Buffer& buffer);
 // Drops layouts that the stream's buffers inherited and do not use. Whether that made room.
 bool PruneTilings(State& state, const Stream& stream);
 
+// For a buffer that comes from another ledger, whose tilings so far became the `taken` ones.
+using TakenTilings = std::map<TilingId, TilingId>;
+void TakeIntoPools(State& state, Buffer& buffer, TakenTilings& taken);
+
 // Works out the tilings' indexes, which a snapshot leaves out.
 void RebuildTilings(State& state);
 

@@ -7,6 +7,7 @@
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
+#include "core/membership/withheld_steps.h"
 #include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
 
@@ -79,6 +80,10 @@ ClusterStatus StatusOf(const State& state) {
       .parity_fragments = state.policy.parity};
   status.founding = state.founding();
   status.keeps_lost_files = state.kept_files.has_value();
+  if (state.withheld) {
+    status.awaiting = WhyWithheld(state);
+    status.missing_nodes.assign(state.withheld->nodes.begin(), state.withheld->nodes.end());
+  }
   status.as_of = state.index;
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {

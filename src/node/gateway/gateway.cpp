@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/disk_copies.h"
+#include "core/membership/withheld_steps.h"
 #include "core/steps/verdicts.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
@@ -353,6 +354,7 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
 Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
   auto synced = CatchUp();
   co_await synced;
+  if (Status served = core::CheckServed(state_, list.stream); !served) co_return served.error();
   co_return lookups_.CompleteSteps(list.stream);
 }
 
@@ -366,6 +368,7 @@ Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {
 Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
   auto synced = CatchUp();
   co_await synced;
+  if (Status served = core::CheckServed(state_, read.stream); !served) co_return served.error();
   co_return lookups_.ImageOf(read);
 }
 

@@ -4,6 +4,7 @@
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/membership/salvage.h"
+#include "core/membership/withheld_steps.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
 #include "core/steps/verdicts.h"
@@ -22,6 +23,7 @@ namespace {
 template <class Search>
 Result<const core::Buffer*> WithStream(const core::State& state, const std::string& name,
                                        Search search) {
+  if (Status served = core::CheckServed(state, name); !served) return Fail(served.error());
   if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
   return search(core::Recall(state, name));
 }

@@ -32,10 +32,13 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
                    Proposer& proposer)
     : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
-io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, std::set<NodeId> given_up) {
+io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
+                                                 std::optional<std::set<NodeId>> given_up) {
   const Timeouts timeouts(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
+    // A caller that names nodes has found a salvage waiting, and has spoken only of that.
+    if (state_.withheld && given_up && given_up->empty()) proposer_.Propose(core::GiveUpWithheld{});
     proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
   }
   self_.loop.After(feed_.InTouch() ? 2 * timeouts.survey : 0s,
@@ -60,7 +63,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, std::set<Node
     const bool all_in = co_await Await(*reports, round);
     if (all_in) break;
   }
-  if (!has_quorum) PassOnConsent(*reports, given_up);
+  if (!has_quorum && given_up) PassOnConsent(*reports, *given_up);
   co_return Summarise(*reports, has_quorum);
 }
 
@@ -179,6 +182,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   status.foreign_nodes.assign(foreigners.begin(), foreigners.end());
   steps_.NoteAbsences(status, serving);
   if (has_quorum) return status;
+  status.missing_nodes.clear();
   status.awaiting =
       fmt::format("node {} reaches no leader, and no voter that has its log", self_.id());
   const auto explained = std::ranges::max_element(reports, {}, [](const auto& report) {

@@ -19,7 +19,8 @@ class Surveyor {
   // A node that is merely silent is waited for as long as the leader would wait, or until
   // `deadline`. Every node gets one full round, however early that is. A node that waits for
   // none but the `given_up` is told to go on.
-  io::Coroutine<wire::Reply::What> Serve(Instant deadline, std::set<NodeId> given_up = {});
+  io::Coroutine<wire::Reply::What> Serve(Instant deadline,
+                                         std::optional<std::set<NodeId>> given_up = {});
   void Receive(wire::Report report);
 
  private:

@@ -51,6 +51,13 @@ Status Replay(const io::RecordFile& file, core::Ledger& ledger) {
   return {};
 }
 
+Result<core::Ledger> ReadAsStored(io::Directory& directory) {
+  core::Ledger ledger(migration::Open);
+  return io::ReadRecordFile(directory, kFormat)
+      .and_then([&](const io::RecordFile& file) { return Replay(file, ledger); })
+      .map([&] { return std::move(ledger); });
+}
+
 Bytes WithRecord(Bytes front, const auto& payload) {
   const std::size_t start = io::BeginRecord(front);
   codec::Writer(front).Write(payload);
@@ -97,13 +104,10 @@ DiskCopy::DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer,
       fresh_at_(satisfied_at_) {}
 
 Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
-  core::Ledger ledger(migration::Open);
-  return io::ReadRecordFile(directory, kFormat)
-      .and_then([&](const io::RecordFile& file) { return Replay(file, ledger); })
-      .map([&] {
-        ledger.EndMigration();
-        return std::move(ledger);
-      });
+  return ReadAsStored(directory).map([](core::Ledger&& ledger) {
+    ledger.EndMigration();
+    return std::move(ledger);
+  });
 }
 
 void DiskCopy::Reread(std::function<void(Result<std::shared_ptr<const core::Ledger>>)> done) {
@@ -112,6 +116,14 @@ void DiskCopy::Reread(std::function<void(Result<std::shared_ptr<const core::Ledg
     auto copy = Read(directory).map([](core::Ledger&& ledger) {
       return std::make_shared<const core::Ledger>(std::move(ledger));
     });
+    loop.Post([done = std::move(done), copy = std::move(copy)]() mutable { done(copy); });
+  });
+}
+
+void DiskCopy::RereadAsStored(std::function<void(const Result<Bytes>&)> done) {
+  disk_loop_.Post([&directory = directory_, &loop = self_.loop,
+                   done = lifetime_.Guard(std::move(done))]() mutable {
+    Result<Bytes> copy = ReadAsStored(directory).map(&core::Ledger::Snapshot);
     loop.Post([done = std::move(done), copy = std::move(copy)]() mutable { done(copy); });
   });
 }

@@ -39,6 +39,8 @@ class DiskCopy {
   [[nodiscard]] Status Load();
   // Reads it again, on the disk's loop. It is replaced only once this process has joined.
   void Reread(std::function<void(Result<std::shared_ptr<const core::Ledger>>)> done);
+  // The same, as a snapshot in the format of the release that wrote it.
+  void RereadAsStored(std::function<void(const Result<Bytes>&)> done);
   // See consensus::Host.
   [[nodiscard]] consensus::Disk disk() const { return note_.disk; }
   void Pledge(std::uint64_t ballot);

@@ -93,6 +93,13 @@ std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting)
     nodes.push_back(id < state_.nodes.size() ? state_.nodes[id].info : core::NodeInfo());
     nodes.back().id = id;
   }
+  if (lack.silent.empty() && state_.withheld) {
+    return fmt::format(
+        "release 0.3.0 went on in wrong folders, and the steps that were put since need those: {}. "
+        "Start the nodes with them, and then with their true folders one at a time. Or `sluice "
+        "recover --accept-loss` gives up those steps, and keeps the true folders'",
+        NameFolders(nodes));
+  }
   if (lack.silent.empty()) {
     return fmt::format(
         "more folders are missing than the parity covers, so nothing is served or deleted until "

@@ -23,6 +23,10 @@ bool IsBarred(const core::Overview& state, const consensus::ShownDisk& disk) {
   return served != 0 && !state.IsOrSucceeds(served) && !state.other_foundings.contains(served);
 }
 
+bool HasWithheldSteps(const core::Overview& state, const consensus::ShownDisk& disk) {
+  return state.withheld && state.withheld->disks.contains(disk.id);
+}
+
 // Only folders that were put back or replaced can be, or those that release 0.3.0 went on without.
 bool IsOfAnotherHistory(const core::Overview& state, const consensus::ShownDisk& disk) {
   const Lineage lineage = LineageOf(disk);
@@ -132,13 +136,28 @@ bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
 std::set<NodeId> Replica::MissingDisks(const consensus::Disks& disks,
                                        const std::set<NodeId>& silent) const {
   std::set<NodeId> missing = core::Forgetful(state(), IdsOf(state(), disks, silent));
-  bool can_go_on = core::DisksVouch(state(), missing);
+  bool can_go_on = core::DisksVouch(state(), missing) || LacksOnlyIdleStandIns(disks, missing);
   for (const auto& [node, disk] : disks) {
-    if (!IsOfAnotherHistory(state(), disk)) continue;
+    if (!IsOfAnotherHistory(state(), disk) || HasWithheldSteps(state(), disk)) continue;
     missing.insert(node);
     can_go_on = false;
   }
   return can_go_on ? std::set<NodeId>() : missing;
+}
+
+// Nothing vouches for such a salvage, so it puts in doubt whatever only the stand-ins knew.
+bool Replica::LacksOnlyIdleStandIns(const consensus::Disks& disks, std::set<NodeId> missing) const {
+  for (const auto& [node, disk] : disks) {
+    if (HasWithheldSteps(state(), disk)) missing.erase(node);
+  }
+  return has_only_withheld_steps_ && core::DisksVouch(state(), missing);
+}
+
+bool Replica::HasOnlyWithheldSteps(std::span<const ByteView> unapplied) const {
+  if (!state().withheld) return false;
+  core::Ledger whole = CopyWith(unapplied);
+  whole.EndMigration();
+  return whole.state().withheld && whole.state().buffers.empty();
 }
 
 // It had joined when the cluster file's list was made, and only a removal takes a node off that.
@@ -154,6 +173,7 @@ bool Replica::HasLeftSince(const core::Node& node) const {
 
 consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
                                      std::span<const ByteView> unapplied) {
+  has_only_withheld_steps_ = HasOnlyWithheldSteps(unapplied);
   consensus::Roster roster{.others = peers_.Acquaintances()};
   for (const NodeId node : members) roster.living[node] = kNoNode;
   for (const auto& [node, address] : self_.cluster.Contacts()) roster.living[node] = kNoNode;
@@ -184,7 +204,7 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
     next.era = EraAfterLeap(state().era, self_.loop.Random());
     next.accepted = {.founding = NewFounding(self_.loop.Random()),
                      .silent = lack.silent,
-                     .keeps_files = !impasse_.OperatorAccepts(lack)};
+                     .keeps_files = !impasse_.OperatorAccepts(lack) || state().withheld};
     for (const NodeId node : lack.Nodes()) {
       next.accepted->stand_ins[node] = disks.contains(node) ? disks.at(node).id : core::kNoDisk;
     }

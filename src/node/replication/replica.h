@@ -70,6 +70,10 @@ class Replica final : public consensus::Host {
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
   // Whether a node that the state lists is known to have been removed after it.
   [[nodiscard]] bool HasLeftSince(const core::Node& node) const;
+  // Whether the `missing` disks only stood in for true folders that are back, and hold no step.
+  [[nodiscard]] bool LacksOnlyIdleStandIns(const consensus::Disks& disks,
+                                           std::set<NodeId> missing) const;
+  [[nodiscard]] bool HasOnlyWithheldSteps(std::span<const ByteView> unapplied) const;
   // Fails if the snapshot is of a founding that has nothing to do with the folder's.
   [[nodiscard]] Status CheckIsKin(ByteView snapshot) const;
   [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
@@ -81,6 +85,7 @@ class Replica final : public consensus::Host {
   const Impasse& impasse_;
   Hooks hooks_;
   std::optional<Lineage> folder_;
+  bool has_only_withheld_steps_ = false;  // As of the last roster.
   PlaceInLine place_;
   std::optional<Error> unreadable_;
 };

@@ -73,6 +73,19 @@ def test_record_withheld_steps(lab: Lab) -> None:
     stop_and_pack(cluster, "withheld")
 
 
+def test_record_a_release_that_only_missing_disks_know(lab: Lab) -> None:
+    """Node 0 was down when the second step on flash was released, so it withholds that too."""
+    cluster = move_in_nodes(lab, 3)
+    cluster.start_all()
+    fill(cluster)
+    leave_node_0_behind(cluster)
+    cluster.connect().reader("ocean", "g").open(ON_FLASH[1]).release()
+    cluster.power_off(1, 2)
+    start_with_folders(cluster, [0], wrong=[1, 2])
+    await_all(cluster, "lost")
+    stop_and_pack(cluster, "released")
+
+
 def test_record_steps_that_only_missing_disks_know(lab: Lab) -> None:
     """Node 0 was down when they were put. Two of the four wrong folders are then put right."""
     cluster = move_in_nodes(lab, 5)
