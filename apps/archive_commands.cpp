@@ -1,11 +1,13 @@
-// export, import and prune.
+// archive, export, import and prune.
 
 #include <charconv>
 #include <cstdlib>
 
 #include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "archive/archive.h"
+#include "archive/series/follow.h"
 #include "base/text.h"
 #include "connection.h"
 
@@ -41,12 +43,10 @@ void Tell(const std::string& line) {
   std::fflush(stdout);
 }
 
-// What an export and an import have in common.
-struct Transfer {
-  void Define(CLI::App& app, const char* flag) {
-    app.add_option("STREAM", streams, "Only these streams [default: all]")->check(NotEmpty());
-    app.add_option(flag, folder, "The export's folder")->required()->check(NotEmpty());
-    app.add_option("--threads", threads, "Each moves 32 MiB at a time")
+// What all that move steps to or from a folder have in common.
+struct Movers {
+  void Define(CLI::App& app) {
+    app.add_option("--threads", threads, "Each moves up to 32 MiB at a time")
         ->capture_default_str()
         ->transform(Number(1, 64));
     app.add_option_function<std::string>(
@@ -61,10 +61,84 @@ struct Transfer {
   }
 
   Connection connection;
-  std::string folder;
-  std::set<std::string> streams;
   std::size_t threads = archive::Options{}.threads;
   archive::Part part;
+};
+
+// What an export and an import have in common.
+struct Transfer : Movers {
+  void Define(CLI::App& app, const char* flag) {
+    app.add_option("STREAM", streams, "Only these streams [default: all]")->check(NotEmpty());
+    app.add_option(flag, folder, "The export's folder")->required()->check(NotEmpty());
+    Movers::Define(app);
+  }
+
+  std::string folder;
+  std::set<std::string> streams;
+};
+
+class Archive {
+ public:
+  void Define(CLI::App& app) {
+    using archive::Statistic;
+    AddStream(app, recipe_.stream);
+    app.add_option("--to", folder_, "The archive's folder")->required()->check(NotEmpty());
+    app.add_option("--arrays", arrays_, "Only these arrays, as in t,u,v [default: all]")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(NotEmpty());
+    app.add_option("--every", recipe_.every, "Only the steps whose numbers are multiples of N")
+        ->transform(Number(1, INT32_MAX));
+    for (const auto& [statistic, plural] : {std::pair(Statistic::kMean, "means"),
+                                            {Statistic::kMin, "minima"},
+                                            {Statistic::kMax, "maxima"}}) {
+      app.add_option(fmt::format("--{}", NameOf(statistic)), periods_[statistic],
+                     fmt::format("Write the {} of periods of N steps, and not the steps", plural))
+          ->transform(Number(1, INT32_MAX));
+    }
+    app.add_option("--period-start", recipe_.period_start,
+                   "A step at which a period begins [default: the stream's first]")
+        ->transform(Number(0, kMaxStep));
+    app.add_option(
+           "--restart-points", choices_.restart_points,
+           "For how many steps to keep sums, in case the model restarts there [default: two "
+           "periods and at least 48, or 8 announced checkpoints]")
+        ->transform(Number(0, INT32_MAX));
+    app.add_flag(
+        "--replace", choices_.replace,
+        "The model has restarted in a new cluster: its steps replace those from its first on");
+    app.add_option("--group", choices_.group, "The consumer group that the archive is")
+        ->capture_default_str()
+        ->check(NotEmpty());
+    movers_.Define(app);
+  }
+
+  Status Run() {
+    for (const std::string& name : arrays_) recipe_.arrays.insert(boost::trim_copy(name));
+    std::erase_if(periods_, [](const auto& each) { return each.second == 0; });
+    if (periods_.empty() && (recipe_.period_start || choices_.restart_points)) {
+      throw CLI::ValidationError("--period-start and --restart-points need --mean, --min or --max");
+    }
+    if (!periods_.empty()) recipe_.statistics.clear();
+    for (const auto& [statistic, period] : periods_) {
+      if (period != periods_.begin()->second) {
+        throw CLI::ValidationError(
+            "--mean, --min and --max share the step axis, so they need the same N. For another "
+            "period, run a second archive with its own --to and --group");
+      }
+      recipe_.statistics.push_back(statistic);
+      recipe_.period = period;
+    }
+    return archive::Follow(folder_, recipe_, choices_, movers_.Start());
+  }
+
+ private:
+  std::string folder_;
+  std::vector<std::string> arrays_;
+  std::map<archive::Statistic, std::uint64_t> periods_;
+  archive::Recipe recipe_;
+  archive::FollowChoices choices_;
+  Movers movers_;
 };
 
 class Export {
@@ -106,10 +180,15 @@ class Prune {
  public:
   void Define(CLI::App& app) {
     app.add_option("STREAM", streams_, "Only these streams [default: all]")->check(NotEmpty());
-    app.add_option("--from", folder_, "The export's folder")->required()->check(NotEmpty());
+    app.add_option("--from", folder_, "The folder of an export or an archive")
+        ->required()
+        ->check(NotEmpty());
   }
 
-  Status Run() { return archive::Prune(folder_, streams_, {.tell = Tell}); }
+  Status Run() {
+    if (archive::IsArchive(folder_)) return archive::PruneArchive(folder_, {.tell = Tell});
+    return archive::Prune(folder_, streams_, {.tell = Tell});
+  }
 
  private:
   std::string folder_;
@@ -119,9 +198,10 @@ class Prune {
 }  // namespace
 
 void AddArchiveCommands(const CommandGroup& group) {
+  group.Add<Archive>("archive", "Follow a stream into one compressed Zarr store, or its means");
   group.Add<Export>("export", "Save the unreleased steps in a folder, as Zarr, and verify them");
   group.Add<Import>("import", "Put the steps of an export into this cluster");
-  group.Add<Prune>("prune", "Delete an export's steps that a rewind has discarded");
+  group.Add<Prune>("prune", "Delete an export's rewound steps, or an archive's old sums");
 }
 
 }  // namespace sluice::cli

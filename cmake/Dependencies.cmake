@@ -42,6 +42,7 @@ endif()
 
 find_package(spdlog REQUIRED)
 find_package(prometheus-cpp REQUIRED)
+sluice_find_c_library(blosc blosc.h blosc)
 
 # The client takes fmt as headers, so that a model needs no further library. All else links fmt and
 # spdlog compiled, which saves each batch of files up to half its time: see journal/ci-time.md.

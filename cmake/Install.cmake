@@ -52,7 +52,8 @@ install(FILES /usr/share/common-licenses/GPL-3 /usr/share/common-licenses/LGPL-3
 install(FILES ${raft_INCLUDE_DIR}/../share/doc/libraft-dev/copyright
         DESTINATION ${doc_dir}/licenses RENAME libraft.txt OPTIONAL)
 sluice_install_notices(${doc_dir}/licenses sluice ${sluice_client_packages} libcivetweb1
-                       libcli11-dev libprometheus-cpp-core1.0 libspdlog-dev zlib1g)
+                       libcli11-dev libprometheus-cpp-core1.0 libspdlog-dev zlib1g
+                       libblosc1 liblz4-1 libsnappy1v5 libzstd1)
 
 set(CPACK_GENERATOR TGZ DEB)
 set(CPACK_PACKAGE_NAME sluice)

@@ -16,7 +16,7 @@ fi
 [[ -x $tools/bin/bwrap ]] || CONDA_OVERRIDE_GLIBC=$glibc micromamba create -q -y -p "$tools" -c conda-forge \
   sysroot_linux-64=$glibc gxx_linux-64=12 gfortran_linux-64=12 cmake=4.4 ninja pkg-config \
   cli11=2.3 cpp-expected=1.1 fmt=9.1 isa-l=2.31 libboost-headers=1.83 libsodium=1.0.20 \
-  nlohmann_json=3.11 prometheus-cpp=1.2 spdlog=1.11 xxhash=0.8.2 \
+  blosc=1.21 nlohmann_json=3.11 prometheus-cpp=1.2 spdlog=1.11 xxhash=0.8.2 \
   python="$python" pybind11=2 numpy pip bubblewrap
 PATH=$tools/bin:$PATH
 

@@ -51,7 +51,16 @@ install_adios2() {
   micromamba create -q -y -p "$PWD/build/deps/adios2" -c conda-forge 'libadios2=2.12.*=mpi_openmpi*' openmpi
 }
 
+# Debian 12 has Zarr 2. Without this, archives are read only by that.
+install_zarr3() {
+  if [[ -x build/deps/zarr3/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/zarr3" -c conda-forge python=3.12 zarr=3 xarray
+}
+
 install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
-if [[ $1 == test || $1 == lint ]]; then install_adios2; fi
+if [[ $1 == test || $1 == lint ]]; then
+  install_adios2
+  install_zarr3
+fi
 if [[ $1 == lint ]]; then install_ruff; fi

@@ -30,5 +30,5 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_transfer deps::spdlog
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
-  sluice_layer(archive sluice_launch)
+  sluice_layer(archive sluice_launch deps::blosc)
 endif()

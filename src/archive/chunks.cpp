@@ -10,8 +10,6 @@
 namespace sluice::archive {
 namespace {
 
-// A chunk's widened integers then take no more memory than a batch.
-constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
 constexpr std::size_t kFewBoxes = 64;
 // A put stores its lists, so a batch should hold the same points of many arrays.
 constexpr std::uint64_t kMaxListedPoints = std::uint64_t{1} << 18U;
@@ -72,7 +70,7 @@ std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
 
 }  // namespace
 
-Dims ChunkShapeOf(const Manifest& manifest, std::size_t array) {
+Dims ChunkShapeOf(const Manifest& manifest, std::size_t array, std::uint64_t most_elements) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
   Dims shape(spec.shape);
   for (std::uint64_t& length : shape) length = std::max<std::uint64_t>(length, 1);
@@ -81,7 +79,7 @@ Dims ChunkShapeOf(const Manifest& manifest, std::size_t array) {
   for (const Band& band : manifest.Filled(array).bands) {
     HalveDownTo(kMaxListedPoints, lengths.subspan(band.axis, band.axes));
   }
-  HalveDownTo(std::min(kMaxChunkElements, kBatchBytes / SizeOf(spec.dtype)), lengths);
+  HalveDownTo(std::min(most_elements, kBatchBytes / SizeOf(spec.dtype)), lengths);
   return shape;
 }
 
@@ -108,6 +106,7 @@ std::size_t CountChunks(const std::vector<Batch>& batches) {
 }
 
 std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk) {
+  if (chunk.box.count.empty()) return {!manifest.HasHoles(chunk.array)};
   std::vector<bool> put(geometry::Elements(chunk.box.count));
   manifest.Filled(chunk.array).ForEachBox(chunk.box, [&](const Box& box) {
     ForEachRow(box, [&](const Dims& first, std::uint64_t length) {

@@ -11,13 +11,18 @@
 
 namespace sluice::archive {
 
+inline constexpr std::size_t kBatchBytes = 32 * kMiB;
+// A chunk's widened integers then take no more memory than a batch.
+inline constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
+
 // Blocks, rather than slabs, meet few of the boxes in which the step was put.
-[[nodiscard]] Dims ChunkShapeOf(const Manifest& manifest, std::size_t array);
+[[nodiscard]] Dims ChunkShapeOf(const Manifest& manifest, std::size_t array,
+                                std::uint64_t most_elements = kMaxChunkElements);
 
 struct Chunk {
   std::size_t array = 0;
   Box box;                 // At the array's far edges it sticks out.
-  std::string path;        // From the step's folder.
+  std::string path{};      // From the step's folder.
   std::size_t bytes = 0;   // Of the whole box.
   std::size_t offset = 0;  // In its batch's buffer.
   std::size_t number = 0;  // In the step.
@@ -28,7 +33,6 @@ struct Chunk {
 
 // What one get or put moves.
 using Batch = std::vector<Chunk>;
-inline constexpr std::size_t kBatchBytes = 32 * kMiB;
 // Each file takes a sync, so small ones are shared out among threads.
 inline constexpr std::size_t kChunksToSave = 64;
 // Small puts are striped narrowly, and so take more memory.

@@ -3,6 +3,7 @@
 
 #include "archive/archive.h"
 #include "archive/files.h"
+#include "archive/series/follow.h"
 #include "archive/step_export.h"
 #include "archive/stream_record.h"
 #include "archive/zarr.h"
@@ -317,6 +318,10 @@ class Exporter {
 
 Status Export(const fs::path& folder, const std::set<std::string>& streams,
               const Options& options) {
+  if (IsArchive(folder)) {
+    return Fail(Code::kConflict, "{} is an archive: export to another folder",
+                Quoted(folder.native()));
+  }
   const Result<Connected> connected = Connect(options);
   if (!connected) return Fail(connected.error());
   return launch::CreateFolders(folder)

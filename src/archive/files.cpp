@@ -40,7 +40,7 @@ bool Holds(const fs::path& path, ByteView contents) {
   Bytes block(std::min<std::size_t>(contents.size(), kMiB));
   for (std::size_t at = 0; at < contents.size(); at += block.size()) {
     const ByteSpan part = ByteSpan(block).first(std::min(block.size(), contents.size() - at));
-    if (!MoveAll(file.get(), part, at, ::pread)) return false;
+    if (!ReadAt(file.get(), part, at)) return false;
     if (std::memcmp(part.data(), &contents[at], part.size()) != 0) return false;
   }
   ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -51,10 +51,10 @@ bool Holds(const fs::path& path, ByteView contents) {
 
 Status Save(const fs::path& path, ByteView contents) {
   if (Holds(path, contents)) return {};
-  const fs::path draft = path.parent_path() / (".draft-" + path.filename().native());
+  const fs::path draft = DraftOf(path);
   // The draft is never emptied, so that two who save the same contents do not undo each other.
   const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  if (!file || !MoveAll(file.get(), contents, 0, ::pwrite) ||
+  if (!file || !WriteAt(file.get(), contents, 0) ||
       ::ftruncate(file.get(), std::ssize(contents)) != 0 || ::fdatasync(file.get()) != 0 ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const Error error = wire::FileError("write", path, errno);
@@ -89,13 +89,34 @@ std::uint64_t LastTouched(const fs::path& path) {
   return about.st_mtim.tv_sec * std::nano::den + about.st_mtim.tv_nsec;
 }
 
+bool WriteAt(int file, ByteView bytes, std::size_t offset) {
+  return MoveAll(file, bytes, offset, ::pwrite);
+}
+
+bool ReadAt(int file, ByteSpan into, std::size_t offset) {
+  return MoveAll(file, into, offset, ::pread);
+}
+
+fs::path DraftOf(const fs::path& path) {
+  return path.parent_path() / (".draft-" + path.filename().native());
+}
+
+Result<Bytes> LoadAll(const fs::path& path) {
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1; size >= 0) {
+    if (Bytes all(size); ReadAt(file.get(), all, 0)) return all;
+  }
+  if (errno == ENOENT) return Fail(Code::kDataLost, "{} is missing", Quoted(path.native()));
+  return Fail(wire::FileError("read", path, errno));
+}
+
 Status Load(const fs::path& path, ByteSpan into) {
   const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file && !HasSize(file.get(), into.size())) {
     return Fail(Code::kDataLost, "{} is damaged: it should have {} bytes", Quoted(path.native()),
                 into.size());
   }
-  if (file && MoveAll(file.get(), into, 0, ::pread)) return {};
+  if (file && ReadAt(file.get(), into, 0)) return {};
   if (errno == ENOENT) return Fail(Code::kDataLost, "{} is missing", Quoted(path.native()));
   return Fail(wire::FileError("read", path, errno));
 }

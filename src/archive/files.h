@@ -22,6 +22,14 @@ void Touch(const std::filesystem::path& path);
 // 0 if there is no such file.
 [[nodiscard]] std::uint64_t LastTouched(const std::filesystem::path& path);
 
+// All of the bytes, or false with the cause in errno.
+[[nodiscard]] bool WriteAt(int file, ByteView bytes, std::size_t offset);
+[[nodiscard]] bool ReadAt(int file, ByteSpan into, std::size_t offset);
+// Where a file is written before it takes that name.
+[[nodiscard]] std::filesystem::path DraftOf(const std::filesystem::path& path);
+
+// kDataLost if it is missing.
+[[nodiscard]] Result<Bytes> LoadAll(const std::filesystem::path& path);
 // The file must be just as long as `into`.
 [[nodiscard]] Status Load(const std::filesystem::path& path, ByteSpan into);
 

@@ -7,16 +7,9 @@
 
 #include "archive/chunks.h"
 #include "archive/crew.h"
+#include "archive/live_step.h"
 
 namespace sluice::archive {
-
-// A complete step of a cluster.
-struct LiveStep {
-  std::string stream;
-  Step step = 0;
-  std::uint64_t fingerprint = 0;
-  auto operator<=>(const LiveStep&) const = default;
-};
 
 // The index of an export that a user has named, which must have those streams.
 [[nodiscard]] Result<Index> ReadExport(const std::filesystem::path& folder,

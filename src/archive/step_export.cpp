@@ -4,13 +4,11 @@
 #include <set>
 
 #include "archive/files.h"
-#include "archive/requests.h"
 #include "archive/storage.h"
 #include "archive/survey.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
-#include "launch/readiness.h"
 #include "protocol/declaration.h"
 #include "wire/settings_file.h"
 
@@ -20,8 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kReports = ".reports";
-// A step that is rewound meanwhile is waited for as one that is not declared yet.
-constexpr Timeout kOpenTimeout = 2s;
 // The leading part may have finished before this one began.
 constexpr Timeout kStampPatience = 3s;
 
@@ -87,7 +83,7 @@ Status StepExport::AwaitLeader() {
   // The leader may itself be waiting for a part that is lost.
   return Await(3 * options_.patience, [&]() -> Status {
     if (ReadSaved(context_.folder, live_)) return {};
-    return CheckLive().and_then([]() -> Status {
+    return CheckLive(context_.client, live_, options_.patience).and_then([]() -> Status {
       return Fail(Code::kNotYet, "part 0 has not saved it, and no part is at work");
     });
   });
@@ -115,32 +111,8 @@ Status StepExport::AwaitStamp(std::uint64_t before) {
   return Begin().and_then([&] { return SaveShare(Part{}); });
 }
 
-Status StepExport::CheckLive() const {
-  return context_.porter.Read({live_.stream, live_.step}, options_.patience)
-      .and_then([&](const wire::StreamImage& image) -> Status {
-        if (!image.steps.empty() && image.steps.front().fingerprint == live_.fingerprint) return {};
-        return Fail(Code::kRewound, "the cluster no longer has it");
-      });
-}
-
-Result<OpenStep> StepExport::Open(const Client& client) const {
-  const Result<Observer> observer = client.OpenObserver(live_.stream);
-  if (!observer) return Fail(observer.error());
-  std::optional<OpenStep> opened;
-  const auto open = [&] {
-    return observer->Open(live_.step, kOpenTimeout).map([&](OpenStep step) {
-      opened = std::move(step);
-    });
-  };
-  return launch::Retry(options_.patience, [&] { return CheckLive().and_then(open); })
-      .and_then([&]() -> Result<OpenStep> {
-        if (opened.value().fingerprint() == live_.fingerprint) return opened.value();
-        return Fail(Code::kRewound, "it was put anew");
-      });
-}
-
 Status StepExport::Begin() {
-  const Result<OpenStep> step = Open(context_.client);
+  const Result<OpenStep> step = Observe(context_.client, live_, options_.patience);
   if (!step) return Fail(step.error());
   Result<Manifest> saved = ReadSaved(context_.folder, live_);
   if (saved && saved->declaration.arrays == step->declaration().arrays) {
@@ -188,18 +160,16 @@ Status StepExport::SaveShare(const Part& part) {
 }
 
 Status StepExport::SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer) {
-  for (const Chunk& chunk : batch) chunk.storage->Prepare(chunk.In(buffer));
-  Status status = Open(client).and_then([&](const OpenStep& step) {
-    return ForEachRequest(manifest_, batch, buffer, [&](const std::vector<Target>& pieces) {
-      return step.Get(pieces, options_.patience);
-    });
-  });
+  const auto get = [&](const OpenStep& step) {
+    return GetChunks(step, manifest_, batch, buffer, options_.patience);
+  };
+  Status status =
+      Observe(client, live_, options_.patience).and_then(get).map([&](std::set<std::size_t> found) {
+        const std::scoped_lock lock(clashes_mutex_);
+        manifest_.findings.clashes.merge(found);
+      });
   for (auto chunk = batch.begin(); status && chunk != batch.end(); ++chunk) {
     const ByteSpan bytes = chunk->In(buffer);
-    if (!chunk->storage->Encode(bytes, [&] { return WhatWasPut(manifest_, *chunk); })) {
-      const std::scoped_lock lock(clashes_mutex_);
-      manifest_.findings.clashes.insert(chunk->array);
-    }
     manifest_.findings.checksums[chunk->number] = ChecksumOf(bytes);
     status = Save(place_ / chunk->path, bytes);
   }
@@ -250,7 +220,7 @@ Status StepExport::CollectOrSave(const Part& part) {
   Status collected = Await(options_.patience, [&] {
     Status reported = Collect(part);
     if (reported || !IsRetryable(reported.error().code)) return reported;
-    live = CheckLive();
+    live = CheckLive(context_.client, live_, options_.patience);
     return live ? reported : live;
   });
   if (collected || collected.error().code == Code::kCancelled || !live) return collected;

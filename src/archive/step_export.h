@@ -49,8 +49,6 @@ class StepExport {
   [[nodiscard]] Status AwaitLeader();
 
  private:
-  [[nodiscard]] Result<OpenStep> Open(const Client& client) const;
-  [[nodiscard]] Status CheckLive() const;
   [[nodiscard]] Status Begin();
   [[nodiscard]] Status Describe(const OpenStep& step);
   [[nodiscard]] std::vector<const Batch*> ShareOf(const Part& part) const;

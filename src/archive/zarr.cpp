@@ -62,17 +62,6 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
   attributes["missing_value"] = std::move(missing);
 }
 
-Status WriteNode(const fs::path& folder, const ZarrNode& node) {
-  const auto save = [&](const char* name, const Json& json) {
-    return SaveText(folder / name, JsonText(json) + "\n");
-  };
-  return launch::CreateFolders(folder)
-      .and_then(
-          [&] { return node.attributes.empty() ? Status() : save(".zattrs", node.attributes); })
-      .and_then([&] { return save(node.file, node.description); })
-      .and_then([&] { return SyncFolder(folder); });
-}
-
 }  // namespace
 
 // In an attribute a text would stay one. Zarr's own writer leaves such numbers bare.
@@ -138,6 +127,17 @@ ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks, const Json& 
     KeepFillAttribute(attributes, fill);
   }
   return {".zarray", std::move(description), std::move(attributes)};
+}
+
+Status WriteNode(const fs::path& folder, const ZarrNode& node) {
+  const auto save = [&](const char* name, const Json& json) {
+    return SaveText(folder / name, JsonText(json) + "\n");
+  };
+  return launch::CreateFolders(folder)
+      .and_then(
+          [&] { return node.attributes.empty() ? Status() : save(".zattrs", node.attributes); })
+      .and_then([&] { return save(node.file, node.description); })
+      .and_then([&] { return SyncFolder(folder); });
 }
 
 Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes) {

@@ -26,6 +26,7 @@ struct ZarrNode {
 [[nodiscard]] std::string JsonText(const Json& json);
 
 // Each creates the folder if need be, and syncs it.
+[[nodiscard]] Status WriteNode(const std::filesystem::path& folder, const ZarrNode& node);
 [[nodiscard]] Status WriteGroup(const std::filesystem::path& folder,
                                 std::span<const Attribute> attributes = {});
 // An array whose holes Zarr could not tell from its data is left undescribed, and so unseen.

@@ -41,6 +41,12 @@ def test_the_mesh_example_prints_what_the_manual_shows() -> None:
     assert run(sys.executable, EXAMPLES / "mesh/sections.py") == shown
 
 
+def test_the_archive_example_prints_what_the_manual_shows() -> None:
+    manual = (ROOT / "docs/archive.md").read_text()
+    (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
+    assert shown in run("env", f"PYTHON={sys.executable}", EXAMPLES / "archive/run.sh")
+
+
 @pytest.mark.parametrize("language", ["c", "cpp", "fortran"])
 @pytest.mark.usefixtures("cluster")
 def test_a_grid_from_any_language_is_observed_in_all(language: str) -> None:

@@ -1,0 +1,61 @@
+#include "archive/live_step.h"
+
+#include "archive/requests.h"
+#include "client/porter.h"
+#include "geometry/box.h"
+#include "launch/readiness.h"
+
+namespace sluice::archive {
+namespace {
+
+// A step that is rewound meanwhile is waited for as one that is not declared yet.
+constexpr Timeout kOpenTimeout = 2s;
+
+}  // namespace
+
+Status CheckLive(const Client& client, const LiveStep& live, Timeout patience) {
+  return client::Porter(client)
+      .Read({live.stream, live.step}, patience)
+      .and_then([&](const wire::StreamImage& image) -> Status {
+        if (!image.steps.empty() && image.steps.front().fingerprint == live.fingerprint) return {};
+        return Fail(Code::kRewound, "the cluster no longer has it");
+      });
+}
+
+Result<OpenStep> Observe(const Client& client, const LiveStep& live, Timeout patience) {
+  const Result<Observer> observer = client.OpenObserver(live.stream);
+  if (!observer) return Fail(observer.error());
+  std::optional<OpenStep> opened;
+  const auto open = [&] {
+    return observer->Open(live.step, kOpenTimeout).map([&](OpenStep step) {
+      opened = std::move(step);
+    });
+  };
+  return launch::Retry(patience, [&] { return CheckLive(client, live, patience).and_then(open); })
+      .and_then([&]() -> Result<OpenStep> {
+        if (opened.value().fingerprint() == live.fingerprint) return opened.value();
+        return Fail(Code::kRewound, "it was put anew");
+      });
+}
+
+Result<std::set<std::size_t>> GetChunks(const OpenStep& step, const Manifest& manifest,
+                                        const Batch& batch, ByteSpan buffer, Timeout patience) {
+  for (const Chunk& chunk : batch) {
+    const bool is_all_data =
+        !manifest.HasHoles(chunk.array) &&
+        geometry::Inside(chunk.box, manifest.declaration.arrays[chunk.array].shape);
+    if (!is_all_data) chunk.storage->Prepare(chunk.In(buffer));
+  }
+  const auto get = [&](const std::vector<Target>& pieces) { return step.Get(pieces, patience); };
+  return ForEachRequest(manifest, batch, buffer, get).map([&] {
+    std::set<std::size_t> clashes;
+    for (const Chunk& chunk : batch) {
+      if (!chunk.storage->Encode(chunk.In(buffer), [&] { return WhatWasPut(manifest, chunk); })) {
+        clashes.insert(chunk.array);
+      }
+    }
+    return clashes;
+  });
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,31 @@
+// Reading a step of a cluster without holding it.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "archive/chunks.h"
+#include "sluice/client.h"
+
+namespace sluice::archive {
+
+// A complete step of a cluster.
+struct LiveStep {
+  std::string stream;
+  Step step = 0;
+  std::uint64_t fingerprint = 0;
+  auto operator<=>(const LiveStep&) const = default;
+};
+
+// Both fail with kRewound if the cluster no longer has that very step.
+[[nodiscard]] Status CheckLive(const Client& client, const LiveStep& live, Timeout patience);
+[[nodiscard]] Result<OpenStep> Observe(const Client& client, const LiveStep& live,
+                                       Timeout patience);
+
+// Leaves each chunk in `buffer` as it is stored. Gives the arrays in which data equals the mark of
+// their holes.
+[[nodiscard]] Result<std::set<std::size_t>> GetChunks(const OpenStep& step,
+                                                      const Manifest& manifest, const Batch& batch,
+                                                      ByteSpan buffer, Timeout patience);
+
+}  // namespace sluice::archive

@@ -1,0 +1,211 @@
+#include "archive/series/catalog.h"
+
+#include <algorithm>
+
+#include "archive/zarr.h"
+#include "base/text.h"
+#include "launch/data_folder.h"
+
+namespace sluice::archive {
+namespace {
+
+// Those by which readers turn stored numbers into values.
+constexpr std::array kDecodingAttributes{
+    "units", "calendar", "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"};
+
+// In a dataset an axis has one length, and only its coordinate has its name.
+class Names {
+ public:
+  explicit Names(const std::vector<Series>& known) {
+    for (const Series& one : known) {
+      variables_.insert(one.variables.begin(), one.variables.end());
+      variables_.insert(one.count_variable);
+      for (std::size_t axis = 0; axis < one.dims.size(); ++axis) {
+        lengths_[one.dims[axis]] = one.declared.shape[axis];
+      }
+    }
+  }
+
+  std::string ForVariable(const std::string& wanted) {
+    std::string name = FileNameFor(wanted);
+    while (lengths_.contains(name) || !variables_.insert(name).second) name += '_';
+    return name;
+  }
+
+  std::string ForAxis(std::string name, std::uint64_t length) {
+    while (lengths_.contains(name) ? lengths_[name] != length : variables_.contains(name)) {
+      name += '_';
+    }
+    lengths_[name] = length;
+    return name;
+  }
+
+  std::string ForCoordinate(const ArraySpec& array) {
+    std::string name = ForAxis(FileNameFor(array.name), array.shape[0]);
+    while (!variables_.insert(name).second) name = ForAxis(name + '_', array.shape[0]);
+    return name;
+  }
+
+ private:
+  std::set<std::string> variables_{kStepAxis, kStepCount, "zarr.json"};
+  std::map<std::string, std::uint64_t> lengths_;
+};
+
+DType TypeOfMean(DType dtype) { return dtype < DType::kFloat32 ? DType::kFloat64 : dtype; }
+
+// As CF has it, after what the model did.
+void AddCellMethod(std::vector<Attribute>& attributes, Statistic statistic) {
+  std::string methods = fmt::format("{}: {}{}", kStepAxis, NameOf(statistic),
+                                    statistic == Statistic::kMean ? "" : "imum");
+  const Attribute* const earlier = FindAttribute(attributes, "cell_methods");
+  if (earlier != nullptr) methods = fmt::format("{} {}", fmt::join(earlier->texts, " "), methods);
+  std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
+  attributes.push_back(Attribute::Of("cell_methods", methods));
+}
+
+Json SeriesJson(const Series& one) {
+  return {{"declared", ArrayJson(one.declared)},
+          {"since", one.since},
+          {"coordinate", OptionalJson(one.coordinate)},
+          {"marks_holes", one.marks_holes},
+          {"tile", std::vector<std::uint64_t>(one.tile)},
+          {"variables", one.variables},
+          {"dims", Each(one.dims, TextJson)},
+          {"count_variable", one.count_variable}};
+}
+
+Series SeriesFrom(const Json& json) {
+  return {.declared = ArrayFrom(json.at("declared")),
+          .since = json.at("since"),
+          .coordinate = OptionalFrom<Checksum>(json, "coordinate"),
+          .marks_holes = json.at("marks_holes"),
+          .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
+          .variables = json.at("variables"),
+          .dims = Each(json.at("dims"), TextFrom),
+          .count_variable = json.at("count_variable")};
+}
+
+Json RecipeJson(const Recipe& recipe) {
+  return {{"stream", TextJson(recipe.stream)},
+          {"arrays", Each(recipe.arrays, TextJson)},
+          {"every", recipe.every},
+          {"statistics", recipe.statistics},
+          {"period", recipe.period},
+          {"period_start", OptionalJson(recipe.period_start)}};
+}
+
+Recipe RecipeFrom(const Json& json) {
+  const std::vector<std::string> arrays = Each(json.at("arrays"), TextFrom);
+  return {.stream = TextFrom(json.at("stream")),
+          .arrays = {arrays.begin(), arrays.end()},
+          .every = json.at("every"),
+          .statistics = json.at("statistics"),
+          .period = json.at("period"),
+          .period_start = OptionalFrom<Step>(json, "period_start")};
+}
+
+}  // namespace
+
+Status Series::CheckFits(const Manifest& step, std::size_t array) const {
+  const ArraySpec& now = step.declaration.arrays[array];
+  const auto changed = [&](std::string_view what) {
+    return Fail(Code::kConflict, "array {} has changed its {} since step {}", Quoted(now.name),
+                what, since);
+  };
+  if (now.dtype != declared.dtype) return changed("type");
+  if (now.shape != declared.shape) return changed("shape");
+  if (now.dims != declared.dims) return changed("axes' names");
+  if (now.units != declared.units) return changed("units");
+  if (now.keep_bits != declared.keep_bits) return changed("keep_bits");
+  if (now.fill != declared.fill) return changed("fill value");
+  for (const char* name : kDecodingAttributes) {
+    const Attribute* const before = FindAttribute(declared.attributes, name);
+    const Attribute* const after = FindAttribute(now.attributes, name);
+    if (before != nullptr && after != nullptr ? *before != *after : before != after) {
+      return changed(name);
+    }
+  }
+  if (marks_holes || !now.fill.empty() || !step.HasHoles(array)) return {};
+  return Fail(
+      Code::kConflict,
+      "array {} has holes, but had none in step {}, and declares no fill value to mark them",
+      Quoted(now.name), since);
+}
+
+// Declared names go first, so that a derived one never takes theirs.
+void Catalog::Add(std::vector<Series> met) {
+  if (met.empty()) return;
+  Names names(series);
+  for (Series& one : met) {
+    if (one.coordinate) one.dims = one.variables = {names.ForCoordinate(one.declared)};
+  }
+  for (Series& one : met) {
+    if (one.coordinate || recipe.statistics.front() > Statistic::kMean) continue;
+    one.variables = {names.ForVariable(one.declared.name)};
+  }
+  for (Series& one : met) {
+    if (one.coordinate) continue;
+    const auto derived = [&](std::string_view suffix) {
+      return names.ForVariable(fmt::format("{}_{}", one.declared.name, suffix));
+    };
+    for (const Statistic each : std::span(recipe.statistics).subspan(one.variables.size())) {
+      one.variables.push_back(derived(NameOf(each)));
+    }
+    one.count_variable = derived(kStepCount);
+    for (const std::string& dim : DimensionsOf(one.declared)) {
+      one.dims.push_back(names.ForAxis(FileNameFor(dim), one.declared.shape[one.dims.size()]));
+    }
+  }
+  std::ranges::move(met, std::back_inserter(series));
+}
+
+ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
+  const Statistic kind = one.coordinate ? Statistic::kValue : recipe.statistics[statistic];
+  ArraySpec variable = one.declared;
+  variable.name = one.variables[statistic];
+  variable.dims = one.dims;
+  const Storage storage = kind == Statistic::kMean
+                              ? Storage({"", TypeOfMean(variable.dtype), {}}, true, mark)
+                              : StorageOf(one);
+  variable.dtype = storage.dtype();
+  variable.fill = storage.fill();
+  if (kind == Statistic::kMean) {
+    variable.keep_bits = 0;
+    std::erase_if(variable.attributes, [](const Attribute& each) {
+      return each.name == "_FillValue" || each.name == "missing_value" || each.name == "_Unsigned";
+    });
+  }
+  if (kind != Statistic::kValue) AddCellMethod(variable.attributes, kind);
+  return variable;
+}
+
+bool Catalog::InOnePeriod(Step one, Step other) const {
+  const std::uint64_t span = recipe.period * recipe.every;
+  const std::uint64_t shift = span - period_start % span;
+  return (one + shift) / span == (other + shift) / span;
+}
+
+Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
+  return ReadRecord(OwnFolder(archive), [](const Json& json) {
+    return Catalog{RecipeFrom(json.at("recipe")),
+                   json.at("version"),
+                   json.at("first_step"),
+                   json.at("period_start"),
+                   json.at("mark"),
+                   Each(json.at("attributes"), AttributeFrom),
+                   Each(json.at("series"), SeriesFrom)};
+  });
+}
+
+Status Catalog::Write(const std::filesystem::path& archive) {
+  version = launch::RandomId();
+  return WriteRecord(OwnFolder(archive), {{"recipe", RecipeJson(recipe)},
+                                          {"version", version},
+                                          {"first_step", first_step},
+                                          {"period_start", period_start},
+                                          {"mark", mark},
+                                          {"attributes", Each(attributes, AttributeJson)},
+                                          {"series", Each(series, SeriesJson)}});
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,63 @@
+// The arrays that an archive has met, and the Zarr variables that it makes of them.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "archive/series/recipe.h"
+#include "archive/storage.h"
+
+namespace sluice::archive {
+
+// Where an archive keeps what is not Zarr's.
+[[nodiscard]] inline std::filesystem::path OwnFolder(const std::filesystem::path& archive) {
+  return archive / ".sluice";
+}
+
+inline constexpr const char* kStepAxis = "step";
+inline constexpr const char* kStepCount = "step_count";
+
+// One array, along the stream.
+struct Series {
+  ArraySpec declared;  // In the first step that had it,
+  Step since = 0;      // which is this one.
+  // It is named after its one axis, and so is stored once, with these values and no step axis.
+  std::optional<Checksum> coordinate{};
+  bool marks_holes = false;
+  Dims tile{};  // The shape of a chunk, without the step axis.
+  // As the store has them. Only a clash makes them differ from what was declared.
+  std::vector<std::string> variables{};  // One for each statistic.
+  std::vector<std::string> dims{};
+  std::string count_variable{};  // It exists only if some steps lack the array.
+
+  // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
+  [[nodiscard]] Status CheckFits(const Manifest& step, std::size_t array) const;
+};
+
+struct Catalog {
+  Recipe recipe;
+  std::uint64_t version = 0;  // Drawn whenever it is written.
+  // These come from the first step.
+  Step first_step = 0;
+  Step period_start = 0;
+  std::uint64_t mark = 0;  // As in Manifest.
+  std::vector<Attribute> attributes{};
+  std::vector<Series> series{};  // In the order in which they were met.
+
+  // Names the variables of a step's new arrays, and adds them.
+  void Add(std::vector<Series> met);
+
+  [[nodiscard]] Storage StorageOf(const Series& one) const {
+    return {one.declared, one.marks_holes, mark};
+  }
+  // What a row holds of the recipe's statistic of that number.
+  [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;
+  [[nodiscard]] bool InOnePeriod(Step one, Step other) const;
+  [[nodiscard]] bool EndsPeriod(Step step) const { return !InOnePeriod(step, step + recipe.every); }
+
+  // kUnavailable if the folder is no archive.
+  [[nodiscard]] static Result<Catalog> Read(const std::filesystem::path& archive);
+  [[nodiscard]] Status Write(const std::filesystem::path& archive);
+};
+
+}  // namespace sluice::archive

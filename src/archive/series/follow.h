@@ -1,0 +1,27 @@
+// Follows a stream into one Zarr store with a step axis. See docs/archive.md.
+#pragma once
+
+#include <filesystem>
+
+#include "archive/crew.h"
+#include "archive/series/recipe.h"
+
+namespace sluice::archive {
+
+// What may differ from one run to the next.
+struct FollowChoices {
+  std::string group = "archive";
+  // A step whose number the archive has from another history replaces that one, and all later ones.
+  bool replace = false;
+  std::optional<std::size_t> restart_points{};  // See restart_points.h.
+};
+
+// Runs until the stream ends. It may be killed at any moment, and run again.
+[[nodiscard]] Status Follow(const std::filesystem::path& folder, const Recipe& recipe,
+                            const FollowChoices& choices, const Options& options);
+
+[[nodiscard]] bool IsArchive(const std::filesystem::path& folder);
+// Deletes the sums that it keeps for restarts of the model. It needs no cluster.
+[[nodiscard]] Status PruneArchive(const std::filesystem::path& folder, const Options& options);
+
+}  // namespace sluice::archive

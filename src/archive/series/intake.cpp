@@ -1,0 +1,111 @@
+#include "archive/series/intake.h"
+
+#include "archive/series/restart_points.h"
+#include "archive/series/sums.h"
+#include "archive/series/tiles.h"
+#include "archive/zarr.h"
+#include "base/text.h"
+#include "geometry/box.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+// An axis of one place is a model's way to give the time, which changes.
+bool IsCoordinate(const ArraySpec& array) {
+  return array.dims == std::vector{array.name} && array.shape[0] > 1 &&
+         core::ArrayBytes(array) <= kBatchBytes;
+}
+
+Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
+  const ArraySpec& spec = step.manifest().declaration.arrays[array];
+  Bytes values(core::ArrayBytes(spec));
+  const Chunk whole{.array = array,
+                    .box = geometry::Whole(spec.shape),
+                    .bytes = values.size(),
+                    .storage = std::make_shared<const Storage>(spec, false, 0)};
+  return step.Get(client, {whole}, values).map([&] { return std::move(values); });
+}
+
+Status CheckAgainst(const Series& series, SourceStep& step, std::size_t array,
+                    const Client& client) {
+  Status fits = series.CheckFits(step.manifest(), array);
+  if (!fits || !series.coordinate) return fits;
+  return GetWhole(step, array, client).and_then([&](const Bytes& values) -> Status {
+    if (ChecksumOf(values) == series.coordinate) return {};
+    return Fail(Code::kConflict,
+                "array {} is the coordinate of its axis, and has changed its values since step {}",
+                Quoted(series.declared.name), series.since);
+  });
+}
+
+Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
+                    Catalog& catalog, std::map<std::string, Bytes>& new_coordinates) {
+  const Manifest& manifest = step.manifest();
+  std::vector<Series> met;
+  for (std::size_t array = 0; array < is_known.size(); ++array) {
+    const ArraySpec& spec = manifest.declaration.arrays[array];
+    if (is_known[array] || !catalog.recipe.Takes(spec) || !step.Find(spec.name)) continue;
+    Series& series = met.emplace_back(Series{spec, step.live().step});
+    if (IsCoordinate(spec) && !manifest.HasHoles(array)) {
+      Result<Bytes> values = GetWhole(step, array, client);
+      if (!values) return Fail(values.error());
+      series.coordinate = ChecksumOf(*values);
+      series.tile = spec.shape;
+      new_coordinates[spec.name] = std::move(*values);
+      continue;
+    }
+    if (IsComplex(spec.dtype) && catalog.recipe.statistics.back() > Statistic::kMean) {
+      return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
+                  Quoted(spec.name));
+    }
+    // Integers keep their type unless it is known that some are missing.
+    series.marks_holes = spec.dtype >= DType::kFloat32 || manifest.HasHoles(array) ||
+                         step.live().step != catalog.first_step;
+    series.tile = TileShapeOf(catalog.recipe, manifest, array, catalog.StorageOf(series).dtype());
+  }
+  catalog.Add(std::move(met));
+  return {};
+}
+
+}  // namespace
+
+std::vector<Attribute> ShownAttributes(const Declaration& step) {
+  std::vector<Attribute> shown = step.attributes;
+  std::erase_if(shown, [](const Attribute& each) { return each.name == kCheckpointAttribute; });
+  return shown;
+}
+
+Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog& catalog,
+                                 std::map<std::string, Bytes>& new_coordinates) {
+  const Declaration& declaration = step.manifest().declaration;
+  StepLog::Addition addition{{step.live().step, step.live().fingerprint}};
+  if (const auto shown = ShownAttributes(declaration); shown != catalog.attributes) {
+    addition.attributes["attrs"] = AttributesJson(shown);
+  }
+  std::vector<bool> is_known(declaration.arrays.size());
+  Status status;
+  for (std::uint32_t number = 0; status && number < catalog.series.size(); ++number) {
+    const Series& series = catalog.series[number];
+    const std::optional<std::size_t> array = step.Find(series.declared.name);
+    if (!array) {
+      if (!series.coordinate) addition.lacking.push_back(number);
+      continue;
+    }
+    is_known[*array] = true;
+    status = CheckAgainst(series, step, *array, client);
+    const std::vector<Attribute>& attributes = declaration.arrays[*array].attributes;
+    if (attributes != series.declared.attributes) {
+      addition.attributes["array_attrs"][series.declared.name] = AttributesJson(attributes);
+    }
+  }
+  if (status) status = AddNewArrays(step, is_known, client, catalog, new_coordinates);
+  if (status) return addition;
+  if (status.error().code != Code::kConflict) return Fail(status.error());
+  return Fail(Code::kConflict,
+              "{} does not fit this archive: {}. Go on in another folder, or there leave the array "
+              "out by --arrays",
+              core::NameOf(step.live().stream, step.live().step), status.error().message);
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,179 @@
+#include "archive/series/publisher.h"
+
+#include <algorithm>
+
+#include "archive/compression.h"
+#include "archive/files.h"
+#include "archive/series/growing_chunk.h"
+#include "archive/zarr.h"
+#include "geometry/box.h"
+#include "launch/data_folder.h"
+#include "wire/settings_file.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kNumbersInChunk = 16'384;
+
+// Without a sync: if the power fails, the file may describe fewer rows than there are.
+Status OverwriteAlike(const fs::path& path, std::string_view text) {
+  const io::Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (file && WriteAt(file.get(), as_bytes(std::span(text)), 0)) return {};
+  return Fail(wire::FileError("write", path, errno));
+}
+
+}  // namespace
+
+struct Publisher::Variable {
+  using Numbers = std::function<std::uint64_t(std::uint64_t row)>;
+
+  Variable(const ArraySpec& stored, const Dims& chunks)
+      : name(stored.name),
+        node(DescribeArray(stored, chunks, CompressorJson())),
+        description(JsonText(node.description) + "\n") {}
+  // One whose values come from the log.
+  Variable(const std::string& called, const std::string& long_name, std::uint64_t rows,
+           Numbers each)
+      : Variable({.name = called,
+                  .dtype = DType::kInt64,
+                  .shape = {rows},
+                  .dims = {kStepAxis},
+                  .attributes = {Attribute::Of("long_name", long_name)}},
+                 {kNumbersInChunk}) {
+    numbers = std::move(each);
+  }
+
+  std::string name;
+  ZarrNode node;
+  std::string description;
+  Numbers numbers;
+};
+
+// Of single steps, a fill value shows which lack the array. Only integers may have none.
+bool Publisher::NeedsCount(std::uint32_t series) const {
+  const Series& one = catalog_.series[series];
+  if (one.coordinate) return false;
+  if (!catalog_.recipe.Reduces() && !catalog_.StorageOf(one).fill().empty()) return false;
+  return log_.AnyLacks(series) || log_.CountBelow(one.since) > 0;
+}
+
+Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
+  const Series& one = catalog_.series[series];
+  const auto has_it = [this, &one, series](const LoggedStep& step) {
+    return step.step >= one.since && !log_.Lacks(step, series);
+  };
+  return {
+      one.count_variable, "number of steps that have " + one.declared.name, log_.rows(),
+      [this, has_it](std::uint64_t row) { return std::ranges::count_if(log_.InRow(row), has_it); }};
+}
+
+std::vector<Publisher::Variable> Publisher::Variables() const {
+  const bool reduces = catalog_.recipe.Reduces();
+  std::vector<Variable> all;
+  all.emplace_back(kStepAxis, reduces ? "first step of the period" : "step", log_.rows(),
+                   [this](std::uint64_t row) { return log_.InRow(row).front().step; });
+  if (reduces) {
+    all.emplace_back(kStepCount, "number of steps in the period", log_.rows(),
+                     [this](std::uint64_t row) { return log_.InRow(row).size(); });
+    all.back().node.attributes["whole_period"] = catalog_.recipe.period;
+  }
+  for (std::uint32_t number = 0; number < catalog_.series.size(); ++number) {
+    const Series& series = catalog_.series[number];
+    for (std::size_t statistic = 0; statistic < series.variables.size(); ++statistic) {
+      ArraySpec stored = catalog_.Variable(series, statistic);
+      std::vector<std::uint64_t> chunks = series.tile;
+      if (!series.coordinate) {
+        const std::size_t row_bytes = geometry::Elements(chunks) * SizeOf(stored.dtype);
+        chunks.insert(chunks.begin(), ChunkForm::RowsFor(row_bytes));
+        stored.shape.insert(stored.shape.begin(), log_.rows());
+        stored.dims.insert(stored.dims.begin(), kStepAxis);
+      }
+      all.emplace_back(stored, chunks);
+    }
+    if (NeedsCount(number)) all.push_back(CountOf(number));
+  }
+  return all;
+}
+
+Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row) const {
+  const fs::path folder = archive_ / variable.name;
+  Status status = launch::CreateFolders(folder);
+  const std::uint64_t chunks = DivideUp(log_.rows(), kNumbersInChunk);
+  for (std::uint64_t chunk = first_row / kNumbersInChunk; status && chunk < chunks; ++chunk) {
+    std::vector<std::uint64_t> numbers(kNumbersInChunk);
+    const std::uint64_t first = chunk * kNumbersInChunk;
+    for (std::uint64_t row = first; row < std::min(first + kNumbersInChunk, log_.rows()); ++row) {
+      numbers[row - first] = variable.numbers(row);
+    }
+    status = Save(folder / std::to_string(chunk),
+                  Compress(as_bytes(std::span(numbers)), sizeof(std::uint64_t)));
+  }
+  return status.and_then([&] { return SyncFolder(folder); });
+}
+
+Status Publisher::Write(const Variable& variable) const {
+  const auto before = described_.find(variable.name);
+  const bool is_new = before == described_.end();
+  if (variable.numbers) {
+    if (Status written = WriteNumbers(variable, is_new ? 0 : rows_); !written) return written;
+  }
+  const fs::path folder = archive_ / variable.name;
+  if (is_new || before->second != variable.description.size()) {
+    return WriteNode(folder, variable.node);
+  }
+  return OverwriteAlike(folder / variable.node.file, variable.description);
+}
+
+Status Publisher::Consolidate(const std::vector<Variable>& variables) const {
+  const ZarrNode group = DescribeGroup(catalog_.attributes);
+  const std::string attributes = JsonText(group.attributes) + "\n";
+  std::string text = fmt::format(R"({{"zarr_consolidated_format": 1, "metadata": {{
+".zgroup": {},
+".zattrs": {})",
+                                 JsonText(group.description), attributes);
+  for (const Variable& variable : variables) {
+    text += fmt::format(",\n{}: {},\n{}: {}", JsonText(variable.name + "/.zarray"),
+                        variable.description, JsonText(variable.name + "/.zattrs"),
+                        JsonText(variable.node.attributes));
+  }
+  Status status;
+  if (rows_ == 0) {
+    status = SaveText(archive_ / ".zattrs", attributes).and_then([&] {
+      return WriteNode(archive_, group);
+    });
+  }
+  return status.and_then([&] { return SaveText(archive_ / ".zmetadata", text + "}}\n"); })
+      .and_then([&] { return SyncFolder(archive_); });
+}
+
+Status Publisher::ShowGrowth() {
+  if (!described_.empty() && rows_ == log_.rows()) {
+    const auto is_shown = [&](const Series& one) { return described_.contains(one.variables[0]); };
+    if (catalog_.series.empty() || is_shown(catalog_.series.back())) return {};
+  }
+  const std::vector<Variable> variables = Variables();
+  const auto write = [&](std::size_t each, const Client&, ByteSpan) {
+    return Write(variables[each]);
+  };
+  return crew_.Run(variables.size(), write)
+      .and_then([&] { return Consolidate(variables); })
+      .map([&] {
+        rows_ = log_.rows();
+        for (const Variable& each : variables) described_[each.name] = each.description.size();
+      });
+}
+
+Status Publisher::ShowAfresh() {
+  rows_ = 0;
+  described_.clear();
+  Status status = ShowGrowth();
+  for (const Series& series : catalog_.series) {
+    if (!status || series.coordinate || described_.contains(series.count_variable)) continue;
+    status = Remove(archive_ / series.count_variable);
+  }
+  return status;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,43 @@
+// Shows an archive's rows to Zarr's readers, by describing its variables and writing the small ones
+// that number and count the steps. All of that can be made again from the catalog and the log.
+#pragma once
+
+#include <map>
+
+#include "archive/crew.h"
+#include "archive/series/catalog.h"
+#include "archive/series/step_log.h"
+
+namespace sluice::archive {
+
+class Publisher {
+ public:
+  Publisher(const std::filesystem::path& archive, const Catalog& catalog, const StepLog& log,
+            Crew& crew)
+      : archive_(archive), catalog_(catalog), log_(log), crew_(crew) {}
+
+  // Readers of the consolidated metadata see all variables change at once. The first is for an
+  // archive that has only grown since the last call, and the second trusts nothing that it wrote.
+  [[nodiscard]] Status ShowGrowth();
+  [[nodiscard]] Status ShowAfresh();
+
+ private:
+  struct Variable;
+
+  [[nodiscard]] std::vector<Variable> Variables() const;
+  [[nodiscard]] bool NeedsCount(std::uint32_t series) const;
+  [[nodiscard]] Variable CountOf(std::uint32_t series) const;
+  [[nodiscard]] Status Write(const Variable& variable) const;
+  [[nodiscard]] Status WriteNumbers(const Variable& variable, std::uint64_t first_row) const;
+  [[nodiscard]] Status Consolidate(const std::vector<Variable>& variables) const;
+
+  const std::filesystem::path& archive_;
+  const Catalog& catalog_;
+  const StepLog& log_;
+  Crew& crew_;
+  // What was shown last: the rows, and the length of each variable's description.
+  std::uint64_t rows_ = 0;
+  std::map<std::string, std::size_t> described_;
+};
+
+}  // namespace sluice::archive

@@ -1,0 +1,26 @@
+#include "archive/series/recipe.h"
+
+#include "base/text.h"
+
+namespace sluice::archive {
+
+std::string_view NameOf(Statistic statistic) {
+  constexpr std::array<std::string_view, 4> kNames{"value", "mean", "min", "max"};
+  return kNames.at(static_cast<std::size_t>(statistic));
+}
+
+bool Recipe::Takes(const ArraySpec& array) const {
+  return arrays.empty() || arrays.contains(array.name);
+}
+
+std::string Recipe::Describe() const {
+  std::string text = "stream " + Quoted(stream);
+  if (!arrays.empty()) text += fmt::format(" --arrays {}", fmt::join(arrays, ","));
+  if (every != 1) text += fmt::format(" --every {}", every);
+  if (!Reduces()) return text;
+  for (const Statistic each : statistics) text += fmt::format(" --{} {}", NameOf(each), period);
+  if (period_start) text += fmt::format(" --period-start {}", *period_start);
+  return text;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,36 @@
+// What an archive takes of its stream. It stays the same for the life of the folder.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sluice/model.h"
+
+namespace sluice::archive {
+
+// The numbers are part of the format.
+enum class Statistic : std::uint8_t { kValue, kMean, kMin, kMax };
+
+// As in the command's options: "mean".
+[[nodiscard]] std::string_view NameOf(Statistic statistic);
+
+struct Recipe {
+  std::string stream;
+  std::set<std::string> arrays{};  // Empty: all.
+  std::uint64_t every = 1;
+  std::vector<Statistic> statistics{Statistic::kValue};  // That alone, or any of the others.
+  std::uint64_t period = 1;                              // The steps that make one row.
+  std::optional<Step> period_start{};                    // None: the stream's first step.
+
+  [[nodiscard]] bool Reduces() const { return statistics.front() != Statistic::kValue; }
+  [[nodiscard]] bool Takes(const ArraySpec& array) const;
+  [[nodiscard]] bool Takes(Step step) const { return step % every == 0; }
+  // As it is typed.
+  [[nodiscard]] std::string Describe() const;
+
+  bool operator==(const Recipe&) const = default;
+};
+
+}  // namespace sluice::archive

@@ -1,0 +1,205 @@
+#include "archive/series/share.h"
+
+#include <algorithm>
+
+#include "archive/files.h"
+#include "archive/series/checked_file.h"
+#include "archive/series/restart_points.h"
+#include "archive/series/sums.h"
+#include "base/text.h"
+#include "geometry/box.h"
+
+namespace sluice::archive {
+
+namespace fs = std::filesystem;
+
+// One thread at one task.
+class Share::Pass {
+ public:
+  Pass(const Share& share, const Task& task, const Client& client, ByteSpan buffer)
+      : share_(share),
+        catalog_(share.catalog_),
+        task_(task),
+        tiles_(share.bundles_[task.bundle].tiles),
+        client_(client),
+        buffer_(buffer),
+        row_(task.first_row),
+        tails_(tiles_.size() * catalog_.recipe.statistics.size()) {}
+
+  Status Copy(const Round& round, std::deque<SourceStep>& sources) {
+    Status status;
+    while (status && row_ < task_.end_row) {
+      status = Read(sources[row_ - round.first_row]).and_then([&](const auto& values) {
+        return AddRow([&](std::size_t tile, std::size_t) { return values[tile]; });
+      });
+    }
+    return status;
+  }
+
+  Status Reduce(const Round& round, std::deque<SourceStep>& sources) {
+    for (const Tile& tile : tiles_) sums_.emplace_back(catalog_, catalog_.series[tile.series]);
+    Status status = round.summed_to ? LoadSums(*round.summed_to) : Status();
+    for (std::size_t each = 0; status && each < sources.size(); ++each) {
+      const LoggedStep& step = round.steps[each];
+      if (step.row != row_) status = EndPeriod();
+      if (status) status = AddToSums(sources[each]);
+      if (status && step.has_sums) status = SaveSums(step);
+    }
+    return status && row_ < task_.end_row ? EndPeriod() : status;
+  }
+
+ private:
+  // Each tile's values, or none if the step lacks its array.
+  Result<std::vector<ByteView>> Read(SourceStep& source) const {
+    std::vector<ByteView> values(tiles_.size());
+    Batch batch;
+    std::size_t used = 0;
+    for (std::size_t each = 0; each < tiles_.size(); ++each) {
+      const Tile& tile = tiles_[each];
+      const auto array = source.Find(catalog_.series[tile.series].declared.name);
+      if (!array) continue;
+      const auto& storage = share_.storages_[tile.series];
+      const std::size_t bytes = geometry::Elements(tile.box.count) * SizeOf(storage->dtype());
+      batch.push_back(
+          {.array = *array, .box = tile.box, .bytes = bytes, .offset = used, .storage = storage});
+      values[each] = batch.back().In(buffer_);
+      used += RoundUp(bytes, alignof(std::max_align_t));
+    }
+    return source.Get(client_, batch, buffer_).map([&] { return std::move(values); });
+  }
+
+  // The half of the buffer that Read does not reach.
+  [[nodiscard]] ByteSpan Scratch() const { return buffer_.last(buffer_.size() / 2); }
+
+  // `values_of` gives those of a tile and a statistic. A chunk is written when it has its last row.
+  Status AddRow(auto values_of) {
+    const std::size_t statistics = catalog_.recipe.statistics.size();
+    std::vector<ChunkTail> finished;
+    for (std::size_t each = 0; each < tails_.size(); ++each) {
+      const Tile& tile = tiles_[each / statistics];
+      const std::size_t statistic = each % statistics;
+      const ChunkForm& form = *share_.forms_[tile.series][statistic];
+      std::optional<ChunkTail>& tail = tails_[each];
+      if (!tail) {
+        tail.emplace(share_.archive_ / catalog_.series[tile.series].variables[statistic] /
+                         fmt::format("{}{}", row_ / form.rows, tile.key),
+                     form, row_ % form.rows);
+      }
+      tail->Add(values_of(each / statistics, statistic));
+      if (!tail->IsFull() && row_ + 1 < task_.end_row) continue;
+      finished.push_back(std::move(*tail));
+      tail.reset();
+    }
+    ++row_;
+    return ChunkTail::Write(finished);
+  }
+
+  Status AddToSums(SourceStep& source) {
+    return Read(source).map([&](const std::vector<ByteView>& values) {
+      for (std::size_t tile = 0; tile < values.size(); ++tile) {
+        if (!values[tile].empty()) sums_[tile].Add(values[tile]);
+      }
+    });
+  }
+
+  Status EndPeriod() {
+    const auto row_of = [&](std::size_t tile, std::size_t statistic) {
+      return sums_[tile].Row(statistic, Scratch());
+    };
+    return AddRow(row_of).map([&] { std::ranges::for_each(sums_, &Sums::Clear); });
+  }
+
+  [[nodiscard]] fs::path FileOfSums(const LoggedStep& step) const {
+    return FolderOfSums(share_.archive_, step) / std::to_string(task_.bundle);
+  }
+
+  [[nodiscard]] Status SaveSums(const LoggedStep& step) const {
+    return WriteChecked(FileOfSums(step), Each(sums_, std::mem_fn(&Sums::Save)));
+  }
+
+  Status LoadSums(const LoggedStep& step) {
+    if (catalog_.series[tiles_.front().series].since > step.step) return {};
+    const fs::path file = FileOfSums(step);
+    return ReadChecked<std::vector<Sums::Saved>>(file)
+        .and_then([&](const std::vector<Sums::Saved>& saved) -> Status {
+          if (std::ranges::equal(sums_, saved, &Sums::Restore)) return {};
+          return Fail(Damaged(file, "it has the sums of other arrays"));
+        })
+        .map_error([&](Error error) {
+          if (error.code != Code::kDataLost) return error;
+          error.message += fmt::format(". To go on with a short period, delete {}",
+                                       Quoted(file.parent_path().native()));
+          return error;
+        });
+  }
+
+  const Share& share_;
+  const Catalog& catalog_;
+  const Task task_;
+  const std::vector<Tile>& tiles_;
+  const Client& client_;
+  const ByteSpan buffer_;
+  std::uint64_t row_;                            // The next to be written.
+  std::vector<std::optional<ChunkTail>> tails_;  // By tile, and then by statistic.
+  std::vector<Sums> sums_;                       // By tile.
+};
+
+Share::Share(fs::path archive, Catalog catalog)
+    : archive_(std::move(archive)), catalog_(std::move(catalog)), bundles_(BundlesOf(catalog_)) {
+  std::map<std::tuple<std::size_t, std::size_t, Bytes>, std::shared_ptr<const ChunkForm>> known;
+  for (const Series& series : catalog_.series) {
+    storages_.push_back(std::make_shared<const Storage>(catalog_.StorageOf(series)));
+    auto& forms = forms_.emplace_back();
+    while (!series.coordinate && forms.size() < series.variables.size()) {
+      const ArraySpec variable = catalog_.Variable(series, forms.size());
+      const std::size_t element = SizeOf(variable.dtype);
+      const std::size_t row = geometry::Elements(series.tile) * element;
+      auto& form = known[{row, element, variable.fill}];
+      if (!form) form = std::make_shared<const ChunkForm>(row, element, variable.fill);
+      forms.push_back(form);
+    }
+  }
+}
+
+// The largest go first, each to the part that has least so far, so that all end together.
+std::vector<Share::Task> Share::TasksOf(const Round& round, const Part& part) const {
+  std::multimap<std::uint64_t, Task, std::greater<>> by_size;
+  for (std::size_t number = 0; number < bundles_.size(); ++number) {
+    const Bundle& bundle = bundles_[number];
+    if (catalog_.recipe.Reduces() || bundle.tiles.size() > 1) {
+      by_size.emplace(bundle.bytes * std::max<std::size_t>(round.steps.size(), 1),
+                      Task{number, round.first_row, round.end_row});
+      continue;
+    }
+    const std::size_t rows = forms_[bundle.tiles.front().series].front()->rows;
+    for (std::uint64_t first = round.first_row; first < round.end_row;) {
+      const std::uint64_t end = std::min(RoundUp(first + 1, rows), round.end_row);
+      by_size.emplace(bundle.bytes * (end - first), Task{number, first, end});
+      first = end;
+    }
+  }
+  std::vector<std::uint64_t> loads(std::min(part.count, by_size.size()));
+  std::vector<Task> own;
+  for (const auto& [bytes, task] : by_size) {
+    const auto least = std::ranges::min_element(loads);
+    *least += bytes;
+    if (std::cmp_equal(least - loads.begin(), part.index)) own.push_back(task);
+  }
+  return own;
+}
+
+Status Share::Write(const Round& round, std::deque<SourceStep>& sources, const Part& part,
+                    Crew& crew) const {
+  const std::vector<Task> tasks = TasksOf(round, part);
+  Status status =
+      crew.Run(tasks.size(), [&](std::size_t task, const Client& client, ByteSpan buffer) {
+        Pass pass(*this, tasks[task], client, buffer);
+        return catalog_.recipe.Reduces() ? pass.Reduce(round, sources) : pass.Copy(round, sources);
+      });
+  for (const LoggedStep& step : round.steps) {
+    if (status && step.has_sums) status = SyncFolder(FolderOfSums(archive_, step));
+  }
+  return status;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,41 @@
+// One part's share of a round: it reads tiles from the cluster, and writes rows and sums.
+#pragma once
+
+#include "archive/series/growing_chunk.h"
+#include "archive/series/orders.h"
+#include "archive/series/source_step.h"
+#include "archive/series/tiles.h"
+
+namespace sluice::archive {
+
+class Share {
+ public:
+  Share(std::filesystem::path archive, Catalog catalog);
+
+  [[nodiscard]] std::uint64_t version() const { return catalog_.version; }
+
+  // `sources` are the round's steps. The share is on the disk when this succeeds. Whatever happens,
+  // the rows before the round's stay as they are.
+  [[nodiscard]] Status Write(const Round& round, std::deque<SourceStep>& sources, const Part& part,
+                             Crew& crew) const;
+
+ private:
+  // One bundle, through some of a round's rows. No two of them touch the same file.
+  struct Task {
+    std::size_t bundle = 0;
+    std::uint64_t first_row = 0;
+    std::uint64_t end_row = 0;
+  };
+  class Pass;
+
+  [[nodiscard]] std::vector<Task> TasksOf(const Round& round, const Part& part) const;
+
+  std::filesystem::path archive_;
+  Catalog catalog_;
+  std::vector<Bundle> bundles_;
+  // By series, and then by statistic.
+  std::vector<std::shared_ptr<const Storage>> storages_;
+  std::vector<std::vector<std::shared_ptr<const ChunkForm>>> forms_;
+};
+
+}  // namespace sluice::archive

@@ -1,0 +1,58 @@
+#include "archive/series/source_step.h"
+
+#include "archive/survey.h"
+#include "base/text.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+
+Status SourceStep::Survey(std::deque<SourceStep>& steps, Crew& crew) {
+  return crew.Run(steps.size(), [&](std::size_t number, const Client& client, ByteSpan) {
+    SourceStep& source = steps[number];
+    return source.OpenFor(client).and_then(
+        [&](const OpenStep& step) { return source.Describe(step); });
+  });
+}
+
+Status SourceStep::Describe(const OpenStep& step) {
+  manifest_ = {.fingerprint = live_.fingerprint, .declaration = step.declaration()};
+  return SurveyArrays(step, patience_, manifest_).map([&] {
+    for (std::size_t array = 0; array < manifest_.declaration.arrays.size(); ++array) {
+      if (manifest_.FilledBytes(array) == 0 && manifest_.HasHoles(array)) continue;
+      places_.emplace(manifest_.declaration.arrays[array].name, array);
+    }
+  });
+}
+
+std::optional<std::size_t> SourceStep::Find(std::string_view array) const {
+  const auto place = places_.find(array);
+  return place != places_.end() ? std::optional(place->second) : std::nullopt;
+}
+
+Result<OpenStep> SourceStep::OpenFor(const Client& client) {
+  std::unique_lock lock(mutex_);
+  if (const auto known = opened_.find(&client); known != opened_.end()) return known->second;
+  lock.unlock();
+  Result<OpenStep> step = Observe(client, live_, patience_);
+  lock.lock();
+  if (step) opened_.emplace(&client, *step);
+  return step;
+}
+
+Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer) {
+  if (batch.empty()) return {};
+  return OpenFor(client)
+      .and_then([&](const OpenStep& step) {
+        return GetChunks(step, manifest_, batch, buffer, patience_);
+      })
+      .and_then([&](const std::set<std::size_t>& clashes) -> Status {
+        if (clashes.empty()) return {};
+        return Fail(Code::kConflict,
+                    "array {} of {} holds the number that marks its holes in this archive: go on "
+                    "in another folder",
+                    Quoted(manifest_.declaration.arrays[*clashes.begin()].name),
+                    core::NameOf(live_.stream, live_.step));
+      });
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,40 @@
+// A step of the cluster, as the threads of one part of an archive read it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "archive/crew.h"
+#include "archive/live_step.h"
+
+namespace sluice::archive {
+
+class SourceStep {
+ public:
+  SourceStep(LiveStep live, Timeout patience) : live_(std::move(live)), patience_(patience) {}
+
+  // Opens the steps side by side, and finds out what was put of each.
+  [[nodiscard]] static Status Survey(std::deque<SourceStep>& steps, Crew& crew);
+
+  [[nodiscard]] const LiveStep& live() const { return live_; }
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  // Its place in the declaration. An array of which nothing was put counts as absent.
+  [[nodiscard]] std::optional<std::size_t> Find(std::string_view array) const;
+
+  // Leaves each chunk in `buffer` as it is stored. Any thread may call it, with its own client.
+  [[nodiscard]] Status Get(const Client& client, const Batch& batch, ByteSpan buffer);
+
+ private:
+  [[nodiscard]] Result<OpenStep> OpenFor(const Client& client);
+  [[nodiscard]] Status Describe(const OpenStep& step);
+
+  const LiveStep live_;
+  const Timeout patience_;
+  Manifest manifest_;
+  std::map<std::string_view, std::size_t> places_;
+  std::mutex mutex_;
+  std::map<const Client*, OpenStep> opened_;
+};
+
+}  // namespace sluice::archive

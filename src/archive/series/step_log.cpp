@@ -1,0 +1,117 @@
+#include "archive/series/step_log.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "archive/files.h"
+#include "archive/series/catalog.h"
+#include "io/descriptor.h"
+#include "launch/data_folder.h"
+#include "wire/settings_file.h"
+
+namespace sluice::archive {
+
+// A file has a line for each step, and the folder's record says how much of that file counts.
+StepLog::StepLog(const std::filesystem::path& archive)
+    : folder_(OwnFolder(archive) / "log"), file_(folder_ / "steps.jsonl") {}
+
+Status StepLog::Create() {
+  return launch::CreateFolders(folder_).and_then([&] { return Save(file_, {}); }).and_then([&] {
+    return Commit(0);
+  });
+}
+
+Status StepLog::Load() {
+  steps_.clear();
+  lines_.clear();
+  ever_lacking_.clear();
+  const Result<Line> last = ReadRecord(folder_, [&](const Json& json) {
+    rows_ = json.at("rows");
+    return Line{json.at("length"), json.at("checksum")};
+  });
+  if (!last && last.error().code == Code::kUnavailable) {
+    return Fail(Code::kDataLost, "{}", last.error().message);
+  }
+  if (!last) return Fail(last.error());
+  std::ifstream file(file_);
+  if (!file) return Fail(wire::FileError("open", file_, errno));
+  try {
+    for (std::string line; LastLine().end < last->end && std::getline(file, line);) {
+      const Json json = Json::parse(line);
+      Note(line,
+           {json.at("step"), json.at("fingerprint"), json.at("row"), json.value("sums", false),
+            json.value("checkpoint", Checkpoint::kMaybe)},
+           json.value("lacks", Lacking()));
+    }
+  } catch (const Json::exception& error) {
+    return Fail(Damaged(file_, error.what()));
+  }
+  if (LastLine().checksum == last->checksum) return {};
+  return Fail(Damaged(file_, "its checksum is wrong"));
+}
+
+Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t rows) {
+  const std::uint64_t end = LastLine().end;
+  std::string text;
+  for (const auto& [step, lacking, attributes] : additions) {
+    Json json{{"step", step.step}, {"fingerprint", step.fingerprint}, {"row", step.row}};
+    if (step.has_sums) json["sums"] = true;
+    if (step.checkpoint != Checkpoint::kMaybe) json["checkpoint"] = step.checkpoint;
+    if (!lacking.empty()) json["lacks"] = lacking;
+    if (!attributes.is_null()) json.update(attributes);
+    const std::string line = json.dump(-1, ' ', false, Json::error_handler_t::replace);
+    Note(line, step, lacking);
+    text += line + "\n";
+  }
+  const io::Descriptor file(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), static_cast<off_t>(end)) != 0 ||
+      !WriteAt(file.get(), as_bytes(std::span(text)), end) || ::fdatasync(file.get()) != 0) {
+    return Fail(wire::FileError("write", file_, errno));
+  }
+  return Commit(rows);
+}
+
+Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
+  steps_.resize(steps);
+  lines_.resize(steps);
+  std::set<const Lacking*> left;
+  for (const Line& line : lines_) left.insert(line.lacking);
+  ever_lacking_.clear();
+  for (const Lacking* lacking : left) ever_lacking_.insert(lacking->begin(), lacking->end());
+  return Commit(rows).map(
+      [&] { std::ignore = ::truncate(file_.c_str(), static_cast<off_t>(LastLine().end)); });
+}
+
+void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking& lacking) {
+  const Line last = LastLine();
+  const Lacking* const shared = &*lackings_.insert(lacking).first;
+  if (shared != last.lacking) ever_lacking_.insert(lacking.begin(), lacking.end());
+  steps_.push_back(step);
+  lines_.push_back(
+      {last.end + line.size() + 1, HashOf(last.checksum, ChecksumOfText(line)), shared});
+}
+
+Status StepLog::Commit(std::uint64_t rows) {
+  rows_ = rows;
+  return WriteRecord(
+      folder_, {{"length", LastLine().end}, {"checksum", LastLine().checksum}, {"rows", rows}});
+}
+
+std::size_t StepLog::CountBelow(Step step) const {
+  return std::ranges::lower_bound(steps_, step, {}, &LoggedStep::step) - steps_.begin();
+}
+
+const LoggedStep* StepLog::Find(Step step) const {
+  const std::size_t place = CountBelow(step);
+  return place < steps_.size() && steps_[place].step == step ? &steps_[place] : nullptr;
+}
+
+std::span<const LoggedStep> StepLog::InRow(std::uint64_t row) const {
+  return std::ranges::equal_range(steps_, row, {}, &LoggedStep::row);
+}
+
+bool StepLog::Lacks(const LoggedStep& step, std::uint32_t series) const {
+  return std::ranges::binary_search(*lines_[&step - steps_.data()].lacking, series);
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,80 @@
+// The steps that an archive has. A step counts from the moment that it is here, and all that Zarr's
+// readers see follows from this and the catalog.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <vector>
+
+#include "archive/record_json.h"
+
+namespace sluice::archive {
+
+// Whether the model may restart just after a step. The numbers are part of the format.
+enum class Checkpoint : std::uint8_t {
+  kMaybe,  // It has announced none so far.
+  kNo,
+  kYes,
+};
+
+struct LoggedStep {
+  Step step = 0;
+  std::uint64_t fingerprint = 0;
+  std::uint64_t row = 0;  // Its place along the step axis, which the steps of a period share.
+  bool has_sums = false;  // Those of its period up to it were saved. They may have gone since.
+  Checkpoint checkpoint = Checkpoint::kMaybe;
+};
+
+class StepLog {
+ public:
+  using Lacking = std::vector<std::uint32_t>;  // Places in the catalog, in order.
+
+  struct Addition {
+    LoggedStep step;
+    Lacking lacking{};  // The arrays that earlier steps have, and it has not.
+    Json attributes{};  // Those that differ from what the store shows.
+  };
+
+  explicit StepLog(const std::filesystem::path& archive);
+
+  [[nodiscard]] Status Create();
+  [[nodiscard]] Status Load();
+
+  // Each takes effect whole or not at all, and is on the disk when it succeeds. After a failure,
+  // only Load tells which.
+  [[nodiscard]] Status Append(const std::vector<Addition>& additions, std::uint64_t rows);
+  [[nodiscard]] Status Shorten(std::size_t steps, std::uint64_t rows);
+
+  // In order of their numbers.
+  [[nodiscard]] const std::vector<LoggedStep>& steps() const { return steps_; }
+  // Those that are in the chunks. The last steps may be of one more, which is still being summed.
+  [[nodiscard]] std::uint64_t rows() const { return rows_; }
+  [[nodiscard]] bool IsSumming() const { return !steps_.empty() && steps_.back().row == rows_; }
+  [[nodiscard]] std::size_t CountBelow(Step step) const;
+  [[nodiscard]] const LoggedStep* Find(Step step) const;
+  [[nodiscard]] std::span<const LoggedStep> InRow(std::uint64_t row) const;
+  // For one of steps().
+  [[nodiscard]] bool Lacks(const LoggedStep& step, std::uint32_t series) const;
+  [[nodiscard]] bool AnyLacks(std::uint32_t series) const { return ever_lacking_.contains(series); }
+
+ private:
+  struct Line {
+    std::uint64_t end = 0;  // In the file.
+    Checksum checksum = 0;  // Of the file up to there.
+    const Lacking* lacking = nullptr;
+  };
+
+  void Note(std::string_view line, const LoggedStep& step, const Lacking& lacking);
+  [[nodiscard]] Line LastLine() const { return lines_.empty() ? Line{} : lines_.back(); }
+  [[nodiscard]] Status Commit(std::uint64_t rows);
+
+  std::filesystem::path folder_;
+  std::filesystem::path file_;
+  std::vector<LoggedStep> steps_;
+  std::vector<Line> lines_;
+  std::set<Lacking> lackings_;  // A stream has few different ones.
+  std::set<std::uint32_t> ever_lacking_;
+  std::uint64_t rows_ = 0;
+};
+
+}  // namespace sluice::archive

@@ -1,0 +1,168 @@
+#include "archive/series/sums.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "archive/compression.h"
+#include "archive/with_type.h"
+#include "geometry/box.h"
+
+namespace sluice::archive {
+namespace {
+
+constexpr double kNoSum = std::numeric_limits<double>::quiet_NaN();
+
+template <class T>
+std::span<T> As(auto&& bytes) {
+  return {reinterpret_cast<T*>(bytes.data()), bytes.size() / sizeof(T)};  // NOLINT(*-cast)
+}
+
+void WithRealType(DType dtype, auto use) {
+  WithType(dtype, [&]<class T>(T zero) {
+    if constexpr (std::is_arithmetic_v<T>) use(zero);
+    return true;
+  });
+}
+
+DType PartType(DType stored, bool is_unsigned) {
+  if (IsComplex(stored)) return stored == DType::kComplex64 ? DType::kFloat32 : DType::kFloat64;
+  const bool is_integer = stored < DType::kFloat32;
+  return is_integer && is_unsigned ? DType(static_cast<unsigned>(stored) | 1U) : stored;
+}
+
+// Those of the attribute's numbers that an element can equal.
+void AddMarks(const Attribute* attribute, DType stored, std::vector<Bytes>& marks) {
+  if (attribute == nullptr || attribute->is_text) return;
+  std::vector<long double> numbers;
+  WithRealType(attribute->dtype, [&]<class T>(T) {
+    for (const T number : As<const T>(attribute->numbers)) numbers.push_back(number);
+  });
+  WithRealType(stored, [&]<class T>(T) {
+    using Limits = std::numeric_limits<T>;
+    for (const long double number : numbers) {
+      const bool fits = number >= Limits::lowest() && number <= Limits::max();
+      if (!fits || (std::integral<T> && std::trunc(number) != number)) continue;
+      const Bytes mark = FillValue(static_cast<T>(number));
+      if (std::ranges::count(marks, mark) == 0) marks.push_back(mark);
+    }
+  });
+}
+
+template <class T>
+void AddUp(std::span<const T> values, const std::vector<Bytes>& missing, std::size_t parts,
+           bool is_first, std::span<double> sums) {
+  if (is_first) std::ranges::fill(sums, -0.0);
+  for (std::size_t at = 0; at < values.size(); ++at) sums[at] += static_cast<double>(values[at]);
+  for (const Bytes& bytes : missing) {
+    const std::span mark = As<const T>(bytes);
+    if (parts == 1) {
+      const T whole = mark[0];
+      for (std::size_t at = 0; at < values.size(); ++at) {
+        sums[at] = values[at] == whole ? kNoSum : sums[at];
+      }
+      continue;
+    }
+    for (std::size_t at = 0; at < values.size(); at += 2) {
+      if (values[at] == mark[0] && values[at + 1] == mark[1]) sums[at] = sums[at + 1] = kNoSum;
+    }
+  }
+}
+
+// What marks a missing element stays, once it has come.
+template <class T>
+void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, auto beats,
+                  std::span<T> extremes) {
+  constexpr std::size_t kRun = 1024;  // Loops this simple are vectorized.
+  std::array<T, kRun> best{};
+  for (std::size_t from = 0; from < values.size(); from += kRun) {
+    const std::size_t count = std::min(kRun, values.size() - from);
+    const T* const now = &values[from];
+    T* const before = &extremes[from];
+    for (std::size_t at = 0; at < count; ++at) {
+      best[at] = beats(now[at], before[at]) ? now[at] : before[at];
+    }
+    if constexpr (std::floating_point<T>) {
+      for (std::size_t at = 0; at < count; ++at)
+        best[at] = std::isnan(now[at]) ? now[at] : best[at];
+    }
+    for (const Bytes& bytes : missing) {
+      const T mark = As<const T>(bytes)[0];
+      for (const T* const side : {now, static_cast<const T*>(before)}) {
+        for (std::size_t at = 0; at < count; ++at) best[at] = side[at] == mark ? mark : best[at];
+      }
+    }
+    std::copy_n(best.begin(), count, before);
+  }
+}
+
+}  // namespace
+
+bool IsComplex(DType dtype) { return dtype == DType::kComplex64 || dtype == DType::kComplex128; }
+
+Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.recipe.statistics) {
+  const Storage storage = catalog.StorageOf(series);
+  part_type_ = PartType(storage.dtype(), IsMarkedUnsigned(series.declared));
+  parts_ = IsComplex(storage.dtype()) ? 2 : 1;
+  if (!storage.fill().empty()) missing_.push_back(storage.fill());
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    AddMarks(FindAttribute(series.declared.attributes, name), storage.dtype(), missing_);
+  }
+  WithRealType(part_type_, [&]<class T>(T) {
+    std::erase_if(missing_, [](const Bytes& mark) { return std::isnan(As<const T>(mark)[0]); });
+  });
+  for (const Statistic statistic : statistics_) {
+    const DType total = statistic == Statistic::kMean ? DType::kFloat64 : part_type_;
+    totals_.emplace_back(geometry::Elements(series.tile) * parts_ * SizeOf(total));
+  }
+}
+
+void Sums::Add(ByteView tile) {
+  const bool is_first = steps_++ == 0;
+  WithRealType(part_type_, [&]<class T>(T) {
+    const std::span values = As<const T>(tile);
+    for (std::size_t each = 0; each < statistics_.size(); ++each) {
+      Bytes& total = totals_[each];
+      if (statistics_[each] == Statistic::kMean) {
+        AddUp(values, missing_, parts_, is_first, As<double>(total));
+      } else if (is_first) {
+        std::ranges::copy(tile, total.begin());
+      } else if (statistics_[each] == Statistic::kMin) {
+        KeepExtremes(values, missing_, std::less(), As<T>(total));
+      } else {
+        KeepExtremes(values, missing_, std::greater(), As<T>(total));
+      }
+    }
+  });
+}
+
+ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
+  if (steps_ == 0) return {};
+  if (statistics_[statistic] != Statistic::kMean) return totals_[statistic];
+  const auto divided = [&]<class T>(T) -> ByteView {
+    const std::span sums = As<const double>(totals_[statistic]);
+    const std::span means = As<T>(scratch).first(sums.size());
+    const auto steps = static_cast<double>(steps_);
+    std::ranges::transform(sums, means.begin(),
+                           [=](double sum) { return static_cast<T>(sum / steps); });
+    return as_bytes(means);
+  };
+  return part_type_ == DType::kFloat32 ? divided(float{}) : divided(double{});
+}
+
+Sums::Saved Sums::Save() const {
+  Saved saved{steps_};
+  for (std::size_t each = 0; steps_ > 0 && each < totals_.size(); ++each) {
+    const DType total = statistics_[each] == Statistic::kMean ? DType::kFloat64 : part_type_;
+    const ByteView frame = Compress(totals_[each], SizeOf(total), Compressor::kLz4);
+    saved.frames.emplace_back(frame.begin(), frame.end());
+  }
+  return saved;
+}
+
+bool Sums::Restore(const Saved& saved) {
+  steps_ = saved.steps;
+  return steps_ == 0 || std::ranges::equal(saved.frames, totals_, Decompress);
+}
+
+}  // namespace sluice::archive

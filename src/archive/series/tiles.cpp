@@ -1,0 +1,47 @@
+#include "archive/series/tiles.h"
+
+#include "archive/chunks.h"
+#include "archive/points.h"
+#include "geometry/box.h"
+
+namespace sluice::archive {
+namespace {
+
+// A chunk then has four rows or more, and a step of 64 MiB has work for eight threads.
+constexpr std::uint64_t kTileBytes = 8 * kMiB;
+constexpr std::uint64_t kBundleBytes = 512 * kKiB;
+constexpr std::size_t kTilesInBundle = 24;
+
+}  // namespace
+
+Dims TileShapeOf(const Recipe& recipe, const Manifest& step, std::size_t array, DType stored) {
+  const bool becomes_float64 = recipe.Reduces() && stored < DType::kFloat32;
+  return ChunkShapeOf(step, array, kTileBytes / SizeOf(becomes_float64 ? DType::kFloat64 : stored));
+}
+
+std::vector<Bundle> BundlesOf(const Catalog& catalog) {
+  std::vector<Bundle> bundles;
+  for (std::size_t number = 0; number < catalog.series.size(); ++number) {
+    const Series& series = catalog.series[number];
+    if (series.coordinate || geometry::Elements(series.declared.shape) == 0) continue;
+    const std::uint64_t bytes =
+        geometry::Elements(series.tile) * SizeOf(catalog.StorageOf(series).dtype());
+    const auto has_room = [&](const Bundle& bundle) {
+      return bundle.bytes + bytes <= kBundleBytes && bundle.tiles.size() < kTilesInBundle &&
+             catalog.series[bundle.tiles.front().series].since == series.since;
+    };
+    Dims grid = series.tile;
+    std::ranges::transform(series.declared.shape, series.tile, grid.begin(), DivideUp);
+    ForEachPoint(geometry::Whole(grid), [&](const Dims& place) {
+      Tile tile{number, {place, series.tile}, ""};
+      std::ranges::transform(place, series.tile, tile.box.start.begin(), std::multiplies());
+      for (const std::uint64_t index : place) tile.key += fmt::format(".{}", index);
+      if (bundles.empty() || !has_room(bundles.back())) bundles.emplace_back();
+      bundles.back().tiles.push_back(std::move(tile));
+      bundles.back().bytes += bytes;
+    });
+  }
+  return bundles;
+}
+
+}  // namespace sluice::archive
