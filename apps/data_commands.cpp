@@ -59,11 +59,12 @@ class Declare {
     app.add_option("--participants", declaration_.participants, "How many ranks put")
         ->required()
         ->transform(Number(1, kMaxRanks));
-    app.add_option("--consumers", consumers_, "How many ranks must release it")
+    app.add_option("--consumers", consumers_,
+                   "How many ranks must release it. With 0, it is for subscribers")
         ->required()
         ->transform(Number(0, kMaxRanks));
     app.add_flag("--keep-newest", declaration_.keep_newest,
-                 "Keep it for observers until a later step is declared. It needs no consumers");
+                 "Keep it for observers until a later step is declared. It awaits no subscriber");
     AddDuration(app, "--fill-timeout", declaration_.fill_timeout,
                 "Readers get an error once it has received nothing for this long");
     app.add_option("--queue-limit", declaration_.queue_limit,
@@ -81,11 +82,7 @@ class Declare {
 
   Status Run() {
     declaration_.arrays = {{.name = kPlainArray, .shape = {bytes_}}};
-    if (consumers_ > 0) {
-      declaration_.consumers = {{kPlainGroup, consumers_}};
-    } else if (!declaration_.keep_newest) {
-      throw CLI::ValidationError("--consumers must be at least 1, unless --keep-newest is given");
-    }
+    if (consumers_ > 0) declaration_.consumers = {{kPlainGroup, consumers_}};
     return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
       return client::Porter(client).Declare(stream_, step_, declaration_, first_step_,
                                             connection_.Remaining());
@@ -407,6 +404,9 @@ class Next {
  public:
   void Define(CLI::App& app) {
     consumer_.Define(app);
+    app.add_flag(
+        "--skipped", print_skipped_,
+        "Also print the steps that max_lag skipped, as lines of `skipped FIRST STRIDE LAST`");
     connection_.Define(app);
   }
 
@@ -416,11 +416,17 @@ class Next {
     const Result<OpenStep> step = reader->Next(connection_.Remaining());
     if (step) {
       fmt::print("{}\n", step->step());
+      Tell(step->skipped());
       std::ignore = step->Unpin(GoodbyeAfter({}, connection_));
       return {};
     }
     const Error& error = step.error();
-    if (error.code == Code::kEndOfStream) throw CLI::RuntimeError(kNoMoreSteps);
+    if (error.code == Code::kEndOfStream) {
+      const Result<std::vector<StepRange>> skipped = reader->Skipped(connection_.Rest());
+      if (!skipped) return Fail(skipped.error());
+      Tell(*skipped);
+      throw CLI::RuntimeError(kNoMoreSteps);
+    }
     const bool names_step = error.code == Code::kIncomplete || error.code == Code::kRewound ||
                             error.code == Code::kDataLost;
     if (names_step && error.step) fmt::print("{}\n", *error.step);
@@ -428,6 +434,18 @@ class Next {
   }
 
  private:
+  void Tell(const std::vector<StepRange>& skipped) const {
+    for (const auto& [first, last, stride] : skipped) {
+      if (print_skipped_) {
+        fmt::print("skipped {} {} {}\n", first, stride, last);
+      } else {
+        Say(fmt::format("sluice: the group skipped steps {} to {}{}", first, last,
+                        stride > 1 ? fmt::format(", in strides of {}", stride) : ""));
+      }
+    }
+  }
+
+  bool print_skipped_ = false;
   Connection connection_;
   Consumer consumer_;
 };

@@ -86,6 +86,7 @@ std::string WhyHeld(const BufferStatus& buffer) {
       return fmt::format("is overdue, and lacks {}: restart what is missing, or `sluice abort` it",
                          NameProducers(buffer.missing, buffer.missing_count));
     default:
+      if (buffer.awaits_subscriber) return "names no consumers, and waits for `sluice subscribe`";
       return "is complete, and not yet released by " + NameConsumers(buffer.lagging);
   }
 }
@@ -104,7 +105,7 @@ std::string Holdups(const ClusterStatus& status) {
   }
   std::set<std::tuple<std::string_view, BufferState, bool>> named;
   for (const BufferStatus& buffer : status.buffers) {
-    if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
+    if (IsOnlyKept(buffer)) continue;
     const BufferState state =
         buffer.state == BufferState::kReading ? BufferState::kReady : buffer.state;
     if (!named.emplace(buffer.stream, state, buffer.stranded).second) continue;
@@ -173,9 +174,15 @@ std::string Health(const ClusterStatus& status) {
   return text;
 }
 
+constexpr std::size_t kMaxRows = 24;
+
+std::string FirstRowsOf(std::size_t all, const std::vector<Row>& rows) {
+  if (all == 0) return "";
+  if (all <= kMaxRows) return Table(rows) + "\n";
+  return Table(rows) + fmt::format("and {} more, which --json lists\n\n", all - kMaxRows);
+}
+
 std::string BufferTable(const std::vector<BufferStatus>& buffers) {
-  constexpr std::size_t kMaxRows = 24;
-  if (buffers.empty()) return "";
   std::vector<Row> rows{
       {"STREAM", "STEP", "STATE", "SEALED", "WRITTEN", "MEMORY", "FLASH", "DURABLE"}};
   for (const BufferStatus& buffer : std::span(buffers).first(std::min(buffers.size(), kMaxRows))) {
@@ -185,9 +192,26 @@ std::string BufferTable(const std::vector<BufferStatus>& buffers) {
          FormatSize(buffer.written_bytes), FormatSize(buffer.memory_bytes),
          FormatSize(buffer.flash_bytes), buffer.durable ? "yes" : "no"});
   }
-  if (buffers.size() <= kMaxRows) return Table(rows) + "\n";
-  return Table(rows) +
-         fmt::format("and {} more, which --json lists\n\n", buffers.size() - kMaxRows);
+  return FirstRowsOf(buffers.size(), rows);
+}
+
+std::string SubscriptionTable(const std::vector<StreamStatus>& streams) {
+  std::vector<Row> rows;
+  for (const StreamStatus& stream : streams) {
+    for (const auto& [group, terms, first_step, held, skipped] : stream.subscriptions) {
+      rows.push_back(
+          {Escaped(stream.name), Escaped(group), std::to_string(terms.ranks),
+           std::to_string(first_step), std::to_string(terms.every),
+           terms.max_lag ? std::to_string(*terms.max_lag) : "-", std::to_string(held),
+           std::to_string(skipped),
+           terms.arrays.empty() ? "any" : Escaped(fmt::to_string(fmt::join(terms.arrays, ",")))});
+    }
+  }
+  const std::size_t all = rows.size();
+  rows.resize(std::min(all, kMaxRows));
+  rows.insert(rows.begin(), {"STREAM", "SUBSCRIBER", "RANKS", "FROM", "EVERY", "MAX-LAG", "HOLDS",
+                             "SKIPPED", "ARRAYS"});
+  return FirstRowsOf(all, rows);
 }
 
 Row Traffic(const NodeStatus& node, const EarlierStatus& earlier) {
@@ -232,8 +256,8 @@ std::string NodeTable(const std::vector<NodeStatus>& nodes, const EarlierStatus*
 }  // namespace
 
 std::string StatusText(const ClusterStatus& status, const EarlierStatus* earlier) {
-  return fmt::format("{}\n{}\n{}{}", Health(status), Holdups(status), BufferTable(status.buffers),
-                     NodeTable(status.nodes, earlier));
+  return fmt::format("{}\n{}\n{}{}{}", Health(status), Holdups(status), BufferTable(status.buffers),
+                     SubscriptionTable(status.streams), NodeTable(status.nodes, earlier));
 }
 
 }  // namespace sluice::cli

@@ -35,7 +35,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         timeout_seconds < 0 || timeout_seconds > kYears
             ? kForever
             : std::chrono::ceil<Timeout>(std::chrono::duration<float>(timeout_seconds));
-    return reader_->BeginStep(timeout, [this] { Show(reader_->header()); });
+    const auto status = reader_->BeginStep(timeout, [this] { Show(reader_->header()); });
+    ShowSkipped();
+    return status;
   }
 
   void EndStep() override {
@@ -228,6 +230,16 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
       ++index;
     }
     for (const Attribute& attribute : header.catalog.attributes) Define(attribute, m_IO);
+  }
+
+  void ShowSkipped() {
+    const std::string name = "sluice:skipped";
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [first, last, stride] : reader_->skipped()) {
+      numbers.insert(numbers.end(), {first, last, stride});
+    }
+    m_IO.RemoveAttribute(name);
+    if (!numbers.empty()) m_IO.DefineAttribute(name, numbers.data(), numbers.size());
   }
 
   void Hide() {

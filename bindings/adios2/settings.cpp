@@ -20,9 +20,18 @@ Number NumberOf(const std::string& name, const std::string& text) {
   return number;
 }
 
+bool SwitchOf(const std::string& name, const std::string& text, std::string_view choices) {
+  const auto is = [&](std::string_view word) { return boost::iequals(text, word); };
+  if (is("true") || is("on") || is("yes") || is("1")) return true;
+  if (is("false") || is("off") || is("no") || is("0")) return false;
+  Refuse("the parameter {} is {}, and must be {}", name, Quoted(text), choices);
+}
+
 }  // namespace
 
 Settings::Settings(const adios2::Params& parameters) {
+  Subscription terms;
+  bool subscribes = false;
   for (const auto& parameter : parameters) {
     const std::string& name = parameter.first;
     const std::string value = boost::trim_copy(parameter.second);
@@ -31,6 +40,18 @@ Settings::Settings(const adios2::Params& parameters) {
       cluster_file = value;
     } else if (is("Group")) {
       boost::split(groups, value, boost::is_any_of(", "), boost::token_compress_on);
+    } else if (is("Subscribe")) {
+      terms.from_oldest = boost::iequals(value, "Oldest");
+      subscribes = terms.from_oldest || SwitchOf(name, value, "True, False or Oldest");
+    } else if (is("Every")) {
+      terms.every = NumberOf<std::uint64_t>(name, value);
+    } else if (is("Arrays")) {
+      boost::split(terms.arrays, value, boost::is_any_of(","));
+      for (std::string& array : terms.arrays) boost::trim(array);
+    } else if (is("MaxLag")) {
+      terms.max_lag = NumberOf<std::uint32_t>(name, value);
+    } else if (is("UnsubscribeOnClose")) {
+      unsubscribes = SwitchOf(name, value, "True or False");
     } else if (is("QueueLimit")) {
       queue_limit = NumberOf<std::uint32_t>(name, value);
     } else if (is("OpenSteps")) {
@@ -49,8 +70,15 @@ Settings::Settings(const adios2::Params& parameters) {
         Refuse("the parameter {} is {}, and must be Copy or Borrow", name, Quoted(value));
       }
     } else if (is("QueueFullPolicy") && !boost::iequals(value, "Block")) {
-      Refuse("QueueFullPolicy can only be Block, since no step is ever dropped");
+      Refuse(
+          "QueueFullPolicy can only be Block, since no step is ever dropped; a reader that may "
+          "skip steps sets Subscribe and MaxLag");
     }
+  }
+  if (subscribes) {
+    subscription = terms;
+  } else if (terms != Subscription{} || unsubscribes) {
+    Refuse("the parameters Every, Arrays, MaxLag and UnsubscribeOnClose need Subscribe");
   }
 }
 

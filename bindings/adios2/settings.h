@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "sluice/model.h"
+#include "sluice/subscription.h"
 
 namespace sluice::adios {
 
@@ -20,6 +20,9 @@ struct Settings {
 
   std::string cluster_file;
   std::vector<std::string> groups{"adios2"};
+  // A reader's group joins on these terms, and a writer names no consumers.
+  std::optional<Subscription> subscription;
+  bool unsubscribes = false;  // In a reader's Close.
   std::uint32_t queue_limit = 0;
   std::uint32_t open_steps = 0;
   std::optional<Step> first_step;

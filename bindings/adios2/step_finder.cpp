@@ -33,6 +33,23 @@ Reader StepFinder::OpenReader() const {
   return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0));
 }
 
+void StepFinder::Subscribe() const {
+  if (!settings_.subscription) return;
+  Must(patience_.client.Subscribe(stream_, settings_.groups.front(), *settings_.subscription,
+                                  std::max(patience_.for_cluster, kLeastPatience)));
+}
+
+void StepFinder::Unsubscribe() const {
+  if (!settings_.unsubscribes) return;
+  Must(patience_.client.Unsubscribe(stream_, settings_.groups.front(),
+                                    std::max(patience_.for_cluster, kLeastPatience)));
+}
+
+// The command may have subscribed the group, so the settings do not show whether it skips.
+Result<std::vector<StepRange>> StepFinder::SkippedAtEnd() const {
+  return reader_.Skipped(std::max(patience_.for_cluster, kLeastPatience));
+}
+
 Result<OpenStep> StepFinder::Next(Timeout timeout) {
   const Instant began = Clock::now();
   if (!writer_due_) writer_due_ = began + settings_.open_timeout;

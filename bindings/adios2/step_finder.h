@@ -17,6 +17,12 @@ class StepFinder {
  public:
   StepFinder(std::string stream, Settings settings);
 
+  // For rank 0. Each does nothing unless the settings ask for it.
+  void Subscribe() const;
+  void Unsubscribe() const;
+  // For rank 0, at the end of the stream.
+  [[nodiscard]] Result<std::vector<StepRange>> SkippedAtEnd() const;
+
   // For rank 0. The group's next run is not given a kRewound or kDataLost again.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
   // For the other ranks, while rank 0 has the step open. They only observe, so that they can never

@@ -15,6 +15,7 @@ struct Choice {
   std::string why;
   Step step = 0;
   std::uint64_t fingerprint = 0;
+  std::vector<StepRange> skipped{};
 };
 
 // For a step that was put without ADIOS2.
@@ -46,7 +47,12 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 }  // namespace
 
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
-    : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {}
+    : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {
+  if (!settings.subscription) return;
+  Together(ranks_, [this] {
+    if (ranks_.rank() == 0) finder_.Subscribe();
+  });
+}
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout, const std::function<void()>& show) {
   if (open_) Refuse("BeginStep was called inside a step");
@@ -74,11 +80,17 @@ adios2::StepStatus StepReader::Choose(Timeout timeout, std::uint64_t& fingerprin
     const Absence::Clock::time_point began = Absence::Clock::now();
     Result<OpenStep> next = PayRelease(timeout).and_then([&] { return finder_.Next(timeout); });
     if (timeout != kForever) next = absence_.Judge(finder_.patience(), began, std::move(next));
-    choice = next ? Choice{{}, {}, next->step(), next->fingerprint()}
+    choice = next ? Choice{{}, {}, next->step(), next->fingerprint(), next->skipped()}
                   : Choice{next.error().code, next.error().message};
     if (next) open_ = std::move(*next);
+    if (choice.failure == Code::kEndOfStream) {
+      const Result<std::vector<StepRange>> skipped = finder_.SkippedAtEnd();
+      choice = skipped ? Choice{choice.failure, {}, 0, 0, *skipped}
+                       : Choice{skipped.error().code, skipped.error().message};
+    }
   }
   choice = Must(Decode<Choice>(ranks_.Broadcast(Encode(choice))));
+  skipped_ = std::move(choice.skipped);
   if (choice.failure == Code::kEndOfStream) return adios2::StepStatus::EndOfStream;
   if (choice.failure && IsRetryable(*choice.failure) && timeout != kForever) {
     return adios2::StepStatus::NotReady;
@@ -333,6 +345,7 @@ void StepReader::Close() {
   if (!dropped_gets_) PerformGets();
   PutBack();
   Must(PayRelease(kForever));
+  if (ranks_.rank() == 0) finder_.Unsubscribe();
 }
 
 void StepReader::PutBack() {

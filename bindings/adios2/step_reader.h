@@ -28,6 +28,8 @@ class StepReader {
   [[nodiscard]] Step step() const { return step_; }
   [[nodiscard]] bool in_step() const { return open_.has_value(); }
   [[nodiscard]] const Header& header() const { return header_; }
+  // As the last BeginStep was told, also at the end of the stream.
+  [[nodiscard]] const std::vector<StepRange>& skipped() const { return skipped_; }
 
   // `show` hands the step to the program, and may fail as the rest may.
   [[nodiscard]] adios2::StepStatus BeginStep(Timeout timeout, const std::function<void()>& show);
@@ -76,6 +78,7 @@ class StepReader {
   bool wants_extremes_;
 
   Step step_ = 0;
+  std::vector<StepRange> skipped_;
   std::optional<OpenStep> open_;
   std::optional<OpenStep> owed_;  // It has ended, but its release has not succeeded.
   bool dropped_gets_ = false;

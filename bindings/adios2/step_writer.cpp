@@ -182,6 +182,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
       .open_steps = settings_.open_steps};
   declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening)};
   for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
+  if (settings_.subscription) declaration.consumers.clear();
   std::vector<Source> pieces = {BytesAt(kBlocksArray, before.back(), blocks_bytes)};
   if (ranks_.rank() == 0) pieces.push_back(BytesAt(kHeaderArray, 0, header_bytes));
 

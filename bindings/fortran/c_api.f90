@@ -36,6 +36,16 @@ module sluice_c_api
     integer(c_int) :: axis = 0, padding = 0
   end type
 
+  type, bind(c) :: c_subscription
+    integer(c_int32_t) :: ranks = 0, max_lag = 0
+    integer(c_int64_t) :: every = 0
+    type(c_ptr) :: arrays = c_null_ptr
+    integer(c_size_t) :: array_count = 0
+    type(c_ptr) :: first_step = c_null_ptr
+    logical(c_bool) :: from_oldest = .false.
+    integer(c_int8_t) :: padding(7) = 0_c_int8_t
+  end type
+
   abstract interface
     subroutine c_destructor(handle) bind(c)
       import
@@ -175,6 +185,37 @@ module sluice_c_api
       type(c_ptr), value :: client
       character(c_char), intent(in) :: stream(*), group(*)
       integer(c_int64_t), value :: rank, timeout
+    end function
+
+    integer(c_int) function c_subscribe(client, stream, group, terms, timeout, first) &
+        bind(c, name="sluice_subscribe")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      type(c_subscription), intent(in) :: terms
+      integer(c_int64_t), value :: timeout
+      integer(c_int64_t), intent(out), optional :: first
+    end function
+    integer(c_int) function c_unsubscribe(client, stream, group, timeout) &
+        bind(c, name="sluice_unsubscribe")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      integer(c_int64_t), value :: timeout
+    end function
+    integer(c_int) function c_step_skipped(step, ranges, count) bind(c, name="sluice_step_skipped")
+      import
+      type(c_ptr), value :: step
+      type(c_ptr), intent(out) :: ranges
+      integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function c_reader_skipped(reader, timeout, ranges, count) &
+        bind(c, name="sluice_reader_skipped")
+      import
+      type(c_ptr), value :: reader
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: ranges
+      integer(c_size_t), intent(out) :: count
     end function
 
     integer(c_int) function c_declare(client, stream, step, declaration, timeout) &

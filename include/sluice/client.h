@@ -18,6 +18,7 @@
 #include "sluice/cluster_status.h"
 #include "sluice/error.h"
 #include "sluice/model.h"
+#include "sluice/subscription.h"
 
 namespace sluice {
 
@@ -116,9 +117,12 @@ class SLUICE_API OpenStep {
   // An export and an import keep it.
   [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] const Declaration& declaration() const;
-  // For each consumer group, the ranks that had released it when an observer opened it. It is empty
+  // For each declared group, the ranks that had released it when an observer opened it. It is empty
   // for a consumer.
   [[nodiscard]] const std::vector<std::vector<Rank>>& released() const;
+  // The earlier steps that the group has skipped, by its Subscription::max_lag, and that no other
+  // step has told of. It is the same for all the group's ranks, and for one that opens it again.
+  [[nodiscard]] const std::vector<StepRange>& skipped() const;
 
   // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
   [[nodiscard]] Status Get(std::span<const Target> pieces, Timeout timeout = kDefaultTimeout) const;
@@ -147,7 +151,7 @@ class SLUICE_API OpenStep {
   std::shared_ptr<client::StepHandle> handle_;
 };
 
-// One consumer of one stream: a rank of a declared group.
+// One consumer of one stream: a rank of a group that is declared or has subscribed.
 //
 // Open and Next report each rewind once, with kRewound. A consumer counts as told when it calls
 // again, on this reader or a later one of the same client. If it ends before that, or was not
@@ -174,6 +178,10 @@ class SLUICE_API Reader {
   // rewind discarded gets kRewound, until Open or Next has reported that rewind. A later
   // reader of that consumer must also have called one of them.
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
+
+  // The steps that the group has skipped, and that no OpenStep::skipped has told of yet. At the end
+  // of the stream, they are those after the last step that it opened.
+  [[nodiscard]] Result<std::vector<StepRange>> Skipped(Timeout timeout = kDefaultTimeout) const;
 
   // Says that this consumer has dealt with the kRewound or kDataLost that it was given. Every other
   // call says so too, so this is only for a process that ends instead. On a reader that has made no
@@ -240,9 +248,19 @@ class SLUICE_API Client {
   [[nodiscard]] Pending<Writer> StartOpenWriter(std::string_view stream, Rank participant,
                                                 const WriterOptions& options,
                                                 Timeout timeout = kDefaultTimeout) const;
-  // Sends nothing: the consumer is checked against each step's declaration.
+  // Sends nothing: the consumer is checked against each step's groups.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
                                           Rank rank) const;
+
+  // Makes `group` a consumer of the stream, which need not exist yet, and gives the first step from
+  // which it misses none. Its ranks then use OpenReader. A repeat changes nothing. Other terms hold
+  // at once, and with another number of ranks, all are due each step that the group still holds.
+  [[nodiscard]] Result<Step> Subscribe(std::string_view stream, std::string_view group,
+                                       const Subscription& terms = {},
+                                       Timeout timeout = kDefaultTimeout) const;
+  // The group holds no step any more, and its readers get kAborted.
+  [[nodiscard]] Status Unsubscribe(std::string_view stream, std::string_view group,
+                                   Timeout timeout = kDefaultTimeout) const;
 
   // Sends nothing.
   [[nodiscard]] Result<Observer> OpenObserver(std::string_view stream) const;

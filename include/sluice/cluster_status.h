@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sluice/model.h"
+#include "sluice/subscription.h"
 
 namespace sluice {
 
@@ -116,6 +117,7 @@ struct BufferStatus {
   // All of it is synced on flash, with its parity, so it would outlast a reboot of every host.
   bool durable = false;
   WaitCause wait_cause = WaitCause::kNothing;
+  bool awaits_subscriber = false;  // It names no consumers, and stays until a group subscribes.
 };
 
 // Caps on what some streams' steps may take together, with their parity. None: no cap.
@@ -137,6 +139,11 @@ inline bool HasPuts(const BufferStatus& buffer) {
   return buffer.written_bytes > 0 || buffer.missing_count < buffer.participants;
 }
 
+// Whether it is complete and released, and stays only for observers.
+inline bool IsOnlyKept(const BufferStatus& buffer) {
+  return buffer.missing_count == 0 && buffer.lagging.empty() && !buffer.awaits_subscriber;
+}
+
 struct StreamStatus {
   std::string name;
   bool closed = false;
@@ -148,6 +155,7 @@ struct StreamStatus {
   std::optional<Step> lost_from{};
   // up to this one, to which the stream has been rewound since.
   std::optional<Step> resumed_at{};
+  std::vector<SubscriptionStatus> subscriptions{};
 };
 
 struct ClusterStatus {

@@ -96,7 +96,8 @@ struct ConsumerGroup {
 struct Declaration {
   std::vector<ArraySpec> arrays;
   std::uint32_t participants = 1;
-  std::vector<ConsumerGroup> consumers;
+  // With none, the step is for its stream's subscribers, and waits for the first.
+  std::vector<ConsumerGroup> consumers{};
   // Readers get kIncomplete once the step has had room but received nothing for this long, or a
   // missing rank's process has been silent for this long.
   Timeout fill_timeout = std::chrono::seconds(30);
@@ -105,8 +106,8 @@ struct Declaration {
   // Puts wait while this many older steps of the stream are not yet freed. 0: no limit.
   std::uint32_t queue_limit = 0;
   std::vector<Attribute> attributes{};
-  // Once released, the step stays for observers until a later one is declared. It needs no
-  // consumers.
+  // Once released, the step stays for observers until a later one is declared. It waits for no
+  // subscriber.
   bool keep_newest = false;
   // The stream's window: memory for so many steps like this one is granted before the stream
   // starts, and no other stream takes it. Count those that a reader keeps open, and the one that

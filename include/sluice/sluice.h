@@ -165,7 +165,7 @@ sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, 
 sluice_code sluice_declaration_set_open_steps(sluice_declaration* declaration, uint32_t steps);
 // The most puts that one participant makes to the step. Small puts take more memory for each byte.
 sluice_code sluice_declaration_set_puts_per_rank(sluice_declaration* declaration, uint32_t puts);
-// Once released, a step stays for observers until a later one is declared. It needs no consumers.
+// Once released, a step stays for observers until a later one is declared. It awaits no subscriber.
 sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, bool keep);
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
@@ -320,6 +320,45 @@ sluice_code sluice_start_release(const sluice_step* step, int64_t timeout_ms, sl
 sluice_code sluice_unpin(const sluice_step* step, int64_t timeout_ms);
 // Unpins without waiting. It never releases.
 void sluice_step_free(sluice_step* step);
+
+// ---- Subscriptions
+
+// All zeros is one rank that takes each step.
+typedef struct sluice_subscription {
+  uint32_t ranks;
+  // The most complete steps that wait for the group. Past that, or if a put needs their room, it
+  // skips the oldest that none of its ranks has opened. 0: it skips nothing.
+  uint32_t max_lag;
+  uint64_t every;             // It takes the steps whose numbers are multiples of this,
+  const char* const* arrays;  // and that have any of these arrays, if there are some.
+  size_t array_count;
+  // Where a new group begins: at that step, or as far back as the stream has every step. With
+  // neither, at the oldest step that waits for a subscriber, or else at the next to be declared.
+  const uint64_t* first_step;
+  bool from_oldest;
+} sluice_subscription;
+
+// Makes `group` a consumer of the stream, or changes its terms. `first_step` receives the step from
+// which it misses none. That and `terms` may be NULL.
+sluice_code sluice_subscribe(const sluice_client* client, const char* stream, const char* group,
+                             const sluice_subscription* terms, int64_t timeout_ms,
+                             uint64_t* first_step);
+sluice_code sluice_unsubscribe(const sluice_client* client, const char* stream, const char* group,
+                               int64_t timeout_ms);
+
+// The steps first, first + stride, ..., last.
+typedef struct sluice_step_range {
+  uint64_t first;
+  uint64_t last;
+  uint64_t stride;
+} sluice_step_range;
+
+// The earlier steps that the group has skipped, and that no other step has told of. Pass `*ranges`
+// to sluice_free.
+sluice_code sluice_step_skipped(const sluice_step* step, sluice_step_range** ranges, size_t* count);
+// The same for those that no step has told of yet, as at the end of the stream.
+sluice_code sluice_reader_skipped(const sluice_reader* reader, int64_t timeout_ms,
+                                  sluice_step_range** ranges, size_t* count);
 
 // ---- Observing. An observer is no consumer and pins nothing, so its steps may be freed at any
 // time.

@@ -89,12 +89,18 @@ Json FindingsJson(const Findings& findings) {
 
 Findings FindingsFrom(const Json& json) { return {json.at("checksums"), json.at("clashes")}; }
 
+Json SubscriberJson(const core::GroupReleases& group) {
+  if (group.subscriber.empty()) return {};
+  return {{"name", TextJson(group.subscriber)}, {"ranks", group.subscriber_ranks}};
+}
+
 Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
   const Index::Entry& entry = step.second;
   return {{"step", step.first},
           {"fingerprint", OptionalJson(entry.fingerprint)},
           {"released", Each(entry.releases, [](const auto& group) { return group.ranks; })},
           {"gave_up", Each(entry.releases, [](const auto& group) { return group.gave_up; })},
+          {"subscribers", Each(entry.releases, SubscriberJson)},
           {"attempt", OptionalJson(entry.attempt)},
           {"seen_in", OptionalJson(entry.seen_in)}};
 }
@@ -105,7 +111,12 @@ Index::Entry EntryFrom(const Json& json) {
                      .seen_in = OptionalFrom<Era>(json, "seen_in")};
   for (const Json& ranks : json.at("released")) {
     const bool gave_up = json.contains("gave_up") && json["gave_up"].at(entry.releases.size());
+    const Json subscriber =
+        json.contains("subscribers") ? json["subscribers"].at(entry.releases.size()) : Json();
     entry.releases.push_back({ranks.get<std::vector<Rank>>(), gave_up});
+    if (subscriber.is_null()) continue;
+    entry.releases.back().subscriber = TextFrom(subscriber.at("name"));
+    entry.releases.back().subscriber_ranks = subscriber.at("ranks");
   }
   return entry;
 }

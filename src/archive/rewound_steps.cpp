@@ -120,8 +120,10 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
       replaced_from = std::min(replaced_from, core::FirstDiscardedSince(saved.record, seen));
     }
     // Consumers are told of the rewind, so each is due the step again.
+    const auto declared =
+        std::ranges::count(old.entry.releases, "", &core::GroupReleases::subscriber);
     taken[old.step] = {.fingerprint = old.entry.fingerprint,
-                       .releases = std::vector<core::GroupReleases>(old.entry.releases.size()),
+                       .releases = std::vector<core::GroupReleases>(declared),
                        .attempt = saved.record.attempt};
   }
   if (taken.empty() && attempt) {

@@ -177,6 +177,7 @@ std::uint64_t OpenStep::fingerprint() const { return handle_->state->fingerprint
 const std::vector<std::vector<Rank>>& OpenStep::released() const {
   return handle_->state->released;
 }
+const std::vector<StepRange>& OpenStep::skipped() const { return handle_->state->skipped; }
 const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
 Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
   return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();
@@ -228,6 +229,11 @@ Pending<OpenStep> Reader::StartNext(Timeout timeout) const {
 Status Reader::Release(Step step, Timeout timeout) const {
   return handle_->driver->Run<void>(timeout, [&](Session& session, Tries& tries) {
     return session.Release(tries, handle_->state, step);
+  });
+}
+Result<std::vector<StepRange>> Reader::Skipped(Timeout timeout) const {
+  return handle_->driver->Run<std::vector<StepRange>>(timeout, [&](Session& session, Tries& tries) {
+    return session.ListSkipped(tries, handle_->state);
   });
 }
 Status Reader::Confirm(Timeout timeout) const {
@@ -290,6 +296,18 @@ Result<Reader> Client::OpenReader(std::string_view stream, std::string_view grou
   return Reader(std::make_shared<client::ReaderHandle>(
       driver_, std::make_shared<client::ReaderState>(
                    client::ReaderState{std::string(stream), {std::string(group), rank}})));
+}
+
+Result<Step> Client::Subscribe(std::string_view stream, std::string_view group,
+                               const Subscription& terms, Timeout timeout) const {
+  return driver_->Run<Step>(timeout, [&](Session& session, Tries& tries) {
+    return session.Subscribe(tries, std::string(stream), std::string(group), terms);
+  });
+}
+Status Client::Unsubscribe(std::string_view stream, std::string_view group, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Unsubscribe(tries, std::string(stream), std::string(group));
+  });
 }
 
 Result<Observer> Client::OpenObserver(std::string_view stream) const {

@@ -296,6 +296,14 @@ Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr obs
   co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
 }
 
+Session::Steps<std::vector<StepRange>> Session::ListSkipped(Tries& tries, ReaderPtr reader) {
+  tries.Concern(reader->stream);
+  const wire::ListSteps list{reader->stream, reader->consumer.group};
+  auto asked = Insist<wire::StepList>(tries, list);
+  Result<wire::StepList> steps = co_await asked;
+  co_return steps.map([](wire::StepList& all) { return std::move(all.skipped); });
+}
+
 std::uint64_t Session::FingerprintOf(std::uint64_t noted, core::Epoch put_in,
                                      Generation generation) const {
   if (noted != 0) return noted;
@@ -312,6 +320,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
   step.released = std::move(opened.released);
+  step.skipped = std::move(opened.skipped);
   step.fingerprint = FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
   if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
   return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))
@@ -397,6 +406,8 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   if (!confirmed) co_return confirmed;
   auto submitted = Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
   const Result<wire::Outcome> outcome = co_await submitted;
+  // It is told to open the step again.
+  if (!outcome && outcome.error().code == Code::kConflict) ForgetOpened(reader, step, epoch);
   co_return outcome.map([&](const auto&) {
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);

@@ -4,6 +4,7 @@
 
 #include "base/periods.h"
 #include "base/text.h"
+#include "protocol/subscription_commands.h"
 
 namespace sluice::client {
 namespace {
@@ -26,8 +27,7 @@ Status CheckNotNeeded(const ClusterStatus& status, std::uint32_t id) {
     return Fail(Code::kInvalidArgument, "node {} answers, so it is not dead; drain it instead", id);
   }
   const auto needs_it = [&](const BufferStatus& step) {
-    const bool only_for_observers = step.missing_count == 0 && step.lagging.empty();
-    return step.stranded && !only_for_observers && std::ranges::count(step.absent_nodes, id) > 0;
+    return step.stranded && !IsOnlyKept(step) && std::ranges::count(step.absent_nodes, id) > 0;
   };
   const auto first = std::ranges::find_if(status.buffers, needs_it);
   if (first == status.buffers.end()) return {};
@@ -137,6 +137,26 @@ Result<core::Epoch> Session::EpochToWriteIn(const std::string& stream, core::Epo
   return Fail(Code::kInvalidArgument,
               "stream {} is in attempt {}, not {}: each stream counts its own rewinds",
               Quoted(stream), core::AttemptOf(present), *attempt_);
+}
+
+Session::Steps<Step> Session::Subscribe(Tries& tries, std::string stream, std::string group,
+                                        Subscription terms) {
+  tries.Concern(stream);
+  if (Status valid = core::CheckSubscription(group, terms); !valid) co_return Fail(valid.error());
+  auto deciding = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
+    return wire::StreamCommand{stream, now.epoch, wire::JoinStream{group, terms, now.index}};
+  });
+  const Result<wire::Outcome> decided = co_await deciding;
+  co_return decided.map([](const wire::Outcome& outcome) { return outcome.first_step; });
+}
+
+Session::Steps<void> Session::Unsubscribe(Tries& tries, const std::string& stream,
+                                          std::string group) {
+  tries.Concern(stream);
+  return WithoutValue(
+      Decide(tries, SyncOf(stream), [stream, group = std::move(group)](const wire::Outcome& now) {
+        return wire::StreamCommand{stream, now.epoch, wire::LeaveStream{group, now.index}};
+      }));
 }
 
 Session::Steps<void> Session::ForgetStreams(Tries& tries) {

@@ -80,6 +80,7 @@ class Session {
   Steps<void> Release(Tries& tries, ReaderPtr reader, Step step);
   Steps<void> Release(Tries& tries, StepPtr step);
   Steps<void> Unpin(Tries& tries, StepPtr step);
+  Steps<std::vector<StepRange>> ListSkipped(Tries& tries, ReaderPtr reader);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
   // For an open's error, once the caller has it. Until then, the step numbers that the caller gives
@@ -117,6 +118,8 @@ class Session {
                          wire::StreamCommand::Action action);
   Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
                               bool spares_steps = false);
+  Steps<Step> Subscribe(Tries& tries, std::string stream, std::string group, Subscription terms);
+  Steps<void> Unsubscribe(Tries& tries, const std::string& stream, std::string group);
   Steps<void> ForgetStreams(Tries& tries);
   Steps<void> SetQuota(Tries& tries, std::string streams, Quota quota);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);

@@ -116,6 +116,7 @@ struct StepState {
   std::optional<Digest> listed_cut{};  // If it has index lists.
   core::Life life = 0;
   Instant opened_at{};
+  std::vector<StepRange> skipped{};
 };
 
 struct PutCall {

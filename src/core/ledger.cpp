@@ -24,6 +24,7 @@
 #include "core/streams/late_commands.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
 
@@ -80,7 +81,9 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           } else if constexpr (std::is_same_v<Action, Unpin> ||
                                std::is_same_v<Action, WithdrawPins> ||
                                std::is_same_v<Action, LapseClaim> ||
-                               std::is_same_v<Action, EndHold>) {
+                               std::is_same_v<Action, EndHold> ||
+                               std::is_same_v<Action, Subscribe> ||
+                               std::is_same_v<Action, Unsubscribe>) {
             return Apply(context, action);
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (HasTakenEffect(context.stream, epoch, action)) return {};
@@ -107,7 +110,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
   return stream.Unused() && stream.writers.opens_from == 0 && stream.withdrawn.last.empty() &&
-         stream.mark.empty();
+         stream.mark.empty() && stream.subscriptions.empty();
 }
 
 Outcome OutcomeOf(Status status) {
@@ -292,6 +295,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
   outcome.tenure = context.tenure;
+  outcome.first_step = context.first_step;
   outcome.life = context.stream.life;
   outcome.closed =
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;

@@ -13,6 +13,7 @@ struct StreamContext {
   bool needs_body = false;           // Set, with success returned, when a digest is unknown.
   std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
   Tenure tenure = 0;                 // As in Outcome.
+  Step first_step = 0;               // Likewise.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

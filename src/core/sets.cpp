@@ -99,6 +99,14 @@ Step StepSet::FirstAbsentFrom(Step step) const {
   return step;
 }
 
+std::vector<StepRange> StepSet::Ranges() const {
+  std::vector<StepRange> ranges;
+  ranges.reserve(intervals.size());
+  for (const auto& [first, end] : intervals)
+    ranges.push_back({first, end - 1, StrideOf(*this, first)});
+  return ranges;
+}
+
 bool StepSet::Sound() const {
   Step last_end = 0;
   for (const auto& [first, end] : intervals) {
@@ -122,6 +130,32 @@ void StepSet::Add(Step step) {
     ++interval;
     ++apart;
   }
+}
+
+void StepSet::AddAll(const StepSet& others) {
+  for (auto [first, last, stride] : others.Ranges()) {
+    // Each turn adds those that come before the next member that there is already.
+    while (first <= last) {
+      const Step next = FirstFrom(first).value_or(last + 1);
+      if (next == first) {
+        first += RoundUp(FirstAbsentFrom(first) - first, stride);
+        continue;
+      }
+      const Step through = first + (std::min(last, next - 1) - first) / stride * stride;
+      CutBefore(*this, first);
+      SetInterval(*this, first, through, stride);
+      first = through + stride;
+    }
+  }
+}
+
+StepSet StepSet::TakeBefore(Step step) {
+  CutBefore(*this, step);
+  StepSet before{{intervals.begin(), intervals.lower_bound(step)},
+                 {strides.begin(), strides.lower_bound(step)}};
+  intervals.erase(intervals.begin(), intervals.lower_bound(step));
+  strides.erase(strides.begin(), strides.lower_bound(step));
+  return before;
 }
 
 void StepSet::Erase(Step step) {

@@ -39,11 +39,15 @@ struct StepSet {
   [[nodiscard]] bool Has(Step step) const { return FirstFrom(step) == step; }
   [[nodiscard]] std::optional<Step> FirstFrom(Step step) const;
   [[nodiscard]] Step FirstAbsentFrom(Step step) const;
+  [[nodiscard]] std::vector<StepRange> Ranges() const;
   // For one that came from outside.
   [[nodiscard]] bool Sound() const;
 
   void Add(Step step);
+  void AddAll(const StepSet& others);
   void Erase(Step step);
+  // Erases the members below `step`, and gives them.
+  StepSet TakeBefore(Step step);
   void EraseFrom(Step first);
   // These two leave it `most_notes`. The first counts the numbers in its oldest gaps as members,
   // but none from `spared` on, and gives the end of the last gap that it closed, or 0.

@@ -71,6 +71,18 @@ Share Buffer::ShareOf(NodeId node) const {
 
 std::string Buffer::Name() const { return NameOf(stream, step); }
 
+const std::string& Buffer::GroupName(std::size_t group) const {
+  const std::vector<ConsumerGroup>& declared = declaration().consumers;
+  return group < declared.size() ? declared[group].name : groups[group].subscriber;
+}
+
+std::optional<std::size_t> FindGroup(const Buffer& buffer, std::string_view name) {
+  for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
+    if (buffer.GroupName(group) == name) return group;
+  }
+  return std::nullopt;
+}
+
 const Stream* State::FindStream(std::string_view name) const { return Find(streams, name); }
 
 const Buffer* State::FindBuffer(Generation generation) const { return Find(buffers, generation); }

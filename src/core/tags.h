@@ -155,6 +155,9 @@ struct Tags<core::Stream> {
     field(180, stream.room.open_steps);
     field(181, stream.room.puts_per_rank);
     field(182, stream.room.granted_bytes);
+    field(310, stream.subscriptions.groups);
+    field(311, stream.subscriptions.left);
+    field(312, stream.subscriptions.others_left_at);
   }
 };
 
@@ -196,7 +199,6 @@ struct Tags<core::Buffer> {
     field(34, buffer.moved_at);
     field(35, buffer.lost);
     field(40, buffer.told_incomplete);
-    field(41, buffer.handed_to);
     field(42, buffer.freed_as);
     field(50, buffer.added_metadata);
     field(51, buffer.promised_metadata);
@@ -209,6 +211,7 @@ struct Tags<core::Buffer> {
     field(170, buffer.flash.stage);
     field(171, buffer.flash.unwritten);
     field(172, buffer.flash.left_copies);
+    field(310, buffer.awaits_subscriber);
   }
 };
 

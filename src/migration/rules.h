@@ -24,7 +24,9 @@ void ConvertWriters(const old::core::Stream& was, core::Stream& stream);
 inline const std::initializer_list<StreamRule> kStreamRules{ConvertWriters};
 
 void NameFlashStages(const old::core::State& was, core::State& state);
+void NameContacts(const old::core::State& was, core::State& state);
 
-inline const std::initializer_list<StateRule> kStateRules{NameFlashStages, SetWithheldStepsAside};
+inline const std::initializer_list<StateRule> kStateRules{NameContacts, NameFlashStages,
+                                                          SetWithheldStepsAside};
 
 }  // namespace sluice::migration

@@ -112,7 +112,7 @@ Holdings Holdings::Of(const ClusterStatus& status) {
   if (status.keeps_lost_files && !status.missing_nodes.empty()) holdings.doubt = status.awaiting;
   for (const BufferStatus& buffer : status.buffers) {
     if (!HasPuts(buffer)) continue;
-    const bool only_kept = buffer.missing_count == 0 && buffer.lagging.empty();  // For observers.
+    const bool only_kept = IsOnlyKept(buffer);
     if (only_kept || ++holdings.step_count > kMaxNamedSteps) continue;
     holdings.steps.push_back(fmt::format("step {} of {}", buffer.step, Quoted(buffer.stream)));
   }

@@ -18,6 +18,7 @@
 #include "protocol/put_commands.h"
 #include "protocol/read_commands.h"
 #include "protocol/stream_commands.h"
+#include "protocol/subscription_commands.h"
 #include "protocol/writer_commands.h"
 #include "sluice/cluster_status.h"
 
@@ -28,9 +29,10 @@ struct Sync {};
 
 // About one stream. Clients send those of wire/commands.h, which the gateway translates.
 struct StreamCommand {
-  using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
-                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, LapseClaim, Postpone, Delivered, EndHold, Import, Mark>;
+  using Action =
+      std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream, Abort,
+                   Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume, Confirm,
+                   LapseClaim, Postpone, Delivered, EndHold, Import, Mark, Subscribe, Unsubscribe>;
   std::string stream;
   Epoch epoch = 0;
   Action action;
@@ -94,6 +96,7 @@ struct Outcome {
   Life life = 0;
   bool closed = false;  // The stream is, or only tentative opens have reopened it.
   Tenure tenure = 0;    // For a SetWriter: that of its writer.
+  Step first_step = 0;  // For a Subscribe.
 };
 
 }  // namespace sluice::core

@@ -163,10 +163,8 @@ Status CheckDeclaration(const Declaration& declaration) {
   if (Status fits = CheckLedgerBytes(declaration); !fits) return fits;
   std::uint64_t consumers = 0;
   for (const ConsumerGroup& group : declaration.consumers) consumers += group.ranks;
-  if (declaration.participants == 0 || (consumers == 0 && !declaration.keep_newest)) {
-    return Fail(Code::kInvalidArgument,
-                "a step needs at least one participant and one consumer, unless it is only kept "
-                "for observers");
+  if (declaration.participants == 0) {
+    return Fail(Code::kInvalidArgument, "a step needs at least one participant");
   }
   if (declaration.participants > kMaxRanks || consumers > kMaxRanks) {
     return Fail(Code::kTooLarge, "{} participants and {} consumers: the limit is {} of each",

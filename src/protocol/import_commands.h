@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -44,6 +45,9 @@ struct StepSize {
 struct GroupReleases {
   std::vector<Rank> ranks;
   bool gave_up = false;
+  // These follow the declared groups, which have neither.
+  std::string subscriber{};
+  std::uint32_t subscriber_ranks = 0;
 };
 
 // A stream that is new here takes the record as its own. One that has a history of its own only

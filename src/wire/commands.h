@@ -138,6 +138,16 @@ struct Rewind {
 struct Mark {
   Bytes note;
 };
+// The ledger's Subscribe and Unsubscribe.
+struct JoinStream {
+  std::string group;
+  Subscription terms;
+  LogIndex as_of = core::kWhenApplied;
+};
+struct LeaveStream {
+  std::string group;
+  LogIndex as_of = core::kWhenApplied;
+};
 
 // From an import.
 
@@ -178,7 +188,7 @@ struct Import {
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, Postpone, Delivered, Import, Mark>;
+                              Confirm, Postpone, Delivered, Import, Mark, JoinStream, LeaveStream>;
   std::string stream;
   core::Epoch epoch = 0;
   Action action;
@@ -216,6 +226,7 @@ struct Outcome {
   core::Life life = 0;
   bool closed = false;
   core::Tenure tenure = 0;
+  Step first_step = 0;
 };
 
 }  // namespace sluice::wire

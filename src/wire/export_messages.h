@@ -40,7 +40,7 @@ struct StreamImage {
   // If the one step that was asked for is of the export that began the stream: as in StreamOrigin.
   std::uint64_t import_source = 0;
   Step imported_to = 0;
-  std::vector<std::string> unlisted{};  // The dormant streams that owe their consumers news.
+  std::vector<std::string> unlisted{};  // The dormant streams that owe news or have subscribers.
   Step end = 0;                         // One past its highest step, live or freed.
   Token rewound_by{};                   // Of its last rewind, while that is remembered.
   std::optional<Digest> declared{};     // Of the `only` step unless discarded. Zero if forgotten.

@@ -43,6 +43,7 @@ struct Opened {
   bool notable = false;                       // The ledger is to be sent a Delivered.
   std::uint64_t fingerprint = 0;              // 0 for a step that an earlier release declared.
   core::Life life = 0;
+  std::vector<StepRange> skipped{};
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.
@@ -57,9 +58,11 @@ struct Observe {
 // Answered by a StepList.
 struct ListSteps {
   std::string stream;
+  std::string group{};  // Asks for its untold skips instead.
 };
 struct StepList {
   std::vector<Step> complete;
+  std::vector<StepRange> skipped{};
 };
 
 // Fragments of the step are absent. Answered by an Outcome, which has an error if that proves

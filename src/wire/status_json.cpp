@@ -56,6 +56,18 @@ Json NodeJson(const NodeStatus& node) {
 
 Json StepOrNull(std::optional<Step> step) { return step ? Json(*step) : Json(); }
 
+Json SubscriptionJson(const SubscriptionStatus& status) {
+  const Subscription& terms = status.terms;
+  return {{"group", status.group},
+          {"ranks", terms.ranks},
+          {"every", terms.every},
+          {"arrays", terms.arrays},
+          {"max_lag", terms.max_lag ? Json(*terms.max_lag) : Json()},
+          {"first_step", status.first_step},
+          {"held_steps", status.held_steps},
+          {"skipped_steps", status.skipped_steps}};
+}
+
 Json StreamJson(const StreamStatus& stream) {
   return {{"name", stream.name},
           {"attempt", stream.attempt},
@@ -63,6 +75,7 @@ Json StreamJson(const StreamStatus& stream) {
           {"freed_steps", stream.freed_steps},
           {"lost_from", StepOrNull(stream.lost_from)},
           {"resumed_at", StepOrNull(stream.resumed_at)},
+          {"subscriptions", Each(stream.subscriptions, SubscriptionJson)},
           {"lost_count", stream.lost_count},
           {"lost_producers", Each(stream.lost_producers, RankJson)}};
 }
@@ -81,6 +94,7 @@ Json BufferJson(const BufferStatus& buffer) {
           {"missing_count", buffer.missing_count},
           {"missing", Each(buffer.missing, RankJson)},
           {"lagging", Each(buffer.lagging, GroupJson)},
+          {"awaits_subscriber", buffer.awaits_subscriber},
           {"waiting_for", buffer.waiting_for},
           {"wait_cause", StateName(buffer.wait_cause)},
           {"absent_nodes", buffer.absent_nodes},

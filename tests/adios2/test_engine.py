@@ -92,6 +92,18 @@ def test_each_group_gets_every_step_whatever_its_size() -> None:
         assert seen(group) == seen_in_files(2, ranks)
 
 
+def test_a_reader_subscribes_and_is_told_what_it_skipped() -> None:
+    launch(*program(config(Subscribe=True), 2, "write", "s"))
+    xml = config(Group="monitor", Subscribe="on", MaxLag=2, Arrays="time, x", UnsubscribeOnClose=1)
+    launch(*program(xml, 2, "read", "s", "out"))
+    for text in seen("out"):
+        told = re.findall(r"^step \d|^sluice:skipped.*", text, re.MULTILINE)
+        assert told == ["step 2", "sluice:skipped uint64_t { 0, 1, 1 }", "step 3"]
+    with sluice.connect() as client:
+        assert client.status().streams[0].subscriptions == []
+    assert "need Subscribe" in failure(*program(config(Every=2), 1, "read", "s", "out"))
+
+
 def test_a_rerun_discards_unread_steps_only_if_told_to() -> None:
     launch(*program(config(), 2, "write", "s"))
     assert "FirstStep" in failure(*program(config(), 2, "write", "s"))

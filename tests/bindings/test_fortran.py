@@ -59,7 +59,8 @@ def build(
 
 
 @pytest.mark.parametrize(
-    "program", ["arrays", "lists", "mistakes", "described", "handed_over", "precision"]
+    "program",
+    ["arrays", "lists", "mistakes", "described", "handed_over", "subscribed", "precision"],
 )
 @pytest.mark.usefixtures("cluster")
 def test_the_programs_own_checks_hold(build: Build, program: str) -> None:

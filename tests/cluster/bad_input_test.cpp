@@ -138,7 +138,6 @@ TEST_F(BadInput, MalformedDeclarationsAreRefused) {
   using Change = void (*)(Declaration&);
   for (const Change change : std::initializer_list<Change>{
            [](Declaration& step) { step.participants = 0; },
-           [](Declaration& step) { step.consumers.clear(); },
            [](Declaration& step) { step.consumers[0].ranks = 0; },
            [](Declaration& step) { step.arrays.push_back(step.arrays[0]); },
            [](Declaration& step) { step.arrays[0].name.clear(); },

@@ -178,10 +178,10 @@ TEST_F(BackgroundCalls, WithABadDeclarationKeepALaterSealFromLeavingAHole) {
   const Slice slice = Slice::Produced(flow.spec(), 0, 0);
   Must(flow.Declare(0));
   Declaration wrong = flow.spec().declaration();
-  wrong.consumers.clear();
+  wrong.participants = 0;
   Pending<void> put = flow.writer().StartPut(0, wrong, slice.Sources(), {.seal = false});
   EXPECT_TRUE(FailsWith(flow.writer().Put(0, {}), Code::kCancelled, "earlier non-blocking put"));
-  EXPECT_TRUE(FailsWith(put.Wait(), Code::kInvalidArgument, "one consumer"));
+  EXPECT_TRUE(FailsWith(put.Wait(), Code::kInvalidArgument, "one participant"));
 }
 
 class CancelledTransfers : public FlowTest {

@@ -70,6 +70,17 @@ void ExpectSameStep(const core::Buffer& buffer, const v1::Buffer& old) {
   }
 }
 
+void ExpectSameGroups(const core::Buffer& is, const migration::old::core::Buffer& was) {
+  std::vector<core::GroupProgress> groups = is.groups;
+  std::uint64_t handed_to = 0;
+  for (std::size_t place = 0; place < groups.size(); ++place) {
+    const core::Contact contact = std::exchange(groups[place].contact, core::Contact::kNone);
+    if (contact == core::Contact::kHanded) handed_to |= std::uint64_t{1} << place;
+  }
+  EXPECT_EQ(handed_to, was.handed_to);
+  ExpectSame(groups, was.groups);
+}
+
 void ExpectSameGroup(const core::Group& group, const v2::Group& old) {
   EXPECT_EQ(std::tie(group.ranks, group.declared_at, group.reached),
             std::tie(old.ranks, old.declared_at, old.reached));
@@ -167,7 +178,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
                 std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
       EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
       ExpectSame(is.placements, was.placements);
-      ExpectSame(is.groups, was.groups);
+      ExpectSameGroups(is, was);
       ExpectSameStage(is.flash, was);
       on_flash += is.flash.sent() ? 1 : 0;
     }

@@ -92,7 +92,7 @@ py::object FromStatusPart(const T& part) {
     return FromText(StateName(part));
   } else if constexpr (std::is_same_v<T, std::string>) {
     return FromText(part);
-  } else if constexpr (std::is_same_v<T, std::optional<Step>>) {
+  } else if constexpr (requires { part.has_value(); }) {
     return part ? py::cast(*part) : py::none();
   } else if constexpr (std::is_aggregate_v<T>) {
     py::list fields;
@@ -210,6 +210,14 @@ py::object FromDeclaration(const Declaration& declaration, const py::object& dec
                "attrs"_a = FromAttributes(declaration.attributes),
                "keep_newest"_a = declaration.keep_newest, "open_steps"_a = declaration.open_steps,
                "puts_per_rank"_a = declaration.puts_per_rank));
+}
+
+py::list FromRanges(const std::vector<StepRange>& ranges) {
+  py::list list;
+  for (const auto& [first, last, stride] : ranges) {
+    list.append(Call(Import("builtins", "range"), py::make_tuple(first, last + 1, stride)));
+  }
+  return list;
 }
 
 py::object FromStatus(const ClusterStatus& status) { return FromStatusPart(status); }

@@ -41,6 +41,7 @@ py::str FromText(std::string_view text);
 // The package passes in what makes its Array and Declaration, whose module imports this one.
 py::object FromDeclaration(const Declaration& declaration, const py::object& decode_array,
                            const py::object& make);
+py::list FromRanges(const std::vector<StepRange>& ranges);
 py::object FromStatus(const ClusterStatus& status);
 
 }  // namespace sluice::python

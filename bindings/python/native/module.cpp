@@ -111,6 +111,7 @@ void BindReader(const py::module_& module) {
       .def("number", &OpenStep::step)
       .def("attempt", &OpenStep::attempt)
       .def("fingerprint", &OpenStep::fingerprint)
+      .def("skipped", [](const OpenStep& self) { return FromRanges(self.skipped()); })
       .def("declaration",
            [](const OpenStep& self, const py::object& decode_array, const py::object& make) {
              return FromDeclaration(self.declaration(), decode_array, make);
@@ -131,6 +132,10 @@ void BindReader(const py::module_& module) {
       .def("next", Timed(&Reader::Next))
       .def("open", OnStep(&Reader::Open))
       .def("release", OnStep(&Reader::Release))
+      .def("skipped",
+           [](const Reader& self, Arg timeout) {
+             return FromRanges(Await(&Reader::Skipped, self, ToTimeout(timeout)));
+           })
       .def("confirm", Timed(&Reader::Confirm));
 
   py::class_<Observer>(module, "Observer")
@@ -138,6 +143,21 @@ void BindReader(const py::module_& module) {
       .def("open", OnStep(&Observer::Open))
       .def("latest", Timed(&Observer::Latest))
       .def("next", Timed(&Observer::Next));
+}
+
+Step Subscribe(const Client& client, Arg stream, Arg group, Arg given, Arg timeout) {
+  Subscription terms{.ranks = ToUint32(given.attr("ranks"), "ranks"),
+                     .every = ToNatural(given.attr("every"), "every"),
+                     .from_oldest = given.attr("from_oldest").cast<bool>()};
+  for (const Arg array : given.attr("arrays")) terms.arrays.push_back(ToText(array, "an array"));
+  if (const py::object lag = given.attr("max_lag"); !lag.is_none()) {
+    terms.max_lag = ToUint32(lag, "max_lag");
+  }
+  if (const py::object first = given.attr("first_step"); !first.is_none()) {
+    terms.first_step = ToStep(first);
+  }
+  return Await(&Client::Subscribe, client, ToText(stream, "a stream"), ToText(group, "a group"),
+               terms, ToTimeout(timeout));
 }
 
 void BindClient(const py::module_& module) {
@@ -175,6 +195,12 @@ void BindClient(const py::module_& module) {
       .def("close_stream",
            [](const Client& self, Arg stream, Arg timeout) {
              Await(&Client::CloseStream, self, ToText(stream, "a stream"), ToTimeout(timeout));
+           })
+      .def("subscribe", &Subscribe)
+      .def("unsubscribe",
+           [](const Client& self, Arg stream, Arg group, Arg timeout) {
+             Await(&Client::Unsubscribe, self, ToText(stream, "a stream"), ToText(group, "a group"),
+                   ToTimeout(timeout));
            })
       .def("retire",
            [](const Client& self, Arg stream, Arg group, Arg rank, Arg timeout) {

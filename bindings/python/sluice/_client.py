@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
 from . import _native
@@ -12,7 +13,8 @@ from ._observer import Observer
 from ._reader import Reader
 from ._workers import Origin
 from ._writer import Writer
-from .status import ClusterStatus
+from .errors import InvalidArgumentError
+from .status import ClusterStatus, Subscription
 
 
 def connect(
@@ -70,6 +72,38 @@ class Client:
         native = self._handle.get().open_reader(stream, group, rank)
         handle = Handle(native, f"reader {group}/{rank} of stream '{stream}'")
         return Reader(handle, Origin(*self._cluster, stream), timeout)
+
+    def subscribe(
+        self,
+        stream: str,
+        group: str,
+        ranks: int = 1,
+        every: int = 1,
+        arrays: Iterable[str] | str | None = None,
+        max_lag: int | None = None,
+        *,
+        first_step: int | None = None,
+        from_oldest: bool = False,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> int:
+        """Makes `group` a consumer, or changes its terms. It misses no step from the one returned.
+
+        It takes the steps whose numbers are multiples of `every`, and that have any of `arrays`.
+        With `max_lag`, it skips unopened steps beyond that many, or if a put needs their room.
+        A new group begins at the oldest step that waits for a subscriber, or else at the next.
+        `from_oldest` also takes the steps that other groups still hold.
+        """
+        names = [] if arrays is None else [arrays] if isinstance(arrays, str) else list(arrays)
+        if arrays is not None and not names:
+            raise InvalidArgumentError("arrays is empty; give None to take steps of any arrays")
+        terms = Subscription(ranks, every, names, max_lag, first_step, bool(from_oldest))
+        return self._handle.get().subscribe(stream, group, terms, timeout)
+
+    def unsubscribe(
+        self, stream: str, group: str, *, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Ends a subscription. The group holds no step any more."""
+        self._handle.get().unsubscribe(stream, group, timeout)
 
     def observer(self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT) -> Observer:
         """Looks at a stream as no consumer. `timeout` bounds each of the observer's waits."""

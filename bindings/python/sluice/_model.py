@@ -151,7 +151,7 @@ class Declaration:
 
     arrays: tuple[Array, ...]
     consumers: Mapping[str, int] = field(hash=False)
-    """The number of ranks in each group that must release the step."""
+    """The number of ranks in each group that must release the step, beside its subscribers."""
     participants: int
     fill_timeout: float
     """The step turns incomplete when it receives nothing for this many seconds."""
@@ -173,7 +173,7 @@ class Declaration:
         self,
         arrays: Iterable[Array],
         *,
-        consumers: Mapping[str, int],
+        consumers: Mapping[str, int] = MappingProxyType({}),
         participants: int = 1,
         fill_timeout: float = 30.0,
         expected_bytes: int | None = None,

@@ -35,7 +35,7 @@ class Opener:
             opened.extend(starmap(call, [(*arguments, self.timeout)]))
             native = opened[0]
             catalog = self._catalog_of(native)
-            return Step(access(native), catalog, native.attempt())
+            return Step(access(native), catalog, native.attempt(), native.skipped())
         except BaseException:
             for native in opened:
                 native.put_back()

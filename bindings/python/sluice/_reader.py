@@ -60,6 +60,10 @@ class Reader(Opener):
         native = self._handle.get()
         release_all(self._holds.of(step), lambda: native.release(step, self.timeout))
 
+    def skipped(self) -> list[range]:
+        """The skipped steps that no `Step.skipped` has told of yet, as at the end of the stream."""
+        return self._handle.get().skipped(self.timeout)
+
     def confirm(self) -> None:
         """Says that this consumer has dealt with its RewoundError or DataLostError.
 

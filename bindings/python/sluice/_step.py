@@ -40,11 +40,16 @@ class Step(Mapping[str, Variable]):
     number: int
     attempt: int
     """How many times the stream had been rewound when the step was put."""
+    skipped: list[range]
+    """The earlier steps that the group's `max_lag` skipped, and that no other step has told of."""
     declaration: Declaration
 
-    def __init__(self, access: Access, catalog: Catalog, attempt: int) -> None:
+    def __init__(
+        self, access: Access, catalog: Catalog, attempt: int, skipped: list[range]
+    ) -> None:
         self.number = access.place.number
         self.attempt = attempt
+        self.skipped = skipped
         self.declaration = catalog.declaration
         self._arrays = catalog.arrays
         self._access = access

@@ -86,6 +86,7 @@ class BufferStatus:
     moving_bytes: int
     durable: bool
     wait_cause: Literal["nothing", "memory", "older_step", "ledger", "queue_limit", "quota"]
+    awaits_subscriber: bool
 
 
 @dataclass(frozen=True)
@@ -107,6 +108,29 @@ class QuotaStatus:
 
 
 @dataclass(frozen=True)
+class Subscription:
+    """The terms that were given to `Client.subscribe`."""
+
+    ranks: int
+    every: int
+    arrays: list[str]
+    max_lag: int | None
+    first_step: int | None
+    from_oldest: bool
+
+
+@dataclass(frozen=True)
+class SubscriptionStatus:
+    """A group that has subscribed, and how many steps it has yet to release and has skipped."""
+
+    group: str
+    terms: Subscription
+    first_step: int
+    held_steps: int
+    skipped_steps: int
+
+
+@dataclass(frozen=True)
 class StreamStatus:
     """One stream. Its `attempt` is how many times it has been rewound.
 
@@ -122,6 +146,7 @@ class StreamStatus:
     attempt: int
     lost_from: int | None
     resumed_at: int | None
+    subscriptions: list[SubscriptionStatus]
 
 
 @dataclass(frozen=True)

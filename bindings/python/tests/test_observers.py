@@ -80,9 +80,7 @@ def test_a_kept_step_waits_for_its_consumers_like_any_other(
     assert held_steps(client, stream) == [2]
 
 
-def test_a_step_with_no_consumers_must_be_kept(client: sluice.Client, stream: str) -> None:
-    with pytest.raises(errors.InvalidArgumentError, match="one consumer"):
-        client.declare(stream, 0, declare(consumers={}))
+def test_a_kept_step_with_no_consumers_has_no_readers(client: sluice.Client, stream: str) -> None:
     put_steps(client.writer(stream), range(1), consumers={}, keep_newest=True)
     with pytest.raises(errors.InvalidArgumentError, match="no consumers: observe it"):
         client.reader(stream, "analysis").open(0)

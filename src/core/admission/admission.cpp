@@ -13,6 +13,8 @@
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
+#include "core/streams/skips.h"
+#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {
@@ -234,12 +236,39 @@ class Admission {
   bool raised_loan_ = false;
 };
 
+// A step that waits takes the room of those that only lag: in its own stream, and if readers need
+// it next, in others too. Each of those keeps one, for which its window has a place.
+bool SkipForWaitingStep(State& state) {
+  const auto skip_in = [&](const std::string& name, std::size_t spared) {
+    auto& [key, stream] = *state.streams.find(name);
+    if (!SkipForRoom(state, stream, spared)) return false;
+    ReckonStream(state, key, stream);
+    return true;
+  };
+  std::vector<Buffer*> waiting = InLine(state);
+  for (const Generation generation : state.short_of_metadata) {
+    waiting.push_back(&state.buffers.at(generation));
+  }
+  std::erase_if(waiting, [](const Buffer* buffer) { return buffer->expired; });
+  const auto in_own = [&](const Buffer* buffer) { return skip_in(buffer->stream, 0); };
+  const auto in_other = [&](const auto& entry) {
+    return !entry.second.subscriptions.groups.empty() && skip_in(entry.first, 1);
+  };
+  const auto due = [&](const Buffer* buffer) { return IsDue(state, *buffer); };
+  return std::ranges::any_of(waiting, in_own) ||
+         (std::ranges::any_of(waiting, due) && std::ranges::any_of(state.streams, in_other));
+}
+
 }  // namespace
 
 bool RoomIsVital(const State& state) {
   return RepairIsCramped(state) || Overpromised(state) || AwaitsLoan(state);
 }
 
-void Admit(State& state) { Admission(state).Run(); }
+void Admit(State& state) {
+  do {
+    Admission(state).Run();
+  } while (SkipForWaitingStep(state));
+}
 
 }  // namespace sluice::core

@@ -2,14 +2,23 @@
 
 #include <algorithm>
 
+#include "core/streams/skips.h"
+
 namespace sluice::core {
 
 bool OverQueueLimit(const State& state, const Buffer& buffer) {
   // Steps that are put out of order can pass the limit, and an import brings back what there was.
   if (buffer.origin) return false;
   const std::uint32_t limit = buffer.declaration().queue_limit;
-  const auto& live = state.streams.at(buffer.stream).live;
-  return limit > 0 && live.size() > limit && std::next(live.begin(), limit)->first <= buffer.step;
+  const Stream& stream = state.streams.at(buffer.stream);
+  const auto& live = stream.live;
+  if (limit == 0 || live.size() <= limit) return false;
+  const bool all_count = GroupsThatMaySkip(stream) == 0;
+  std::uint32_t older = 0;
+  for (auto step = live.begin(); older < limit && step->first < buffer.step; ++step) {
+    if (all_count || !OnlyLags(state.buffers.at(step->second))) ++older;
+  }
+  return older == limit;
 }
 
 void UpdateLine(State& state, Stream& stream) {

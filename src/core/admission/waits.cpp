@@ -11,6 +11,7 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
+#include "core/streams/skips.h"
 
 namespace sluice::core {
 namespace {
@@ -109,9 +110,11 @@ Wait Waits::Of(const Buffer& buffer) {
             "the ledger is full; release other steps, or raise the nodes' --memory"};
   }
   if (OverQueueLimit(state_, buffer)) {
+    const auto counts = [&](const auto& live) { return !OnlyLags(state_.buffers.at(live.second)); };
+    const Step first = std::ranges::find_if(state_.streams.at(buffer.stream).live, counts)->first;
     return {WaitCause::kQueueLimit,
             fmt::format("the queue limit of {} is reached; step {} must be released first",
-                        buffer.declaration().queue_limit, oldest)};
+                        buffer.declaration().queue_limit, first)};
   }
   if (buffer.short_of ||
       (oldest != buffer.step && !IsSuspended(buffer) && !HasMetadataRoomToFill(state_, buffer))) {

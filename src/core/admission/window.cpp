@@ -7,12 +7,19 @@
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/streams/order.h"
+#include "core/streams/skips.h"
 
 namespace sluice::core {
 namespace {
 
 constexpr std::uint32_t kUsualSteps = 2;
 constexpr std::uint32_t kMostOpenNoted = 64;
+
+// Without those of subscribers that may skip.
+std::uint32_t OwnSteps(const Stream& stream) {
+  const StreamRoom& room = stream.room;
+  return room.open_steps > 0 ? room.open_steps : room.most_open.value_or(kUsualSteps);
+}
 
 bool HasPinOf(const Buffer& buffer, const Consumer& consumer) {
   const auto pin = buffer.pins.lower_bound({consumer, Token{}});
@@ -63,6 +70,7 @@ struct Lowest {
   // The first after the open ones is being written, and the next one is declared.
   const Buffer* in_writing = nullptr;
   std::optional<Generation> first;
+  std::int64_t beside = 0;  // Held by steps that have room of their own, which count for no other.
 };
 
 Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_bytes) {
@@ -71,9 +79,13 @@ Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_
   std::optional<std::int64_t> before_waiting;
   for (const auto& [step, generation] : stream.live) {
     const Buffer& buffer = state.buffers.at(generation);
+    if (HasOwnRoom(buffer)) {
+      lowest.beside += HeldBy(buffer);
+      continue;
+    }
     const bool follows_open =
         std::exchange(all_open, all_open && buffer.state() == BufferState::kReading);
-    if (!follows_open && lowest.held >= lowest.open + WindowSteps(stream) * step_bytes) break;
+    if (!follows_open && lowest.held >= lowest.open + OwnSteps(stream) * step_bytes) break;
     // What a step has beyond the size of the next ones is not passed on to them.
     const bool larger = buffer.expected_bytes > stream.newest.expected_bytes;
     const std::int64_t held = larger ? std::min(HeldBy(buffer), step_bytes) : HeldBy(buffer);
@@ -111,7 +123,8 @@ class PartList {
         for_gap_(std::clamp<std::int64_t>(
             std::min(lowest.before_gap.value_or(0), lowest.held - window.step_bytes), 0,
             window.step_bytes)),
-        held_(lowest.held - for_gap_) {}
+        held_(lowest.held - for_gap_),
+        beside_(lowest.beside) {}
 
   void UpTo(std::int64_t total, Precedence precedence, bool needed) {
     if (total <= total_) return;
@@ -120,6 +133,15 @@ class PartList {
     total_ = total;
   }
   void ForGap() { Add({Precedence::kNeeded, window_.step_bytes, for_gap_, true, true}); }
+  // A step for each subscriber that may skip, to have open while the stream goes on.
+  void ForSkippers(const Stream& stream) {
+    for (std::uint32_t left = GroupsThatMaySkip(stream); left > 0; --left) {
+      const std::int64_t filled = std::min(beside_, window_.step_bytes);
+      beside_ -= filled;
+      Add({Precedence::kThird, window_.step_bytes, filled});
+      window_.firm_bytes += window_.step_bytes;
+    }
+  }
 
  private:
   void Add(Window::Part part) {
@@ -133,6 +155,7 @@ class PartList {
   Window& window_;
   std::int64_t for_gap_;  // Earlier steps pass their room on to the missing one.
   std::int64_t held_;
+  std::int64_t beside_;
   std::int64_t total_ = 0;
 };
 
@@ -156,7 +179,8 @@ void Estimate(const State& state, const Stream& stream, const Lowest& lowest, Wi
   }
   parts.UpTo(needed, kThird, true);
   parts.UpTo(kUsualSteps * step, kThird, false);
-  for (std::int64_t steps = kUsualSteps + 1; steps <= WindowSteps(stream); ++steps) {
+  parts.ForSkippers(stream);
+  for (std::int64_t steps = kUsualSteps + 1; steps <= OwnSteps(stream); ++steps) {
     parts.UpTo(steps * step, kRemembered, false);
   }
 }
@@ -183,10 +207,9 @@ Window Windows::Of(const Stream& stream) const {
   Window window;
   window.step_bytes = StepBytes(stream);
   if (window.step_bytes == 0) return window;
-  if (!stream.live.empty()) {
-    const Buffer& oldest = state_.buffers.at(stream.live.begin()->second);
-    window.oldest_waits = !oldest.reservation && IsDue(state_, oldest);
-    window.abandoned = IsAbandoned(oldest);
+  if (const Buffer* oldest = OldestInWindow(state_, stream)) {
+    window.oldest_waits = !oldest->reservation && IsDue(state_, *oldest);
+    window.abandoned = IsAbandoned(*oldest);
   }
   const Lowest lowest = LookAtLowest(state_, stream, window.step_bytes);
   window.first_step = lowest.first;
@@ -204,6 +227,7 @@ Window Windows::Of(const Stream& stream) const {
   if (started && !window.abandoned) parts.UpTo(std::min(had, whole), Precedence::kGranted, true);
   parts.UpTo(whole, Precedence::kDeclared, true);
   if (lowest.before_gap) parts.ForGap();
+  parts.ForSkippers(stream);
   return window;
 }
 
@@ -216,8 +240,7 @@ bool SomeSizeIsUnknown(const State& state) {
 }
 
 std::uint32_t WindowSteps(const Stream& stream) {
-  const StreamRoom& room = stream.room;
-  return room.open_steps > 0 ? room.open_steps : room.most_open.value_or(kUsualSteps);
+  return OwnSteps(stream) + GroupsThatMaySkip(stream);
 }
 
 std::uint32_t OpenBefore(const State& state, const Stream& stream, Step step) {

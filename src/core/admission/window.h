@@ -60,7 +60,8 @@ class Windows {
 
 // Whether a writer or a reader has come to a stream whose steps are of unknown size.
 [[nodiscard]] bool SomeSizeIsUnknown(const State& state);
-// The steps of its window, as declared or as far as its past shows them.
+// The steps of its window, as declared or as far as its past shows them, and one for each
+// subscriber that may skip.
 [[nodiscard]] std::uint32_t WindowSteps(const Stream& stream);
 // How many steps one consumer has open, if those are all that come before this one. Otherwise 0.
 [[nodiscard]] std::uint32_t OpenBefore(const State& state, const Stream& stream, Step step);

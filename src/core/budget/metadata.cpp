@@ -167,10 +167,16 @@ std::uint64_t LeasedMetadata(const RunName& run) { return Cost(56, 3) + NameCost
 
 std::uint64_t MetadataOf(const Buffer& buffer) {
   std::uint64_t pin = kPin;
-  for (const ConsumerGroup& group : buffer.declaration().consumers) {
-    pin = std::max(pin, kPin + NameCost(group.name));
+  std::uint64_t subscribed = 0;
+  for (std::size_t place = 0; place < buffer.groups.size(); ++place) {
+    pin = std::max(pin, kPin + NameCost(buffer.GroupName(place)));
+    const GroupProgress& group = buffer.groups[place];
+    if (group.subscriber.empty()) continue;
+    subscribed += SubscribedGroupMetadata(group.subscriber, group.released.members.size());
   }
-  return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
+  // So that a ledger which such steps have filled can still take their first subscriber.
+  if (buffer.awaits_subscriber) subscribed = AwaitedGroupMetadata();
+  return EmptyBufferMetadata(buffer.declaration()) + subscribed + NameCost(buffer.stream) +
          NameCost(buffer.authors.run.name) + buffer.placements.moves.size() * kMovedPut +
          buffer.placements.moved * kMove + CostOf(buffer.shared) +
          (buffer.shares.size() + buffer.flash.owed.size() + buffer.shedding.size() +
@@ -201,6 +207,12 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
     if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
+  }
+  for (const auto& [named, subscriber] : stream.subscriptions.groups) {
+    bytes += MetadataOf(subscriber, named);
+  }
+  for (const std::string& named : std::views::keys(stream.subscriptions.left)) {
+    bytes += Cost(96, 10) + NameCost(named);
   }
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
@@ -238,6 +250,30 @@ std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declara
 std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
   std::uint64_t bytes = kBuffer + RanksCost(declaration.participants);
   for (const ConsumerGroup& group : declaration.consumers) bytes += RanksCost(group.ranks);
+  return bytes;
+}
+
+std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) {
+  const std::vector<std::string>& arrays = subscriber.terms.arrays;
+  std::uint64_t bytes = Cost(368 + Vector(arrays.size(), 32), 80) + NameCost(name) +
+                        subscriber.lag.untold.notes() * kNote;
+  for (const std::string& array : arrays) bytes += NameCost(array);
+  // Each step that it holds counts its own entry. Only those that were opened have notes.
+  for (const StepSet& told : std::views::values(subscriber.lag.held)) bytes += told.notes() * kNote;
+  return bytes;
+}
+
+std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ranks) {
+  return RanksCost(ranks) + NameCost(name) + Cost(256, 24);
+}
+
+std::uint64_t AwaitedGroupMetadata() { return SubscribedGroupMetadata("", 256); }
+
+std::uint64_t SubscribedGroupsMetadata(const Stream& stream) {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, subscriber] : stream.subscriptions.groups) {
+    bytes += SubscribedGroupMetadata(name, subscriber.terms.ranks);
+  }
   return bytes;
 }
 

@@ -50,6 +50,12 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 // A buffer of this declaration, before anything is put or pinned.
 [[nodiscard]] std::uint64_t EmptyBufferMetadata(const Declaration& declaration);
 [[nodiscard]] std::uint64_t EmptyTilingMetadata();
+[[nodiscard]] std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name);
+// What a subscriber adds to each of its steps, and the most that all of a stream's add.
+[[nodiscard]] std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ranks);
+[[nodiscard]] std::uint64_t SubscribedGroupsMetadata(const Stream& stream);
+// What a step that waits for a subscriber keeps for it.
+[[nodiscard]] std::uint64_t AwaitedGroupMetadata();
 // A layout's place in a tiling, without its lists.
 [[nodiscard]] std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
                                           std::size_t axes);

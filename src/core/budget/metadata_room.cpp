@@ -48,7 +48,8 @@ bool FitsJustAhead(const State& state, const Stream& stream, Step step, const Gr
 
 bool ComesFirst(const State& state, const Stream& stream, Step step) {
   if (const Buffer* buffer = state.FindLive(stream, step)) return IsDue(state, *buffer);
-  return stream.live.empty() || step < stream.live.begin()->first;
+  const Buffer* const oldest = OldestInWindow(state, stream);
+  return oldest == nullptr || step < oldest->step;
 }
 
 // The ledger's records, with those that are promised to other steps, once this one has grown so.

@@ -123,13 +123,15 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
     return std::holds_alternative<ImportStream>(import->action);
   }
   // A consumer that was told of a rewind again would discard what it has read since.
-  return IsOneOf<Rewind, Retire, Confirm>(action);
+  return IsOneOf<Rewind, Retire, Confirm, Subscribe, Unsubscribe>(action);
 }
 
 Awaits AwaitedBy(const StreamCommand::Action& action) {
   const auto* writer = std::get_if<SetWriter>(&action);
   const bool opens = writer != nullptr && writer->state == Attachment::kAttached;
-  if (opens || IsOneOf<Release, Abort, Rewind, Retire, Import>(action)) return Awaits::kStream;
+  if (opens || IsOneOf<Release, Abort, Rewind, Retire, Import, Subscribe, Unsubscribe>(action)) {
+    return Awaits::kStream;
+  }
   return IsOneOf<Resume, Confirm>(action) ? Awaits::kNews : Awaits::kNothing;
 }
 

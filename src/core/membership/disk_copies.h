@@ -7,6 +7,8 @@
 // - a complete step is sent to flash: its eviction, and its bytes on flash in the status
 // - such a step is released or aborted: the caller
 // - a stream is rewound, or a consumer retired: the caller
+// - a group subscribes, changes its terms or leaves: the caller
+// - a step that was sent to flash is skipped: the readers that are told so
 // - an import brings a stream's record: the caller
 // - a consumer confirms that it has been told: the caller, the stream's new readers and releases
 // - a stream that was at rest comes into use: the writers that open it, and its puts

@@ -40,9 +40,23 @@ struct Share {
   [[nodiscard]] bool evictable() const { return spilled > evicted; }
 };
 
+// What has become of a step for one group, apart from its ranks' releases.
+enum class Contact : std::uint8_t {
+  kNone,
+  kHanded,   // Some rank may have had it.
+  kSkipped,  // See core/streams/skips.h.
+};
+
 struct GroupProgress {
   RankSet released;
   bool gave_up = false;
+  Contact contact = Contact::kNone;
+  // Only for a group that the declaration does not name. See core/streams/subscriptions.h.
+  bool may_skip = false;
+  std::string subscriber{};
+  LogIndex since = 0;  // It has had these ranks.
+
+  [[nodiscard]] bool begun() const { return contact == Contact::kHanded || released.count > 0; }
 };
 
 struct PinHolder {
@@ -114,13 +128,13 @@ struct Buffer {
 
   RankSet sealed;
   Authors authors;
-  std::vector<GroupProgress> groups;  // As in the declaration.
+  std::vector<GroupProgress> groups;  // As in the declaration, and then its subscribers.
+  bool awaits_subscriber = false;
   std::map<std::pair<Consumer, Token>, PinHolder> pins;
   std::map<Consumer, LogIndex> unpinned_at;
   // Those that were told that it was incomplete, and when each has had it since, or kWhenApplied.
   std::map<Consumer, LogIndex> told_incomplete;
-  std::uint64_t handed_to = 0;  // A bit for each group of which some rank may have had it.
-  std::uint64_t freed_as = 0;   // Its place among the stream's freed steps.
+  std::uint64_t freed_as = 0;  // Its place among the stream's freed steps.
 
   std::uint64_t metadata_bytes = 0;     // Its own record's, without its puts.
   std::uint64_t puts_metadata = 0;      // Its puts' own records.
@@ -160,6 +174,10 @@ struct Buffer {
   void IndexNextPut();
   [[nodiscard]] Share ShareOf(NodeId node) const;
   [[nodiscard]] std::string Name() const;
+  [[nodiscard]] const std::string& GroupName(std::size_t group) const;
 };
+
+// An index into its `groups`.
+[[nodiscard]] std::optional<std::size_t> FindGroup(const Buffer& buffer, std::string_view name);
 
 }  // namespace sluice::core

@@ -17,6 +17,8 @@
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/roster.h"
+#include "core/streams/skips.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -43,6 +45,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   stream.live.erase(buffer.step);
   stream.unfinished.erase(buffer.step);
   NoteFreed(stream, buffer.step);
+  NoteNotHeld(stream, buffer);
   buffer.freed_as = ++stream.freed_steps;
   UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
@@ -110,10 +113,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.expected_bytes = ExpectedBytes(buffer.declaration());
   buffer.lists.room = std::min(stream.table_bytes, buffer.expected_bytes);
   buffer.sealed.members.resize(buffer.declaration().participants);
-  for (const ConsumerGroup& group : buffer.declaration().consumers) {
-    buffer.groups.emplace_back().released.members.resize(group.ranks);
-  }
-  ApplyRetirements(stream, buffer);
+  FixGroups(state, stream, buffer);
 
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);
@@ -160,9 +160,14 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlaceme
   buffer.shares.size() > shares ? state.Reckon(buffer) : state.ReckonPromise(buffer);
 }
 
+void EndPinsOf(Buffer& buffer, const std::string& group, Rank first, Rank end) {
+  auto& pins = buffer.pins;
+  pins.erase(pins.lower_bound({{group, first}, {}}), pins.lower_bound({{group, end}, {}}));
+}
+
 void ApplyRetirements(const Stream& stream, Buffer& buffer) {
   for (const Retiree& retired : stream.retired) {
-    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), retired.group);
+    const std::optional<std::size_t> group = FindGroup(buffer, retired.group);
     if (!group) continue;
     RankSet& released = buffer.groups[*group].released;
     if (!retired.rank) {
@@ -183,28 +188,31 @@ void Wake(State& state, Buffer& buffer) {
 }
 
 // Gateways hand it to the readers that wait, with no further command.
-void NoteComplete(Buffer& buffer) {
+void NoteComplete(State& state, Stream& stream, Buffer& buffer) {
+  SkipPastMaxLag(state, stream, &buffer);
   for (const auto& [consumer, token] : std::views::keys(buffer.pins)) {
-    buffer.handed_to |= std::uint64_t{1} << FindGroup(buffer.declaration(), consumer.group).value();
+    NoteHanded(stream, buffer, FindGroup(buffer, consumer.group).value());
   }
 }
 
 bool AllReleased(const Buffer& buffer) {
   const auto released = [](const GroupProgress& group) { return group.released.full(); };
-  return std::ranges::all_of(buffer.groups, released);
+  return !buffer.awaits_subscriber && std::ranges::all_of(buffer.groups, released);
 }
 
 void FreeIfReleased(State& state, Buffer& buffer) {
-  if (!AllReleased(buffer)) return;
   Stream& stream = state.streams.at(buffer.stream);
+  NoteHolders(state, stream, buffer);
+  if (IsFirmlyHeld(buffer)) return;
   if (buffer.complete()) {
-    if (!IsKept(stream, buffer)) Remember(state, TakeOut(state, buffer));
+    if (AllReleased(buffer) && !IsKept(stream, buffer)) Remember(state, TakeOut(state, buffer));
     return;
   }
   // A step that everyone skipped, or that has no consumers, still fills, however late its ranks
   // are.
   const bool may_fill = buffer.epoch == stream.epoch();
   if (may_fill && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
+  SkipForAll(state, stream, buffer);
   NoteEnding(stream, stream.given_up, buffer.step);
   Discard(state, buffer);
 }

@@ -12,14 +12,17 @@ Buffer& CreateBuffer(State& state, const std::string& stream, Step step, const D
 // The put is valid, and no other of the buffer has its slot.
 void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement);
 
+// Of the group's ranks from `first`, up to `end`.
+void EndPinsOf(Buffer& buffer, const std::string& group, Rank first, Rank end);
 // Counts the retired consumers as having released the buffer.
 void ApplyRetirements(const Stream& stream, Buffer& buffer);
 
 // Restarts the fill timeout.
 void Wake(State& state, Buffer& buffer);
 // For a buffer that has just become complete.
-void NoteComplete(Buffer& buffer);
+void NoteComplete(State& state, Stream& stream, Buffer& buffer);
 
+// Not while it waits for a subscriber.
 [[nodiscard]] bool AllReleased(const Buffer& buffer);
 // Frees the buffer if every consumer has released it and no more is to come.
 void FreeIfReleased(State& state, Buffer& buffer);

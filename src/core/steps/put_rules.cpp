@@ -21,6 +21,7 @@
 #include "core/streams/imports.h"
 #include "core/streams/roster.h"
 #include "core/streams/runs.h"
+#include "core/streams/skips.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -66,7 +67,8 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
   // Before the search for room, so that a step that is only kept for observers never holds it up.
   FreeIfOnlyKept(context.state, context.stream, step);
-  const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
+  const std::uint64_t own = EmptyBufferMetadata(*declaration) +
+                            SubscribedGroupsMetadata(context.stream) + EmptyTilingMetadata();
   const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
   Status room;
   Growth growth;
@@ -77,7 +79,9 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
         own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
     growth = {marks + (is_new ? whole : own), whole};
     room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
-  } while (!room && FindMetadataRoom(context.state, context.stream, step, growth));
+  } while (!room && (FindMetadataRoom(context.state, context.stream, step, growth) ||
+                     (room.error().code == Code::kBackpressure &&
+                      SkipForRoom(context.state, context.stream))));
   if (!room) return room;
   NoteFirstStep(context.stream, declare.first_step);
   CreateBuffer(context.state, context.name, step, named.digest, declaration);
@@ -345,11 +349,11 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   NoteAuthor(state, context.stream, buffer, commit.participant, commit.author);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
-  NoteComplete(buffer);
   NoteCut(state, context.stream, buffer);
   NoteImported(context.stream, buffer);
   RememberCut(context.stream, buffer, commit);
   state.Reckon(buffer);
+  NoteComplete(state, context.stream, buffer);
   state.Touch(buffer);
   FreeIfReleased(state, buffer);
   return {};

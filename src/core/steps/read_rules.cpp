@@ -1,6 +1,5 @@
 // Pins, releases and retirements.
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "base/text.h"
@@ -11,6 +10,8 @@
 #include "core/steps/verdicts.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
+#include "core/streams/skips.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -44,9 +45,6 @@ Status CheckNotOutdated(const StreamContext& context, const Release& release,
   return Fail(std::move(error));
 }
 
-static_assert(kMaxConsumerGroups <= std::numeric_limits<decltype(Buffer::handed_to)>::digits);
-std::uint64_t BitOf(std::size_t group) { return std::uint64_t{1} << group; }
-
 // A script's `release` is a new reader, so only the ledger knows what its `next` was told.
 bool SawIncomplete(const Release& release, const Buffer& buffer) {
   const auto told = buffer.told_incomplete.find(release.consumer);
@@ -60,7 +58,7 @@ Result<bool> GivesUp(const Stream& stream, const Release& release, const Buffer&
   const bool saw_incomplete = SawIncomplete(release, buffer);
   if (!buffer.complete()) return saw_incomplete || IsOverdue(stream, buffer);
   if (!saw_incomplete || buffer.groups[group].released.members.size() == 1) return false;
-  if ((buffer.handed_to & BitOf(group)) == 0) return true;
+  if (buffer.groups[group].contact != Contact::kHanded) return true;
   return Fail(Code::kConflict,
               "{} is complete now, and group {} has begun to read it, so consumer {} cannot give "
               "it up: open it",
@@ -88,7 +86,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.serial, pin.serial)};
-  if (buffer.complete()) buffer.handed_to |= BitOf(GroupOf(buffer, pin.consumer).value());
+  if (buffer.complete()) NoteHanded(context.stream, buffer, GroupOf(buffer, pin.consumer).value());
   NoteReached(context.stream, pin.consumer, buffer);
   NoteOpenSteps(context.state, context.stream, pin.consumer, buffer.step);
   context.state.Reckon(buffer);
@@ -144,20 +142,25 @@ Status Apply(StreamContext& context, const Release& release) {
                 NameOf(context.name, release.step));
   }
   const Result<std::size_t> index = GroupOf(*buffer, consumer);
+  if (!index && !CheckNotLeft(context.name, context.stream, consumer.group)) return {};
   if (!index) return Fail(index.error());
   GroupProgress& group = buffer->groups[*index];
   if (group.released.Has(consumer.rank)) return {};
+  if (release.as_of < group.since) {
+    return Fail(Code::kConflict,
+                "group {} has subscribed anew, with {} ranks, since consumer {} opened {}: open "
+                "it again",
+                Quoted(consumer.group), group.released.members.size(), consumer.rank,
+                buffer->Name());
+  }
   if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
   const Result<bool> verdict = GivesUp(context.stream, release, *buffer, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *buffer);
 
-  auto& pins = buffer->pins;
   const bool gives_up = *verdict;
-  const Rank first = gives_up ? 0 : consumer.rank;
-  const Rank end = gives_up ? kMaxRanks : consumer.rank + 1;
-  pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
-             pins.lower_bound({{consumer.group, end}, {}}));
+  EndPinsOf(*buffer, consumer.group, gives_up ? 0 : consumer.rank,
+            gives_up ? kMaxRanks : consumer.rank + 1);
   group.gave_up = gives_up;
   group.released.Add(consumer.rank);
   if (gives_up) {
@@ -166,7 +169,7 @@ Status Apply(StreamContext& context, const Release& release) {
   }
   buffer->unpinned_at.erase(consumer);  // It can pin no more.
   state.Reckon(*buffer);
-  if (gives_up || pins.empty()) state.Touch(*buffer);
+  if (gives_up || buffer->pins.empty()) state.Touch(*buffer);
   FreeIfReleased(state, *buffer);
   return {};
 }

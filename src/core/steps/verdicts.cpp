@@ -8,6 +8,7 @@
 #include "core/streams/give_ups.h"
 #include "core/streams/imports.h"
 #include "core/streams/news.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -101,7 +102,7 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
     return Fail(Code::kAborted, "consumer {} of group {} was retired from stream {}", consumer.rank,
                 Quoted(consumer.group), Quoted(name));
   }
-  return {};
+  return CheckNotLeft(name, stream, consumer.group);
 }
 
 // The ranks that fill an imported step are not the stream's writers.
@@ -133,7 +134,7 @@ tl::unexpected<Error> TooManyGivenUp(const std::string& name, Step step) {
 std::optional<std::string> WhyUnknown(const Stream& stream, const Consumer& consumer) {
   if (stream.groups.empty()) {
     if (stream.End() == 0) return std::nullopt;
-    return "it has no consumers: observe it";
+    return "it has no consumers: observe it, or subscribe to it";
   }
   const auto group = stream.groups.find(consumer.group);
   if (group == stream.groups.end()) {
@@ -148,7 +149,7 @@ std::optional<std::string> WhyUnknown(const Stream& stream, const Consumer& cons
 
 bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
   if (buffer == nullptr) return false;
-  const std::optional<std::size_t> group = FindGroup(buffer->declaration(), consumer.group);
+  const std::optional<std::size_t> group = FindGroup(*buffer, consumer.group);
   return group && buffer->groups[*group].gave_up;
 }
 
@@ -215,16 +216,16 @@ Status CheckParticipant(const Buffer& buffer, Rank participant) {
 }
 
 Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer) {
-  const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
+  const std::optional<std::size_t> group = FindGroup(buffer, consumer.group);
   if (buffer.groups.empty()) {
-    return Fail(Code::kInvalidArgument, "{} has no consumers: observe it", buffer.Name());
+    return Fail(Code::kInvalidArgument, "{} has no consumers: observe it, or subscribe to it",
+                buffer.Name());
   }
   if (!group) {
     return Fail(Code::kInvalidArgument, "{} has no consumer group {}; its first is {}",
-                buffer.Name(), Quoted(consumer.group),
-                Quoted(buffer.declaration().consumers[0].name));
+                buffer.Name(), Quoted(consumer.group), Quoted(buffer.GroupName(0)));
   }
-  const std::uint32_t ranks = buffer.declaration().consumers[*group].ranks;
+  const std::uint32_t ranks = buffer.groups[*group].released.members.size();
   if (consumer.rank >= ranks) {
     return Fail(Code::kInvalidArgument, "{} has no consumer {} in group {}: its ranks are 0 to {}",
                 buffer.Name(), consumer.rank, Quoted(consumer.group), ranks - 1);
@@ -248,6 +249,10 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
   if (consumer.observes()) return buffer;
   const Result<std::size_t> group = GroupOf(*buffer, consumer);
   if (!group) return Fail(group.error());
+  if (buffer->groups[*group].contact == Contact::kSkipped) {
+    return Fail(Code::kAlreadyFreed, "group {} has skipped {}, as its max_lag lets it",
+                Quoted(consumer.group), buffer->Name());
+  }
   if (buffer->groups[*group].released.Has(consumer.rank)) {
     return Fail(Code::kAlreadyFreed, "consumer {} of group {} has already released {}",
                 consumer.rank, Quoted(consumer.group), buffer->Name());
@@ -264,7 +269,7 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
   for (const auto& [step, generation] : stream.live) {
     if (given_up && *given_up <= step) break;
     const Buffer& buffer = state.buffers.at(generation);
-    if (!FindGroup(buffer.declaration(), consumer.group)) continue;
+    if (!FindGroup(buffer, consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(buffer, consumer);
     if (!group && unknown) return Fail(group.error());
     if (group && !buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step))

@@ -10,6 +10,7 @@
 #include "core/membership/withheld_steps.h"
 #include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/subscriptions.h"
 
 namespace sluice::core {
 namespace {
@@ -50,9 +51,9 @@ BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, co
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     const RankSet& released = buffer.groups[group].released;
     if (released.full()) continue;
-    status.lagging.push_back(
-        {buffer.declaration().consumers[group].name, released.absent(), released.FirstAbsent()});
+    status.lagging.push_back({buffer.GroupName(group), released.absent(), released.FirstAbsent()});
   }
+  status.awaits_subscriber = buffer.awaits_subscriber;
   Wait wait;
   if (explain_wait) {
     wait = waits.Of(buffer);
@@ -101,10 +102,11 @@ ClusterStatus StatusOf(const State& state) {
   status.quotas = StatusOfQuotas(state);
   Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
-    if (stream.Unused()) continue;
+    if (stream.Unknown()) continue;
     status.streams.push_back(
         {name, stream.closed(), WithHosts(stream, FirstMissed(stream)), stream.freed_steps,
          static_cast<std::uint32_t>(stream.writers.missed.size()), stream.attempt});
+    status.streams.back().subscriptions = StatusOfSubscriptions(state, stream);
     if (stream.loss) {
       status.streams.back().lost_from = stream.loss->first;
       status.streams.back().resumed_at = stream.loss->resumed_at;

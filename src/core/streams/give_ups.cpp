@@ -71,6 +71,18 @@ void ForgetGiveUpsFrom(Stream& stream, Step first) {
   DropThoseAllTold(stream);
 }
 
+void ForgetGiveUpsFromRank(Stream& stream, const std::string& group, Rank end) {
+  for (auto& [key, released] : stream.giving_up) {
+    if (key.second != group) continue;
+    for (Rank rank = end; rank < released.members.size(); ++rank) released.Add(rank);
+  }
+  std::erase_if(stream.giving_up, [](const auto& note) { return note.second.full(); });
+  if (const auto untold = stream.untold.find(group); untold != stream.untold.end()) {
+    untold->second.from.Set(end, kMaxRanks, std::nullopt);
+  }
+  DropThoseAllTold(stream);
+}
+
 void ForgetGiveUpsIf(Stream& stream, const std::function<bool(Step)>& is_void) {
   std::erase_if(stream.giving_up, [&](const auto& note) { return is_void(note.first.first); });
   for (Untold& untold : std::views::values(stream.untold)) {

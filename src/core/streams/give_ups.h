@@ -15,6 +15,8 @@ void NoteGiveUp(Stream& stream, Step step, const std::string& group, const RankS
 // For any release.
 void AcknowledgeGiveUp(Stream& stream, const Release& release);
 void ForgetGiveUpsFrom(Stream& stream, Step first);
+// The group has no ranks from `end` on any more.
+void ForgetGiveUpsFromRank(Stream& stream, const std::string& group, Rank end);
 void ForgetGiveUpsIf(Stream& stream, const std::function<bool(Step)>& is_void);
 
 [[nodiscard]] bool IsUntold(const Stream& stream, Step step, const Consumer& consumer);

@@ -12,6 +12,8 @@
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
+#include "core/streams/skips.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -78,6 +80,7 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
+  ImportSubscriptions(context.state, stream, record->subscriptions, takes);
   context.Changed();
   return {};
 }
@@ -87,9 +90,30 @@ Status CheckReleases(const StreamContext& context, const ImportStep& import,
   const auto fits = [](const GroupReleases& releases, const ConsumerGroup& group) {
     return std::ranges::all_of(releases.ranks, [&](Rank rank) { return rank < group.ranks; });
   };
-  if (std::ranges::equal(import.releases, declaration.consumers, fits)) return {};
+  auto of_declared = import.releases | std::views::take_while([](const GroupReleases& releases) {
+                       return releases.subscriber.empty();
+                     });
+  if (std::ranges::equal(of_declared, declaration.consumers, fits)) return {};
   return Fail(Code::kInvalidArgument, "the releases of {} do not match its consumers",
               NameOf(context.name, import.step));
+}
+
+// A subscriber that has another number of ranks here is due the step again, unless it was done.
+GroupReleases ReleasesOf(const ImportStep& import, const Buffer& buffer, std::size_t place) {
+  const GroupProgress& group = buffer.groups[place];
+  if (group.subscriber.empty()) return import.releases[place];
+  const auto found =
+      std::ranges::find(import.releases, group.subscriber, &GroupReleases::subscriber);
+  if (found == import.releases.end()) return {};
+  const bool done = found->ranks.size() == found->subscriber_ranks;
+  RankSet released{std::vector<bool>(group.released.members.size())};
+  if (done) released.AddAll();
+  if (found->subscriber_ranks == released.members.size()) {
+    for (const Rank rank : found->ranks) {
+      if (released.Lacks(rank)) released.Add(rank);
+    }
+  }
+  return {released.Members(), done && found->gave_up};
 }
 
 // A rewind in this cluster has consumers discard their results, so each is due the step again,
@@ -125,8 +149,8 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   }
   context.state.Reckon(buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
-    if (!import.attempt) NoteProgress(stream, shown.consumers[group].name, kMaxStep + 1);
-    if (!import.releases[group].gave_up || IsDueAgain(stream, buffer)) continue;
+    if (!import.attempt) NoteProgress(stream, buffer.GroupName(group), kMaxStep + 1);
+    if (!ReleasesOf(import, buffer, group).gave_up || IsDueAgain(stream, buffer)) continue;
     buffer.groups[group].gave_up = true;
     buffer.groups[group].released.AddAll();
   }
@@ -136,13 +160,13 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
 // Unlike a consumer's own release, these give nothing up, and neither need nor use up its news.
 void AddReleases(StreamContext& context, Buffer& buffer, const ImportStep& import) {
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
-    const std::string& name = buffer.declaration().consumers[group].name;
-    const std::vector<Rank>& ranks = import.releases[group].ranks;
+    const std::string& name = buffer.GroupName(group);
+    const std::vector<Rank> ranks = ReleasesOf(import, buffer, group).ranks;
     RankSet& released = buffer.groups[group].released;
     for (const Rank rank : ranks) released.Add(rank);
     if (!ranks.empty()) {
       NoteProgress(context.stream, name, buffer.step + 1);
-      buffer.handed_to |= std::uint64_t{1} << group;
+      NoteHanded(context.stream, buffer, group);
     }
     std::erase_if(buffer.pins, [&](const auto& pin) {
       const Consumer& holder = pin.first.first;

@@ -61,8 +61,10 @@ void Grow(Group& group, std::uint32_t ranks) {
 }
 
 void MakeRoomForGroup(Stream& stream) {
-  auto spare = stream.groups |
-               std::views::filter([](const auto& entry) { return !entry.second.IsOwedNews(); });
+  auto spare =
+      stream.groups | std::views::filter([&](const auto& entry) {
+        return !entry.second.IsOwedNews() && !stream.subscriptions.groups.contains(entry.first);
+      });
   if (std::ranges::distance(spare) < std::ptrdiff_t{kMaxGroupsNoted}) return;
   const auto declared_at = [](const auto& entry) { return entry.second.declared_at; };
   const auto oldest = std::ranges::min_element(spare, {}, declared_at).base();
@@ -100,15 +102,43 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
   told.Add(consumer.rank);
 }
 
+Group& NoteGroup(Stream& stream, const ConsumerGroup& named) {
+  if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
+  Group& group = stream.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
+  Grow(group, named.ranks);
+  return group;
+}
+
 }  // namespace
 
 void NoteGroups(Stream& stream, const Declaration& declaration) {
   for (const ConsumerGroup& named : declaration.consumers) {
-    if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
-    Group& group = stream.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
-    Grow(group, named.ranks);
-    group.declared_at = stream.newest.declared_at;
+    NoteGroup(stream, named).declared_at = stream.newest.declared_at;
   }
+}
+
+void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first) {
+  const bool is_new = !stream.groups.contains(named.name);
+  NoteGroup(stream, named);
+  // Where records of groups were lost, it may only seem new.
+  if (!is_new || !stream.loss || stream.loss->Covers(first) || stream.groups_lost_in) return;
+  for (Rank rank = named.ranks; rank-- > 0;) NoteTold(*stream.loss, {named.name, rank});
+}
+
+void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
+  auto& postponed = stream.postponed;
+  postponed.erase(postponed.lower_bound({name, end}), postponed.upper_bound({name, kMaxRanks}));
+  if (auto told =
+          stream.loss ? stream.loss->told.extract(name) : decltype(Loss::told)::node_type()) {
+    for (const Rank rank : told.mapped().Members()) {
+      if (rank < end) NoteTold(stream.loss.value(), {name, rank});
+    }
+  }
+  const auto group = stream.groups.find(name);
+  if (group == stream.groups.end()) return;
+  group->second.behind.Set(end, kMaxRanks, std::nullopt);
+  group->second.ranks = std::min(group->second.ranks, end);
+  if (end == 0) stream.groups.erase(group);
 }
 
 void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer) {

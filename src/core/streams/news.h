@@ -10,6 +10,10 @@ namespace sluice::core {
 
 // For a new step.
 void NoteGroups(Stream& stream, const Declaration& declaration);
+// For a group that subscribes from `first` on. A new one is owed no word of a loss before that.
+void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first);
+// A subscriber has no ranks from `end` on any more. With none at all, it is forgotten.
+void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
 void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer);
 // It surely has the step, or is done with it, and so has gone on to the step's attempt.

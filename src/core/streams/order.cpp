@@ -3,10 +3,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/skips.h"
+
 namespace sluice::core {
 
+const Buffer* OldestInWindow(const State& state, const Stream& stream) {
+  for (const Generation generation : std::views::values(stream.live)) {
+    if (const Buffer& buffer = state.buffers.at(generation); !HasOwnRoom(buffer)) return &buffer;
+  }
+  return nullptr;
+}
+
 bool IsOldest(const State& state, const Buffer& buffer) {
-  return state.streams.at(buffer.stream).live.begin()->first == buffer.step;
+  return OldestInWindow(state, state.streams.at(buffer.stream)) == &buffer;
 }
 
 bool FollowsGap(const Stream& stream, Step step) {
@@ -35,7 +44,10 @@ bool IsDue(const State& state, const Buffer& buffer) {
   if (!IsOldest(state, buffer)) return false;
   const Stream& stream = state.streams.at(buffer.stream);
   const auto released = [](const GroupProgress& group) { return group.released.count > 0; };
-  const auto empty = [&](Generation other) { return state.buffers.at(other).puts.empty(); };
+  const auto empty = [&](Generation other) {
+    const Buffer& one = state.buffers.at(other);
+    return one.puts.empty() || HasOwnRoom(one);
+  };
   return !FollowsGap(stream, buffer.step) || !buffer.puts.empty() || !buffer.pins.empty() ||
          std::ranges::any_of(buffer.groups, released) ||
          std::ranges::all_of(std::views::values(stream.live), empty);

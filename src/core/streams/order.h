@@ -5,6 +5,8 @@
 
 namespace sluice::core {
 
+// The oldest live step, but for those that have room of their own (skips.h). It may be null.
+[[nodiscard]] const Buffer* OldestInWindow(const State& state, const Stream& stream);
 [[nodiscard]] bool IsOldest(const State& state, const Buffer& buffer);
 // Whether the step just before this one could still turn up.
 [[nodiscard]] bool FollowsGap(const Stream& stream, Step step);

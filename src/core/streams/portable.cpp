@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/streams/news.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -43,7 +44,8 @@ bool IsSound(const Stream& stream) {
          stream.rewinds.empty() == (stream.attempt == 0) && stream.freed.Sound() &&
          std::ranges::all_of(stream.untold, sound_untold) && sound_ranks(stream.giving_up) &&
          (!stream.loss || sound_ranks(stream.loss->told)) &&
-         std::ranges::all_of(stream.groups, sound_group) && CheckDeclaration(settings);
+         std::ranges::all_of(stream.groups, sound_group) && CheckDeclaration(settings) &&
+         core::IsSound(stream.subscriptions);
 }
 
 // With nothing else of the stream.
@@ -51,6 +53,7 @@ Stream RecordOf(const Stream& stream) {
   Stream record;
   CopyPortable(stream, record);
   record.groups_lost_in = stream.groups_lost_in;
+  record.subscriptions = Portable(stream.subscriptions);
   if (stream.closed()) record.ending.Close();
   return record;
 }

@@ -10,7 +10,7 @@ namespace sluice::core {
 [[nodiscard]] Bytes PortableRecord(const Stream& stream);
 // What it returns is safe for the ledger's rules, wherever the bytes came from.
 [[nodiscard]] Result<Stream> OpenRecord(ByteView record);
-// Sets the fields that a record has, but for its ending and `groups_lost_in`.
+// Sets the fields that a record has, but for its ending, its subscriptions and `groups_lost_in`.
 void CopyPortable(const Stream& from, Stream& to);
 
 // Whether steps are in doubt that have not been put again, and some consumer is yet to be told.

@@ -12,6 +12,7 @@
 #include "core/sets.h"
 #include "core/steps/buffer.h"
 #include "core/streams/ending.h"
+#include "core/streams/subscribers.h"
 #include "core/streams/writers.h"
 #include "core/tags.h"
 #include "protocol/commands.h"
@@ -51,7 +52,7 @@ struct Newcomers {
   std::map<Rank, Attempt> heard{};  // Those that have confirmed more, before a step named them.
 };
 
-// A consumer group that some step has named. See news.h.
+// A consumer group that some step has named, or that has subscribed. See news.h.
 struct Group {
   std::uint32_t ranks = 0;   // The most that any step gave it.
   LogIndex declared_at = 0;  // Of the last step that named it.
@@ -129,13 +130,14 @@ struct Stream {
   Writers writers;
   Ending ending;
 
-  // Those that are owed news, and the kMaxGroupsNoted others that were named last.
+  // Those that subscribe or are owed news, and the kMaxGroupsNoted others that were named last.
   std::map<std::string, Group> groups;
   Step dropped_groups_reached = 0;        // They could not be told of a rewind to an earlier step.
   std::optional<Attempt> groups_lost_in;  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed;
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
+  Subscriptions subscriptions;
 
   Life life = 0;
   Epoch era = 0;
@@ -146,7 +148,7 @@ struct Stream {
   std::optional<Loss> loss;
   std::optional<Step> first_step;  // See beginnings.h.
   std::optional<StreamOrigin> origin;
-  std::string dormant_name;  // Only while it is dormant and owes news, for an export to find it.
+  std::string dormant_name;  // Only while it is dormant, if an export must find it.
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
   std::optional<Step> restored_to;
   // See core/membership/disk_copies.h.
@@ -178,8 +180,10 @@ struct Stream {
   [[nodiscard]] bool HasLiveWriter() const { return writers.AnyLive(); }
   // It has no steps, and nobody is about to put one.
   [[nodiscard]] bool Finished() const { return live.empty() && (closed() || !HasLiveWriter()); }
-  // Nothing has happened to it that a user could see.
+  // Nothing has happened to it that a user could see, but for subscriptions.
   [[nodiscard]] bool Unused() const;
+  // Nor does it have one of those.
+  [[nodiscard]] bool Unknown() const { return Unused() && subscriptions.groups.empty(); }
   // One past its highest step, live or freed.
   [[nodiscard]] Step End() const;
   // Its lowest step, live or freed.

@@ -8,6 +8,7 @@
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
+#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -60,6 +61,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   }
   stream.freed.EraseFrom(rewind.first);
   ForgetGiveUpsFrom(stream, rewind.first);
+  RewindSubscriptions(stream, rewind.first);
   for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }

@@ -12,6 +12,7 @@
 #include "core/streams/beginnings.h"
 #include "core/streams/portable.h"
 #include "core/streams/roster.h"
+#include "core/streams/subscriptions.h"
 
 namespace sluice::core {
 namespace {
@@ -64,6 +65,7 @@ void Strip(Stream& stream) {
   for (PastRewind& rewind : stream.rewinds) rewind.token = {};
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
+  ForgetWhenChanged(stream.subscriptions);
   stream.withdrawn = {};
   stream.room = {};
   stream.checked_cuts = std::vector<Digest>();
@@ -85,8 +87,8 @@ void MakeDormant(State& state, const std::string& name) {
   state.finished_streams.erase({stream.finished_at, entry->first});
 
   Strip(stream);
-  if (OwesNews(stream)) stream.dormant_name = entry->first;
-  if (!stream.Unused())
+  if (OwesNews(stream) || !stream.subscriptions.groups.empty()) stream.dormant_name = entry->first;
+  if (!stream.Unused() || !stream.subscriptions.empty())
     ChangeDormant(state, [&] { state.dormant.Add(entry->first, Encode(stream)); });
   state.dormant.added_at = state.index;
   state.streams.erase(entry);
@@ -129,7 +131,7 @@ Stream Recall(const State& state, const std::string& name) {
   return stream;
 }
 
-std::vector<std::string> DormantThatOweNews(const State& state) {
+std::vector<std::string> DormantToExport(const State& state) {
   std::vector<std::string> names;
   for (const DormantStreams::Record& record : std::views::values(state.dormant.records)) {
     std::string name = Decode<Stream>(record.encoded).value().dormant_name;

@@ -16,7 +16,8 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 // A stream that is not among the state's: as it was when it went dormant, or else as it would
 // begin.
 [[nodiscard]] Stream Recall(const State& state, const std::string& name);
-[[nodiscard]] std::vector<std::string> DormantThatOweNews(const State& state);
+// Those that owe news, or have subscribers.
+[[nodiscard]] std::vector<std::string> DormantToExport(const State& state);
 // For a stream that has just been added. The streams that finished longest ago go dormant, if they
 // take too much memory. None is ever forgotten, so a name that is not `dormant` is refused once
 // the ledger cannot remember more.

@@ -1,10 +1,12 @@
 #include "node/gateway/gateway.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/membership/disk_copies.h"
 #include "core/membership/withheld_steps.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/skips.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
 
@@ -284,7 +286,10 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     const core::Buffer& buffer = **found;
     wire::Opened opened = lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
     opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
-    auto telling = TellReader(open.stream, std::move(opened), deadline, open.resumes);
+    opened.skipped =
+        core::SkippedBefore(lookups_.StreamOf(buffer), open.pin.consumer.group, buffer.step);
+    const bool shows_ends = open.resumes || !opened.skipped.empty();
+    auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
     wire::Reply::What answer = co_await telling;
     auto describing = Describe(answer, open.known_declaration);
     co_await describing;
@@ -332,7 +337,8 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
     const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
     if (found && (*found)->complete()) {
       wire::Opened opened = lookups_.OpenedOf(**found, observe.known_declaration);
-      for (const core::GroupProgress& group : (*found)->groups) {
+      const auto declared = std::ssize((*found)->declaration().consumers);
+      for (const core::GroupProgress& group : std::views::take((*found)->groups, declared)) {
         opened.released.push_back(group.released.Members());
       }
       auto telling = TellReader(observe.stream, std::move(opened), deadline);
@@ -351,11 +357,13 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   }
 }
 
-Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
+Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant deadline) {
   auto synced = CatchUp();
   co_await synced;
   if (Status served = core::CheckServed(state_, list.stream); !served) co_return served.error();
-  co_return lookups_.CompleteSteps(list.stream);
+  if (list.group.empty()) co_return lookups_.CompleteSteps(list.stream);
+  auto telling = TellReader(list.stream, lookups_.SkippedSteps(list), deadline, /*resumes=*/true);
+  co_return co_await telling;
 }
 
 Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {

@@ -43,13 +43,15 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     }
     return image;
   }
-  if (!stream.Unused()) image.record = core::PortableRecord(stream);
+  if (!stream.Unknown()) image.record = core::PortableRecord(stream);
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.live)) {
     const core::Buffer& buffer = state.buffers.at(generation);
     wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));
     for (const core::GroupProgress& group : buffer.groups) {
-      step.releases.push_back({group.released.Members(), group.gave_up});
+      step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
+      if (!group.subscriber.empty())
+        step.releases.back().subscriber_ranks = group.released.members.size();
     }
   }
   return image;
@@ -58,7 +60,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
 }  // namespace
 
 wire::StreamImage ImageOf(const core::State& state, const wire::ReadStream& request) {
-  if (request.stream.empty()) return {.unlisted = core::DormantThatOweNews(state)};
+  if (request.stream.empty()) return {.unlisted = core::DormantToExport(state)};
   if (const core::Stream* stream = state.FindStream(request.stream)) {
     return ImageOf(state, *stream, request);
   }

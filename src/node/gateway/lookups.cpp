@@ -9,8 +9,10 @@
 #include "core/steps/losses.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/imports.h"
+#include "core/streams/order.h"
 #include "core/streams/roster.h"
 #include "core/streams/runs.h"
+#include "core/streams/skips.h"
 #include "core/streams/streams.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
@@ -104,14 +106,14 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   const core::Stream* stream = state_.FindStream(open.stream);
   if (stream == nullptr || !stream->room.in_line.value) return std::nullopt;
   const Generation awaited = *stream->room.in_line.value;
-  const core::Buffer& oldest = state_.buffers.at(stream->live.begin()->second);
+  const core::Buffer& oldest = *core::OldestInWindow(state_, *stream);
   if (state_.buffers.at(awaited).step > open.pin.step || oldest.step >= open.pin.step) {
     return std::nullopt;
   }
   if (core::BufferToRead(state_, open.stream, *stream, oldest.step, open.pin.consumer)) {
     return std::pair(awaited, Duration());
   }
-  const auto group = core::FindGroup(oldest.declaration(), open.pin.consumer.group);
+  const auto group = core::FindGroup(oldest, open.pin.consumer.group);
   if (group && !oldest.groups[*group].released.full()) return std::nullopt;
   return std::pair(awaited, kPatienceWithOtherGroups);
 }
@@ -218,6 +220,13 @@ Error Lookups::WhyUnfinished(const core::Buffer& buffer) const {
 
 wire::StreamImage Lookups::ImageOf(const wire::ReadStream& read) const {
   return node::ImageOf(state_, read);
+}
+
+wire::StepList Lookups::SkippedSteps(const wire::ListSteps& list) const {
+  const core::Stream* stream = state_.FindStream(list.stream);
+  return {{},
+          stream != nullptr ? core::SkippedSince(*stream, list.group)
+                            : core::SkippedSince(core::Recall(state_, list.stream), list.group)};
 }
 
 wire::StepList Lookups::CompleteSteps(const std::string& name) const {

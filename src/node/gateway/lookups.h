@@ -56,6 +56,7 @@ class Lookups {
   // The stream has no step and no writer, or is unknown.
   [[nodiscard]] bool IsFinished(const std::string& name) const;
   [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;
+  [[nodiscard]] wire::StepList SkippedSteps(const wire::ListSteps& list) const;
   [[nodiscard]] wire::StreamImage ImageOf(const wire::ReadStream& read) const;
   [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
     return state_.declarations.contains(digest);

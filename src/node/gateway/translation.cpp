@@ -23,6 +23,7 @@ using Counterparts = mp::mp_list<
     std::pair<wire::Postpone, core::Postpone>, std::pair<wire::CloseStream, core::CloseStream>,
     std::pair<wire::Abort, core::Abort>, std::pair<wire::Retire, core::Retire>,
     std::pair<wire::Rewind, core::Rewind>, std::pair<wire::Mark, core::Mark>,
+    std::pair<wire::JoinStream, core::Subscribe>, std::pair<wire::LeaveStream, core::Unsubscribe>,
     std::pair<wire::Import, core::Import>, std::pair<wire::ImportStream, core::ImportStream>,
     std::pair<wire::ImportStep, core::ImportStep>,
     std::pair<wire::ContinueImport, core::ContinueImport>,
@@ -69,8 +70,10 @@ core::Command ForLedger(wire::SetQuota set) { return Translated(set); }
 
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.
-  auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure] = outcome;
-  return {std::move(error), needs_body, epoch, index, to_check, read_in, life, closed, tenure};
+  auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step] =
+      outcome;
+  return {std::move(error), needs_body, epoch,  index,  to_check,
+          read_in,          life,       closed, tenure, first_step};
 }
 
 }  // namespace sluice::node

@@ -12,7 +12,7 @@ constexpr Duration kAftermath = 2s;
 std::uint64_t RanksIn(BufferState phase, const core::Buffer& buffer) {
   if (phase == BufferState::kFilling) return buffer.declaration().participants;
   std::uint64_t ranks = 0;
-  for (const ConsumerGroup& group : buffer.declaration().consumers) ranks += group.ranks;
+  for (const core::GroupProgress& group : buffer.groups) ranks += group.released.members.size();
   return ranks;
 }
 

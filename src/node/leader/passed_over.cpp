@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/steps/buffers.h"
+#include "core/streams/skips.h"
 
 namespace sluice::node {
 namespace {
@@ -30,7 +30,7 @@ Rank RanksPast(const core::State& state, const core::Stream& stream, const core:
 bool IsPassedOver(const core::State& state, const core::Buffer& buffer,
                   const std::function<Step(Token)>& step_of) {
   const core::Stream& stream = state.streams.at(buffer.stream);
-  if (!core::AllReleased(buffer) || stream.End() == buffer.step + 1) return false;
+  if (core::IsFirmlyHeld(buffer) || stream.End() == buffer.step + 1) return false;
   const Rank past = RanksPast(state, stream, buffer);
   return std::ranges::any_of(
       std::views::iota(0U, buffer.declaration().participants), [&](Rank rank) {

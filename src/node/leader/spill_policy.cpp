@@ -9,6 +9,7 @@
 #include "core/admission/line.h"
 #include "core/admission/quotas.h"
 #include "core/admission/room.h"
+#include "core/streams/order.h"
 #include "protocol/declaration.h"
 
 namespace sluice::node {
@@ -63,18 +64,19 @@ bool CatchingUp(const core::State& state, const core::Stream& stream) {
 // A pause in reading ends by itself. But readers that have never come, or that wait for the oldest
 // step to be finished, may do nothing until the producers get further.
 bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
-  const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
-  if (!oldest.complete()) return true;
+  const core::Buffer* const first = core::OldestInWindow(state, stream);
+  if (first == nullptr) return false;
+  const core::Buffer& oldest = *first;
+  if (!oldest.complete() || oldest.awaits_subscriber) return true;
   std::vector<bool> seen;
-  for (const ConsumerGroup& group : oldest.declaration().consumers) {
-    const auto known = stream.groups.find(group.name);
+  for (const core::GroupProgress& group : oldest.groups) {
+    const auto known = stream.groups.find(oldest.GroupName(seen.size()));
     const bool has_read =
         stream.freed_steps > 0 && (known == stream.groups.end() || known->second.reached > 0);
-    seen.push_back(has_read || oldest.groups[seen.size()].released.count > 0);
+    seen.push_back(has_read || group.released.count > 0);
   }
   const auto see = [&](const core::Consumer& consumer) {
-    if (const auto group = core::FindGroup(oldest.declaration(), consumer.group))
-      seen[*group] = true;
+    if (const auto group = core::FindGroup(oldest, consumer.group)) seen[*group] = true;
   };
   for (const auto& holder : std::views::keys(oldest.pins)) see(holder.first);
   std::ranges::for_each(std::views::keys(oldest.unpinned_at), see);

@@ -12,7 +12,10 @@ bool Unclaimed::FreeMayBeUndone(Generation generation) const {
   const auto freed = state_.remembered.find(generation);
   if (freed == state_.remembered.end()) return false;
   const core::Buffer& buffer = freed->second;
-  return buffer.lasting() && buffer.declaration().keep_newest &&
+  // No consumer has asked for such a step's end.
+  const bool skipped =
+      std::ranges::count(buffer.groups, core::Contact::kSkipped, &core::GroupProgress::contact) > 0;
+  return buffer.lasting() && (buffer.declaration().keep_newest || skipped) &&
          state_.on_disk < state_.streams.at(buffer.stream).disk_due;
 }
 

@@ -11,11 +11,12 @@ constexpr Rank kRanks = 2;
 
 }  // namespace
 
-Churn::Churn(std::uint64_t seed)
+Churn::Churn(std::uint64_t seed, bool subscribers)
     : rng_(seed),
       rig_({.nodes = rng_.OneOf<NodeId>({4, 5}),
             .memory_bytes = 4 * kMiB,
-            .flash_bytes = rng_.OneOf({4 * kMiB, 64 * kMiB})}) {
+            .flash_bytes = rng_.OneOf({4 * kMiB, 64 * kMiB})}),
+      subscribers_(subscribers) {
   rig_.clients.sessions = {SessionId{1}, SessionId{2}, SessionId{3}};
 }
 
@@ -41,6 +42,7 @@ core::Command Churn::Invent() {
   const std::string stream = rng_.OneOf({"ocean", "ice"});
   const Step step = StepIn(stream);
   if (rng_.Percent(2)) return rig_.About(stream, InventForOperator(step));
+  if (subscribers_ && rng_.Percent(4)) return rig_.About(stream, InventForSubscriber(step));
   return rig_.About(stream,
                     rng_.Percent(60) ? InventForWriter(stream, step) : InventForReader(step));
 }
@@ -69,6 +71,8 @@ core::StreamCommand::Action Churn::InventForWriter(const std::string& stream, St
   if (rig_.Find(stream, step) == nullptr || rng_.Percent(5)) {
     Declaration declaration = StepOf(kStepBytes, kRanks, kRanks);
     declaration.fill_timeout = 2s;
+    if (subscribers_ && step % 3 != 0) declaration.consumers.clear();
+    declaration.keep_newest = subscribers_ && step % 4 == 1;
     return DeclareOf(step, declaration);
   }
   // The decomposition changes every few steps, and now and then a rank gets it wrong.
@@ -78,7 +82,9 @@ core::StreamCommand::Action Churn::InventForWriter(const std::string& stream, St
 }
 
 core::StreamCommand::Action Churn::InventForReader(Step step) {
-  const core::Consumer consumer{"analysis", static_cast<Rank>(rng_.Below(kRanks))};
+  const core::Consumer consumer{
+      subscribers_ ? rng_.OneOf({"analysis", "plots", "monitor"}) : "analysis",
+      static_cast<Rank>(rng_.Below(kRanks))};
   if (rng_.Percent(20)) return core::Release{step, consumer, rng_.Percent(10)};
   if (!pins_.empty() && rng_.Percent(55)) {
     std::swap(rng_.Pick(pins_), pins_.back());
@@ -95,6 +101,18 @@ core::StreamCommand::Action Churn::InventForOperator(Step step) {
   return rng_.OneOf<core::StreamCommand::Action>({core::Abort{step, now}, core::CloseStream{now},
                                                   core::Rewind{step, Token{now}},
                                                   core::Retire{{"analysis", 1}}});
+}
+
+core::StreamCommand::Action Churn::InventForSubscriber(Step step) {
+  const LogIndex now = rig_.state().index;
+  const std::string group = rng_.Percent(10) ? "analysis" : rng_.OneOf({"plots", "monitor"});
+  if (rng_.Percent(25)) return core::Unsubscribe{group, now};
+  if (rng_.Percent(5)) return core::Retire{{group, 0}, now};
+  Subscription terms{.ranks = rng_.OneOf<Rank>({1, kRanks}), .every = rng_.OneOf<Step>({1, 1, 2})};
+  if (rng_.Percent(group == "monitor" ? 90 : 30)) terms.max_lag = rng_.OneOf({1, 2});
+  if (rng_.Percent(20)) terms.first_step = step;
+  terms.from_oldest = !terms.first_step && rng_.Percent(50);
+  return core::Subscribe{group, terms, now};
 }
 
 core::Command Churn::InventForNodes() {

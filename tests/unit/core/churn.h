@@ -9,7 +9,8 @@ namespace sluice::test {
 
 class Churn {
  public:
-  explicit Churn(std::uint64_t seed);
+  // With `subscribers`, groups join and leave, and some steps name no consumers.
+  explicit Churn(std::uint64_t seed, bool subscribers = false);
 
   [[nodiscard]] Rig& rig() { return rig_; }
   void Run(int events);
@@ -21,10 +22,12 @@ class Churn {
   core::StreamCommand::Action InventForWriter(const std::string& stream, Step step);
   core::StreamCommand::Action InventForReader(Step step);
   core::StreamCommand::Action InventForOperator(Step step);
+  core::StreamCommand::Action InventForSubscriber(Step step);
   Step StepIn(const std::string& stream);
 
   sim::Rng rng_;
   Rig rig_;
+  bool subscribers_;
   std::vector<core::Command> sent_;
   std::vector<core::Pin> pins_;
 };

@@ -27,6 +27,7 @@ struct Habit {
   bool wanders = false;  // Every other step moves the boxes of one rank, and the rest those of all.
   std::uint64_t box_bytes = 1;
   std::size_t attributes = 0;  // Of each array.
+  std::size_t subscribers = 0;
 };
 
 void PrintTo(const Habit& habit, std::ostream* out) { *out << habit.name; }
@@ -74,6 +75,10 @@ void Play(Rig& rig, const Habit& habit, const std::string& stream) {
   for (Rank rank = 0; rank < habit.ranks; ++rank) {
     rig.Apply(stream, core::SetWriter{rank, Token{kLongId}, SessionId{kLongId},
                                       core::Attachment::kAttached, NameFor(habit, rank)});
+  }
+  for (std::size_t group = 1; group <= habit.subscribers; ++group) {
+    const Subscription terms{.arrays = {NameFor(habit, 0)}, .max_lag = group};
+    ASSERT_FALSE(rig.Apply(stream, core::Subscribe{NameFor(habit, group), terms}).error);
   }
   for (Step step = 0; step < habit.steps; ++step) {
     ASSERT_FALSE(rig.Apply(stream, core::Declare{step, declare.declaration}).error);
@@ -128,6 +133,8 @@ INSTANTIATE_TEST_SUITE_P(
         Habit{.name = "many_arrays", .arrays = 4100, .name_bytes = 16},
         Habit{.name = "many_attributes", .arrays = 400, .name_bytes = 16, .attributes = 20},
         Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
+        Habit{.name = "many_subscribers", .streams = 4, .steps = 40, .subscribers = 33},
+        Habit{.name = "new_subscribers", .streams = 40, .steps = 1, .subscribers = 33},
         Habit{.name = "many_streams", .streams = 500},
         Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
     testing::PrintToStringParamName());

@@ -68,6 +68,7 @@ void ExpectEveryFieldTagged() {
     // These have a number for each of their parts.
     if constexpr (std::is_same_v<Field, core::StepSet> || std::is_same_v<Field, core::Writers> ||
                   std::is_same_v<Field, core::FlashRecord> ||
+                  std::is_same_v<Field, core::Subscriptions> ||
                   std::is_same_v<Field, core::StreamRoom>) {
       boost::pfr::for_each_field(field, [&]<class Inner>(const Inner& part) {
         if constexpr (!codec::kIs<Inner, Unsaved>) saved.insert(&part);

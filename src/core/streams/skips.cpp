@@ -1,0 +1,184 @@
+#include "core/streams/skips.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/admission/line.h"
+#include "core/budget/loan.h"
+#include "core/steps/buffers.h"
+#include "core/streams/history.h"
+
+namespace sluice::core {
+namespace {
+
+bool StillHolds(const GroupProgress& group) { return !group.released.full(); }
+
+const Lag* FindLag(const Stream& stream, const std::string& group) {
+  const auto found = stream.subscriptions.groups.find(group);
+  return found != stream.subscriptions.groups.end() ? &found->second.lag : nullptr;
+}
+
+// What came with the step counts as told only if all of the group has released it.
+void EndHolding(Lag& lag, Step step, bool told) {
+  const auto held = lag.held.extract(step);
+  if (held && !told) lag.untold.AddAll(held.mapped());
+}
+
+void SkipFor(State& state, Stream& stream, Buffer& buffer, GroupProgress& group) {
+  Check(group.may_skip && StillHolds(group), "only a group with a max_lag skips");
+  group.contact = Contact::kSkipped;
+  group.released.AddAll();
+  EndPinsOf(buffer, group.subscriber, 0, kMaxRanks);
+  Lag& lag = stream.subscriptions.groups.at(group.subscriber).lag;
+  EndHolding(lag, buffer.step, /*told=*/false);
+  lag.untold.Add(buffer.step);
+  lag.untold.CloseOldestGaps(kMostNotesOfGaps);
+  ++lag.skipped_steps;
+  // As for a release: a reboot must not bring back a step of whose skip a reader was told.
+  if (buffer.lasting()) stream.disk_due = state.disk_due = state.index;
+  state.Reckon(buffer);
+  state.Touch(buffer);
+}
+
+// Each of its ranks has the step open, or has released it.
+bool AllHaveIt(const Buffer& buffer, const GroupProgress& group) {
+  std::uint32_t ranks = group.released.count;
+  std::optional<Rank> last;
+  for (auto pin = buffer.pins.lower_bound({{group.subscriber, 0}, {}});
+       pin != buffer.pins.end() && pin->first.first.group == group.subscriber; ++pin) {
+    const Rank rank = pin->first.first.rank;
+    if (std::exchange(last, rank) != rank) ++ranks;
+  }
+  return ranks >= group.released.members.size();
+}
+
+// The lag is that of the group's slowest rank, which may be at work on one step that it no longer
+// pins. So a rank that has died holds no more than a whole group that has.
+std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std::string& name,
+                             const Subscriber& subscriber) {
+  const std::optional<std::uint32_t> most = subscriber.terms.max_lag;
+  if (!most || subscriber.lag.held.size() <= *most) return {};
+  std::vector<Step> unopened;
+  std::size_t begun = 0;
+  for (const Step step : std::views::keys(subscriber.lag.held)) {
+    const Buffer& buffer = *state.FindLive(stream, step);
+    const GroupProgress& group = buffer.groups[FindGroup(buffer, name).value()];
+    if (!group.may_skip || AllHaveIt(buffer, group)) continue;
+    if (group.begun()) {
+      ++begun;
+    } else {
+      unopened.push_back(step);
+    }
+  }
+  const std::size_t lag = unopened.size() + Excess(begun, 1);
+  unopened.resize(std::min<std::size_t>(unopened.size(), Excess(lag, *most)));
+  return unopened;
+}
+
+}  // namespace
+
+bool IsFirmlyHeld(const Buffer& buffer) {
+  const auto firm = [](const GroupProgress& group) { return StillHolds(group) && !group.may_skip; };
+  return buffer.awaits_subscriber || std::ranges::any_of(buffer.groups, firm);
+}
+
+bool OnlyLags(const Buffer& buffer) {
+  return buffer.complete() && !IsFirmlyHeld(buffer) &&
+         std::ranges::any_of(buffer.groups, StillHolds);
+}
+
+bool HasOwnRoom(const Buffer& buffer) {
+  const auto begun = [](const GroupProgress& group) { return StillHolds(group) && group.begun(); };
+  return OnlyLags(buffer) && std::ranges::any_of(buffer.groups, begun);
+}
+
+std::uint32_t GroupsThatMaySkip(const Stream& stream) {
+  return std::ranges::count_if(std::views::values(stream.subscriptions.groups),
+                               [](const Subscriber& one) { return one.terms.max_lag.has_value(); });
+}
+
+void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed) {
+  if (completed != nullptr) NoteHolders(state, stream, *completed);
+  for (const auto& [name, subscriber] : stream.subscriptions.groups) {
+    for (const Step step : PastMaxLag(state, stream, name, subscriber)) {
+      Buffer& buffer = *state.FindLive(stream, step);
+      SkipFor(state, stream, buffer, buffer.groups[FindGroup(buffer, name).value()]);
+      if (&buffer != completed) FreeIfReleased(state, buffer);
+    }
+  }
+}
+
+bool SkipForRoom(State& state, Stream& stream, std::size_t spared) {
+  std::set<Step> oldest;
+  for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
+    std::size_t found = 0;
+    for (const Step step : std::views::keys(subscriber.lag.held)) {
+      const Buffer& buffer = *state.FindLive(stream, step);
+      if (!OnlyLags(buffer) || HasOwnRoom(buffer)) continue;
+      oldest.insert(step);
+      if (++found > spared) break;
+    }
+  }
+  if (oldest.size() <= spared) return false;
+  Buffer& buffer = *state.FindLive(stream, *oldest.begin());
+  SkipForAll(state, stream, buffer);
+  FreeIfReleased(state, buffer);
+  return true;
+}
+
+void SkipForAll(State& state, Stream& stream, Buffer& buffer) {
+  for (GroupProgress& group : buffer.groups) {
+    if (StillHolds(group)) SkipFor(state, stream, buffer, group);
+  }
+}
+
+void NoteHanded(Stream& stream, Buffer& buffer, std::size_t group) {
+  GroupProgress& progress = buffer.groups[group];
+  if (progress.contact != Contact::kNone) return;
+  progress.contact = Contact::kHanded;
+  if (progress.subscriber.empty() || !StillHolds(progress)) return;
+  Lag& lag = stream.subscriptions.groups.at(progress.subscriber).lag;
+  if (StepSet before = lag.untold.TakeBefore(buffer.step); !before.empty()) {
+    lag.held[buffer.step] = std::move(before);
+  }
+}
+
+void NoteHolders(State& state, Stream& stream, const Buffer& buffer) {
+  if (stream.subscriptions.groups.empty()) return;
+  for (auto& [name, subscriber] : stream.subscriptions.groups) {
+    const std::optional<std::size_t> place = FindGroup(buffer, name);
+    if (!place || !StillHolds(buffer.groups[*place])) {
+      EndHolding(subscriber.lag, buffer.step, /*told=*/place.has_value());
+    } else if (buffer.groups[*place].may_skip && buffer.complete()) {
+      subscriber.lag.held.try_emplace(buffer.step);
+    }
+  }
+  if (!OnlyLags(buffer)) return;
+  UpdateLine(state, stream);
+  state.changes->room = state.changes->room || stream.room.in_line.value.has_value();
+}
+
+void NoteNotHeld(Stream& stream, const Buffer& buffer) {
+  for (Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
+    EndHolding(subscriber.lag, buffer.step, /*told=*/false);
+  }
+}
+
+void ForgetSkipsFrom(Lag& lag, Step first) { lag.untold.EraseFrom(first); }
+
+void LetGoOfSteps(Lag& lag) {
+  while (!lag.held.empty()) EndHolding(lag, lag.held.begin()->first, /*told=*/false);
+}
+
+std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group, Step step) {
+  const Lag* const lag = FindLag(stream, group);
+  if (lag == nullptr || !lag->held.contains(step)) return {};
+  return lag->held.at(step).Ranges();
+}
+
+std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group) {
+  const Lag* const lag = FindLag(stream, group);
+  return lag != nullptr ? lag->untold.Ranges() : std::vector<StepRange>();
+}
+
+}  // namespace sluice::core

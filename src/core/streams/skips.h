@@ -1,0 +1,46 @@
+// When a subscriber with a `max_lag` skips a step, and how it is told.
+//
+// A group skips a step as one, and only while none of its ranks has opened or released it. So its
+// ranks always see the same steps. Word of a skip comes with the next later step that it opens.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Whether some group that skips nothing has yet to release it, or it waits for a subscriber.
+[[nodiscard]] bool IsFirmlyHeld(const Buffer& buffer);
+// It is complete, and only groups that may skip hold it. No queue limit counts it.
+[[nodiscard]] bool OnlyLags(const Buffer& buffer);
+// One of those has begun it too. It lies beside its stream's window, which serves the later steps.
+[[nodiscard]] bool HasOwnRoom(const Buffer& buffer);
+// How many subscribers may skip, and so need room for a step of their own.
+[[nodiscard]] std::uint32_t GroupsThatMaySkip(const Stream& stream);
+
+// After a change of terms, or before a step that has just been `completed` is handed to the readers
+// that wait for it. That one is left for the caller to free.
+void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed = nullptr);
+// Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
+// of those.
+bool SkipForRoom(State& state, Stream& stream, std::size_t spared = 0);
+// For a step that is not firmly held, and that no group has open.
+void SkipForAll(State& state, Stream& stream, Buffer& buffer);
+
+// Some rank of the group may have the complete step from now on.
+void NoteHanded(Stream& stream, Buffer& buffer, std::size_t group);
+// After any change to the step's groups or to their releases.
+void NoteHolders(State& state, Stream& stream, const Buffer& buffer);
+// For a step that leaves the stream, released or not.
+void NoteNotHeld(Stream& stream, const Buffer& buffer);
+
+void ForgetSkipsFrom(Lag& lag, Step first);
+// As if no step that it holds had been opened.
+void LetGoOfSteps(Lag& lag);
+
+// Those that the group is told of with that step,
+[[nodiscard]] std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group,
+                                                   Step step);
+// and those that have no such step yet.
+[[nodiscard]] std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group);
+
+}  // namespace sluice::core

@@ -1,0 +1,38 @@
+// What a stream's record holds of its subscriptions. Only subscriptions.cpp changes it, and leaves
+// each Lag to skips.cpp.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/basics.h"
+#include "core/sets.h"
+#include "sluice/subscription.h"
+
+namespace sluice::core {
+
+struct Lag {
+  // The complete steps that the group has yet to release, if it may skip. One that it has opened
+  // has the skips of which that told it, so that all its ranks, and their restarts, are told alike.
+  std::map<Step, StepSet> held{};
+  StepSet untold{};
+  std::uint64_t skipped_steps = 0;
+};
+
+struct Subscriber {
+  Subscription terms;   // Its arrays are sorted, and each is there once.
+  Step first = 0;       // It has no earlier step.
+  Step terms_from = 0;  // From this step on it misses none that its present terms ask for.
+  LogIndex changed_at = 0;
+  Lag lag{};
+};
+
+struct Subscriptions {
+  std::map<std::string, Subscriber> groups;
+  std::map<std::string, LogIndex> left;  // The last few groups that have, and when.
+  LogIndex others_left_at = 0;           // The last of those that are not listed.
+
+  [[nodiscard]] bool empty() const { return groups.empty() && left.empty() && others_left_at == 0; }
+};
+
+}  // namespace sluice::core

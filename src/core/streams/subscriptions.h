@@ -1,0 +1,35 @@
+// Which groups a step has: those that its declaration names, and then its stream's subscribers.
+//
+// A subscriber becomes one of the step's groups, so no rule of reading tells the two apart. A step
+// that names no consumers, and comes before every subscriber's first, waits for one.
+#pragma once
+
+#include "core/rules.h"
+
+namespace sluice::core {
+
+// For a new step.
+void FixGroups(State& state, Stream& stream, Buffer& buffer);
+
+[[nodiscard]] Status Apply(StreamContext& context, Subscribe& subscribe);
+[[nodiscard]] Status Apply(StreamContext& context, const Unsubscribe& unsubscribe);
+// Refuses a group that has unsubscribed.
+[[nodiscard]] Status CheckNotLeft(const std::string& name, const Stream& stream,
+                                  const std::string& group);
+
+// Once a rewind has discarded the steps from `first` on.
+void RewindSubscriptions(Stream& stream, Step first);
+// For a stream that goes dormant.
+void ForgetWhenChanged(Subscriptions& subscriptions);
+
+// What an export carries.
+[[nodiscard]] Subscriptions Portable(const Subscriptions& subscriptions);
+[[nodiscard]] bool IsSound(const Subscriptions& portable);
+// A group that has subscribed in this cluster keeps its terms, and one that has left stays away.
+void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& portable,
+                         bool took_record);
+
+[[nodiscard]] std::vector<SubscriptionStatus> StatusOfSubscriptions(const State& state,
+                                                                    const Stream& stream);
+
+}  // namespace sluice::core

@@ -1,0 +1,41 @@
+#include <array>
+
+#include "c_api_test.h"
+
+namespace sluice::test {
+namespace {
+
+TEST_F(CApiTest, SubscribesAndIsToldWhatItSkipped) {
+  Begin();
+  DeclareBytes("a", 1);
+  const std::array arrays{"other", "a"};
+  std::uint64_t first = 2;
+  const sluice_subscription terms{
+      .max_lag = 1, .every = 2, .arrays = arrays.data(), .array_count = 2, .first_step = &first};
+  Must(sluice_subscribe(client_, "ocean", "monitor", &terms, kWait, nullptr));
+  for (Step step = 0; step < 8; ++step) Must(PutBytes(step, "a", std::array<std::uint8_t, 1>{7}));
+  Must(sluice_subscribe(client_, "ocean", "plain", nullptr, kWait, &first));
+  EXPECT_EQ(first, 8);
+
+  Must(sluice_open_reader(client_, "ocean", "monitor", 0, reader_.Out()));
+  for (const bool opened : {false, true}) {
+    sluice_step_range* ranges = nullptr;
+    std::size_t count = 0;
+    if (opened) OpenNext();
+    Must(opened ? sluice_step_skipped(step_, &ranges, &count)
+                : sluice_reader_skipped(reader_, kWait, &ranges, &count));
+    ASSERT_EQ(count, 1);
+    EXPECT_EQ((StepRange{ranges->first, ranges->last, ranges->stride}), (StepRange{2, 4, 2}));
+    sluice_free(ranges);
+  }
+  EXPECT_EQ(sluice_step_number(step_), 6);
+  Must(sluice_unsubscribe(client_, "ocean", "monitor", kWait));
+  EXPECT_TRUE(Returns(sluice_next(reader_, kWait, step_.Out()), SLUICE_ABORTED, "unsubscribed"));
+
+  const sluice_subscription wrong{.array_count = 1};
+  EXPECT_TRUE(Returns(sluice_subscribe(client_, "ocean", "g", &wrong, kWait, nullptr),
+                      SLUICE_INVALID_ARGUMENT, "list of arrays"));
+}
+
+}  // namespace
+}  // namespace sluice::test
