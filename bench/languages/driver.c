@@ -25,7 +25,7 @@ int main(int argc, char** argv) {
   sluice_target targets[field.arrays];
   sluice_declaration* layout;
   Must(sluice_declaration_new(1, &layout));
-  Must(sluice_declaration_add_consumers(layout, "bench", 1));
+  if (!field.subscribes) Must(sluice_declaration_add_consumers(layout, "bench", 1));
   for (uint64_t n = 0; n < field.arrays; ++n) {
     snprintf(names[n], sizeof names[n], "a%" PRIu64, n);
     const sluice_array array = {
@@ -40,6 +40,9 @@ int main(int argc, char** argv) {
   sluice_reader* reader;
   Must(sluice_connect(NULL, timeout, &client));
   Must(sluice_open_writer(client, field.stream, 0, timeout, &writer));
+  const sluice_subscription terms = {.max_lag = 1};
+  if (field.subscribes)
+    Must(sluice_subscribe(client, field.stream, "bench", &terms, timeout, NULL));
   Must(sluice_open_reader(client, field.stream, "bench", 0, &reader));
 
   for (uint64_t number = 0; number < field.steps; ++number) {

@@ -53,6 +53,10 @@ int main(int argc, char** argv) {
   const auto targets = PiecesOf<sluice::Target>(field);
   const sluice::Client client = Must(sluice::Client::Connect());
   const sluice::Writer writer = Must(client.OpenWriter(field.stream, 0));
+  if (field.subscribes != 0) {
+    layout.consumers.clear();
+    Must(client.Subscribe(field.stream, "bench", {.max_lag = 1}));
+  }
   const sluice::Reader reader = Must(client.OpenReader(field.stream, "bench", 0));
 
   for (std::uint64_t number = 0; number < field.steps; ++number) {

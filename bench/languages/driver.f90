@@ -21,13 +21,17 @@ program driver
   allocate (values(1 - halo:nx + halo, 1 - halo:ny + halo, nz, arrays))
   allocate (names(arrays), pieces(arrays))
   call layout%create(1, status); call check()
-  call layout%add_consumers("bench", 1, status); call check()
   do n = 1, arrays
     write (names(n), '("a", i0)') n - 1
     call layout%set_array(names(n), sluice_float64, status, [nx, ny, nz]); call check()
   end do
   call client%connect(status); call check()
   call client%open_writer(stream, 0, writer, status); call check()
+  if (argument(8) == 0) then
+    call layout%add_consumers("bench", 1, status); call check()
+  else
+    call client%subscribe(stream, "bench", status, max_lag=1); call check()
+  end if
   call client%open_reader(stream, "bench", 0, reader, status); call check()
 
   do number = 0, argument(2) - 1

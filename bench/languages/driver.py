@@ -8,17 +8,21 @@ import numpy as np
 import sluice
 
 
-def main(stream: str, steps: int, arrays: int, nz: int, ny: int, nx: int, halo: int) -> None:
+def main(stream: str, *numbers: int) -> None:
+    steps, arrays, nz, ny, nx, halo, subscribes = numbers
     padded = np.zeros((arrays, nz, ny + 2 * halo, nx + 2 * halo))
     values = padded[..., halo : halo + ny, halo : halo + nx]
     pieces = {f"a{n}": values[n] for n in range(arrays)}
     layout = sluice.Declaration(
-        [sluice.Array(name, np.float64, (nz, ny, nx)) for name in pieces], consumers={"bench": 1}
+        [sluice.Array(name, np.float64, (nz, ny, nx)) for name in pieces],
+        consumers={} if subscribes else {"bench": 1},
     )
     first_plane = np.arange(ny * nx, dtype=np.float64).reshape(ny, nx)
     planes = [plane for array in values for plane in array]
 
     client = sluice.connect()
+    if subscribes:
+        client.subscribe(stream, "bench", max_lag=1)
     reader = client.reader(stream, "bench")
     with client.writer(stream) as writer:
         for number in range(steps):

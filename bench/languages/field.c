@@ -16,12 +16,13 @@ static uint64_t Number(const char* text) {
 }
 
 struct Field NewField(int argc, char** argv) {
-  if (argc != 8) Die("usage: driver STREAM STEPS ARRAYS NZ NY NX HALO");
+  if (argc != 9) Die("usage: driver STREAM STEPS ARRAYS NZ NY NX HALO SUBSCRIBES");
   struct Field field = {.stream = argv[1],
                         .steps = Number(argv[2]),
                         .arrays = Number(argv[3]),
                         .shape = {Number(argv[4]), Number(argv[5]), Number(argv[6])},
-                        .halo = Number(argv[7])};
+                        .halo = Number(argv[7]),
+                        .subscribes = Number(argv[8])};
   field.strides[2] = sizeof(double);
   field.strides[1] = field.strides[2] * (field.shape[2] + 2 * field.halo);
   field.strides[0] = field.strides[1] * (field.shape[1] + 2 * field.halo);

@@ -9,7 +9,7 @@ extern "C" {
 
 struct Field {
   const char* stream;
-  uint64_t steps, arrays, shape[3], halo;
+  uint64_t steps, arrays, shape[3], halo, subscribes;
   int64_t strides[3];
   double* values;  // From calloc.
 };

@@ -1,7 +1,8 @@
 """Times one client's put and get through each language, and prints a Markdown table.
 
-Each driver takes STREAM STEPS ARRAYS NZ NY NX HALO. In each step it puts ARRAYS float64 arrays from
-inside their halos, wipes them, opens the step, gets them back, releases it and checks every value.
+Each driver takes STREAM STEPS ARRAYS NZ NY NX HALO SUBSCRIBES. In each step it puts ARRAYS float64
+arrays from inside their halos, wipes them, opens the step, gets them back, releases it and checks
+every value. With SUBSCRIBES of 1, its reader subscribes with a max_lag instead of being declared.
 It prints one line a step: the seconds of the put, and of the open, get and release together.
 """
 
@@ -15,7 +16,7 @@ import tempfile
 import uuid
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, replace
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -34,6 +35,7 @@ class Case:
     ny: int
     nx: int
     halo: int
+    subscribes: int = 0
 
     @property
     def array_bytes(self) -> int:
@@ -44,8 +46,13 @@ CASES = {
     "1 GiB": Case(4, 1, 128, 1024, 1024, 0),
     "haloed": Case(4, 1, 512, 256, 256, 2),
     "400 small": Case(200, 400, 1, 32, 32, 0),
+    "8 KiB": Case(1000, 1, 1, 32, 32, 0),
 }
-QUICK_CASES = {"haloed": Case(2, 3, 4, 16, 16, 2), "packed": Case(2, 3, 1, 32, 32, 0)}
+QUICK_CASES = {
+    "haloed": Case(2, 3, 4, 16, 16, 2),
+    "packed": Case(2, 3, 1, 32, 32, 0),
+    "subscribed": Case(2, 1, 1, 32, 32, 0, 1),
+}
 
 
 def run(*command: object) -> str:
@@ -69,8 +76,10 @@ def time_command_line(case: Case) -> Times:
         for n, (source, _) in enumerate(files):
             np.arange(n * size // 8, (n + 1) * size // 8, dtype=np.float64).tofile(source)
 
+        if case.subscribes:
+            run("sluice", "subscribe", step[0], "consumers", "--max-lag", 1)
         started = perf_counter()
-        ranks = ("--participants", 1, "--consumers", 1)
+        ranks = ("--participants", 1, "--consumers", 1 - case.subscribes)
         run("sluice", "declare", *step, "--bytes", size * case.arrays, *ranks)
         sources = [source for source, _ in files]
         run("sluice", "put", *step, "--participant", 0, "--offset", 0, *sources)
@@ -120,8 +129,15 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--case", choices=CASES, help="run only this one")
     parser.add_argument("--quick", action="store_true", help="tiny arrays, to check the drivers")
+    parser.add_argument("--subscribed", action="store_true", help="time a subscriber too")
     options = parser.parse_args()
     cases = {options.case: CASES[options.case]} if options.case else CASES
+    if options.subscribed:
+        cases = {
+            name + ", subscribed" * kind: replace(case, subscribes=kind)
+            for name, case in cases.items()
+            for kind in (0, 1)
+        }
 
     build = options.build.resolve()
     os.environ["PATH"] = f"{build / 'bin'}:{os.environ['PATH']}"

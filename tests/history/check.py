@@ -17,6 +17,7 @@ from . import (
     producers,
     restarts,
     safety,
+    subscribers,
 )
 from .record import Record
 
@@ -42,6 +43,7 @@ CHECKS = (
     pressure.steps_are_stored_once,
     observers.observers_see_the_newest_step,
     observers.kept_steps_wait_for_the_next,
+    subscribers.subscribers_miss_nothing_in_silence,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
     lost_steps.only_lost_steps_are_shown_lost,
@@ -117,6 +119,7 @@ def summary(record: Record) -> list[str]:
         f"{len(excess)} steps of large puts took {median(excess or [0]):.2f} times full stripes",
         f"{restarts.survivors_read(record)} gets of steps that had outlived most voters' logs",
         f"{dormancy.times_dormant(record)} times, a stream that was in use went dormant",
+        f"{subscribers.steps_skipped(record)} steps were skipped by subscribers",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

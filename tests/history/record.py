@@ -47,6 +47,7 @@ class Stream:
     observed: bool = False  # An observer reads beside the consumers.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
+    subscribers: int = 0  # So many groups join and leave. They and the model are a process each.
     slowdown: int = 1  # times the workload's pace
 
     @property
@@ -54,8 +55,15 @@ class Stream:
         """The role of the one process that plays every rank, if there is one."""
         return "director" if self.directed else "restarter" if self.restarted else None
 
+    @property
+    def has_own_checks(self) -> bool:
+        """A soloist uses step numbers again, and subscribers take only some steps."""
+        return bool(self.soloist or self.subscribers)
+
     def ranks(self) -> list[Rank]:
         sizes = {self.soloist: 1} if self.soloist else {"": self.participants, **self.groups}
+        if self.subscribers:
+            sizes = {"model": 1, "subscriber": self.subscribers}
         sizes["observer"] = int(self.observed)
         return [Rank(self.name, group, n) for group, size in sizes.items() for n in range(size)]
 
@@ -159,9 +167,8 @@ class Record:
         self.every_call = [
             call for name, each in self.processes.items() for call in pair_calls(each, logs[name])
         ]
-        # A soloist uses step numbers again, so its calls have checks of their own.
         self.calls = [
-            call for call in self.every_call if not self.streams[call.rank.stream].soloist
+            call for call in self.every_call if not self.streams[call.rank.stream].has_own_checks
         ]
         self._by_step: dict[tuple[str, int | None], list[Call]] = defaultdict(list)
         for call in self.calls:

@@ -271,7 +271,7 @@ def sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
     """Each buffer of each status, with all the puts that were ever made to it."""
     for moment, status in record.events("status"):
         for buffer in status["buffers"]:
-            if (stream := record.streams.get(buffer["stream"])) and not stream.soloist:
+            if (stream := record.streams.get(buffer["stream"])) and not stream.has_own_checks:
                 yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
 
 

@@ -201,7 +201,7 @@ void Checker::EnterEra(const core::State& state) {
                   "a salvage went on without enough disks, though nobody had accepted that");
   if (state.LossAcceptedAt() == state.era_began_at) {
     report_.Count("reached: loss accepted");
-    ++losses_accepted_;
+    ++history_.losses_accepted;
     if (consented) lasting_.clear();
   }
   history_.survivors = lasting_;
@@ -212,8 +212,13 @@ void Checker::EnterEra(const core::State& state) {
                     "{} came back after it was rewound", buffer.Name());
     report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
                     buffer.Name());
-    report_.Require(!history_.steps.at(name).IsReleased(), "{} came back after it was released",
-                    buffer.Name());
+    // Subscribers may hold it still.
+    const bool released = history_.steps.at(name).stream->subscribers > 0 &&
+                          std::ranges::all_of(buffer.groups, [](const core::GroupProgress& group) {
+                            return !group.subscriber.empty() || group.released.full();
+                          });
+    report_.Require(released || !history_.steps.at(name).IsReleased(),
+                    "{} came back after it was released", buffer.Name());
     history_.survivors.insert(name);
   }
   for (const StreamPlan& stream : plan_.streams) history_.Begin(stream.name, era_, kMaxStep);

@@ -27,7 +27,7 @@ class Checker {
   }
   // For a job that has consented in advance, and first waits.
   void AllowAcceptedLossFrom(Instant time) { accepts_loss_from_ = time; }
-  [[nodiscard]] std::uint64_t losses_accepted() const { return losses_accepted_; }
+  [[nodiscard]] std::uint64_t losses_accepted() const { return history_.losses_accepted; }
   // Every host is off. Until the next salvage, no spill file or copy of the ledger may change.
   void ExpectStandstill();
   [[nodiscard]] bool StandsStill() const { return !standstill_.empty(); }
@@ -91,7 +91,6 @@ class Checker {
   bool flash_harmed_ = false;  // Some fault may have taken a copy off flash.
   bool loss_allowed_ = false;
   Instant accepts_loss_from_ = Instant::max();
-  std::uint64_t losses_accepted_ = 0;
   bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;

@@ -45,10 +45,10 @@ struct StepHistory {
     return true;
   }
   [[nodiscard]] bool IsReleased() const {
-    return std::ranges::equal(groups, stream->declaration.consumers,
-                              [](const Group& group, const auto& declared) {
-                                return group.released.size() == declared.ranks;
-                              });
+    return !groups.empty() && std::ranges::equal(groups, stream->declaration.consumers,
+                                                 [](const Group& group, const auto& declared) {
+                                                   return group.released.size() == declared.ranks;
+                                                 });
   }
 
   const StreamPlan* stream;
@@ -125,6 +125,7 @@ struct History {
   // The ledger's, one for each of those, with their numbers here.
   std::map<std::string, std::map<core::Epoch, core::Epoch>> epochs;
   std::map<std::string, core::Epoch> salvaged_in;  // The last time.
+  std::uint64_t losses_accepted = 0;
   std::set<StepName> survivors;  // Of the last salvage: those that it kept, or had to.
   bool holding = false;          // Consumers put off their releases.
   std::uint64_t version = 0;     // Grows whenever something may have changed.

@@ -48,6 +48,7 @@ Script Nemesis::Abort() {
 
 Script Nemesis::Retire() {
   const StreamPlan& stream = rng_.Pick(plan_.streams);
+  if (stream.declaration.consumers.empty()) co_return {};
   const std::size_t group = rng_.Below(stream.declaration.consumers.size());
   const auto& [name, ranks] = stream.declaration.consumers[group];
   core::Retiree who{name, static_cast<Rank>(rng_.Below(ranks))};

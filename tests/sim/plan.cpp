@@ -41,6 +41,8 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   Rng aside(HashOf(Rng(rng).Next()));  // It leaves the seed's other draws as they are.
   stream.lists = aside.OneOf({Lists::kNone, Lists::kNone, Lists::kRows, Lists::kPoints});
   stream.steps_per_cut = aside.OneOf({1U, 3U, 100U});
+  stream.subscribers = aside.OneOf({0U, 0U, 0U, 0U, 1U, 1U, 2U});
+  if (stream.subscribers == 1 && aside.Percent(40)) declaration.consumers.clear();
   stream.packs = aside.Percent(50);
   return stream;
 }
@@ -152,6 +154,7 @@ std::string Plan::Describe() const {
         stream.steps, core::ExpectedBytes(stream.declaration), stream.declaration.participants,
         stream.puts_per_rank, stream.declaration.consumers.size(), stream.declaration.fill_timeout);
     if (stream.packs) text += "; values that pack";
+    if (stream.subscribers > 0) text += fmt::format("; {} subscribers", stream.subscribers);
     if (stream.lists == Lists::kNone) continue;
     text += fmt::format("; lists of {} that change every {} steps",
                         stream.lists == Lists::kRows ? "rows" : "points", stream.steps_per_cut);

@@ -30,6 +30,7 @@ struct StreamPlan {
   // The most that a rank computes between steps.
   Duration producer_pace{};
   Duration consumer_pace{};
+  Rank subscribers = 0;  // Groups. With one, the declaration may name no consumers.
 };
 
 enum class Fault : std::uint8_t {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/ranks.h"
+#include "sim/subscriber.h"
 
 namespace sluice::sim {
 
@@ -18,6 +19,9 @@ class Workload {
         for (Rank rank = 0; rank < declaration.consumers[group].ranks; ++rank) {
           ranks_.push_back(std::make_unique<Consumer>(stage, stream, group, rank));
         }
+      }
+      for (Rank number = 0; number < stream.subscribers; ++number) {
+        ranks_.push_back(std::make_unique<Subscriber>(stage, stream, number));
       }
     }
     for (const auto& rank : ranks_) rank->Start();

@@ -8,7 +8,9 @@ import pytest
 from support import manual_blocks, run_program
 
 
-@pytest.mark.parametrize("page", ["handoff.md", "python.md", "attributes.md", "observers.md"])
+@pytest.mark.parametrize(
+    "page", ["handoff.md", "python.md", "attributes.md", "observers.md", "subscriptions.md"]
+)
 def test_the_examples_print_what_the_manual_shows(cluster: Path, page: str) -> None:
     program = "".join(manual_blocks("python", page))
     assert run_program(Path(sys.executable), program, cluster) == "".join(

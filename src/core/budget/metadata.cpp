@@ -258,13 +258,15 @@ std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) 
   std::uint64_t bytes = Cost(368 + Vector(arrays.size(), 32), 80) + NameCost(name) +
                         subscriber.lag.untold.notes() * kNote;
   for (const std::string& array : arrays) bytes += NameCost(array);
-  // Each step that it holds counts its own entry. Only those that were opened have notes.
-  for (const StepSet& told : std::views::values(subscriber.lag.held)) bytes += told.notes() * kNote;
+  // Each step that it holds counts its own entry.
+  for (const StepSet& told : std::views::values(subscriber.lag.told_with)) {
+    bytes += (2 + told.notes()) * kNote;
+  }
   return bytes;
 }
 
 std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ranks) {
-  return RanksCost(ranks) + NameCost(name) + Cost(256, 24);
+  return RanksCost(ranks) + NameCost(name) + Cost(160, 24);
 }
 
 std::uint64_t AwaitedGroupMetadata() { return SubscribedGroupMetadata("", 256); }

@@ -35,6 +35,7 @@ void LetGoOfMetadata(State& state, Buffer& buffer) {
 
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
+  state.changes->evicted.erase(buffer.generation);  // Admission may evict a step, and then skip it.
   buffer.reservation = 0;
   buffer.short_of.reset();
   state.DropShares(buffer);

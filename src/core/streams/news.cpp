@@ -119,9 +119,12 @@ void NoteGroups(Stream& stream, const Declaration& declaration) {
 
 void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first) {
   const bool is_new = !stream.groups.contains(named.name);
+  // With no other group, the lost steps may have been waiting for this one.
+  const bool is_first = stream.groups.empty();
   NoteGroup(stream, named);
   // Where records of groups were lost, it may only seem new.
-  if (!is_new || !stream.loss || stream.loss->Covers(first) || stream.groups_lost_in) return;
+  if (!is_new || is_first || !stream.loss || stream.loss->Covers(first) || stream.groups_lost_in)
+    return;
   for (Rank rank = named.ranks; rank-- > 0;) NoteTold(*stream.loss, {named.name, rank});
 }
 

@@ -10,7 +10,7 @@ namespace sluice::core {
 
 // For a new step.
 void NoteGroups(Stream& stream, const Declaration& declaration);
-// For a group that subscribes from `first` on. A new one is owed no word of a loss before that.
+// For a group that subscribes from `first` on. A new one is owed no word of what others lost.
 void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first);
 // A subscriber has no ranks from `end` on any more. With none at all, it is forgotten.
 void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end);

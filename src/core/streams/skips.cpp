@@ -20,8 +20,9 @@ const Lag* FindLag(const Stream& stream, const std::string& group) {
 
 // What came with the step counts as told only if all of the group has released it.
 void EndHolding(Lag& lag, Step step, bool told) {
-  const auto held = lag.held.extract(step);
-  if (held && !told) lag.untold.AddAll(held.mapped());
+  lag.held.erase(step);
+  const auto skips = lag.told_with.extract(step);
+  if (skips && !told) lag.untold.AddAll(skips.mapped());
 }
 
 void SkipFor(State& state, Stream& stream, Buffer& buffer, GroupProgress& group) {
@@ -60,7 +61,7 @@ std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std
   if (!most || subscriber.lag.held.size() <= *most) return {};
   std::vector<Step> unopened;
   std::size_t begun = 0;
-  for (const Step step : std::views::keys(subscriber.lag.held)) {
+  for (const Step step : subscriber.lag.held) {
     const Buffer& buffer = *state.FindLive(stream, step);
     const GroupProgress& group = buffer.groups[FindGroup(buffer, name).value()];
     if (!group.may_skip || AllHaveIt(buffer, group)) continue;
@@ -112,7 +113,7 @@ bool SkipForRoom(State& state, Stream& stream, std::size_t spared) {
   std::set<Step> oldest;
   for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
     std::size_t found = 0;
-    for (const Step step : std::views::keys(subscriber.lag.held)) {
+    for (const Step step : subscriber.lag.held) {
       const Buffer& buffer = *state.FindLive(stream, step);
       if (!OnlyLags(buffer) || HasOwnRoom(buffer)) continue;
       oldest.insert(step);
@@ -139,7 +140,7 @@ void NoteHanded(Stream& stream, Buffer& buffer, std::size_t group) {
   if (progress.subscriber.empty() || !StillHolds(progress)) return;
   Lag& lag = stream.subscriptions.groups.at(progress.subscriber).lag;
   if (StepSet before = lag.untold.TakeBefore(buffer.step); !before.empty()) {
-    lag.held[buffer.step] = std::move(before);
+    lag.told_with[buffer.step] = std::move(before);
   }
 }
 
@@ -150,7 +151,7 @@ void NoteHolders(State& state, Stream& stream, const Buffer& buffer) {
     if (!place || !StillHolds(buffer.groups[*place])) {
       EndHolding(subscriber.lag, buffer.step, /*told=*/place.has_value());
     } else if (buffer.groups[*place].may_skip && buffer.complete()) {
-      subscriber.lag.held.try_emplace(buffer.step);
+      subscriber.lag.held.insert(buffer.step);
     }
   }
   if (!OnlyLags(buffer)) return;
@@ -167,13 +168,14 @@ void NoteNotHeld(Stream& stream, const Buffer& buffer) {
 void ForgetSkipsFrom(Lag& lag, Step first) { lag.untold.EraseFrom(first); }
 
 void LetGoOfSteps(Lag& lag) {
-  while (!lag.held.empty()) EndHolding(lag, lag.held.begin()->first, /*told=*/false);
+  lag.held.clear();
+  while (!lag.told_with.empty()) EndHolding(lag, lag.told_with.begin()->first, /*told=*/false);
 }
 
 std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group, Step step) {
   const Lag* const lag = FindLag(stream, group);
-  if (lag == nullptr || !lag->held.contains(step)) return {};
-  return lag->held.at(step).Ranges();
+  if (lag == nullptr || !lag->told_with.contains(step)) return {};
+  return lag->told_with.at(step).Ranges();
 }
 
 std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/basics.h"
@@ -12,9 +13,9 @@
 namespace sluice::core {
 
 struct Lag {
-  // The complete steps that the group has yet to release, if it may skip. One that it has opened
-  // has the skips of which that told it, so that all its ranks, and their restarts, are told alike.
-  std::map<Step, StepSet> held{};
+  std::set<Step> held{};  // The complete steps that the group has yet to release, if it may skip.
+  // The skips that came with each open step, so that all ranks and their restarts are told alike.
+  std::map<Step, StepSet> told_with{};
   StepSet untold{};
   std::uint64_t skipped_steps = 0;
 };

@@ -210,10 +210,21 @@ void NoteLeft(Subscriptions& subscriptions, const std::string& name, LogIndex no
   left.erase(oldest);
 }
 
+LogIndex& ChangedAt(Subscriptions& subscriptions, const std::string& name) {
+  auto& [groups, left, others_left_at] = subscriptions;
+  if (groups.contains(name)) return groups.at(name).changed_at;
+  return left.contains(name) ? left.at(name) : others_left_at;
+}
+
+// A caller is told how the group stands. An earlier call that had failed must not change that
+// later.
+void Reaffirm(StreamContext& context, const std::string& name, LogIndex as_of) {
+  LogIndex& changed_at = ChangedAt(context.stream.subscriptions, name);
+  changed_at = std::max(changed_at, std::min(as_of, context.state.index));
+}
+
 Status CheckUnchangedSince(const StreamContext& context, const std::string& name, LogIndex as_of) {
-  const auto& [groups, left, others_left_at] = context.stream.subscriptions;
-  LogIndex changed_at = left.contains(name) ? left.at(name) : others_left_at;
-  if (groups.contains(name)) changed_at = groups.at(name).changed_at;
+  const LogIndex changed_at = ChangedAt(context.stream.subscriptions, name);
   // A stream that was dormant, or a salvaged one, no longer knows what has happened.
   if (std::max({changed_at, context.stream.recalled_at, context.state.era_began_at}) <= as_of) {
     return {};
@@ -254,7 +265,10 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     terms.first_step = before->terms.first_step;
     terms.from_oldest = before->terms.from_oldest;
     context.first_step = before->terms_from;
-    if (terms == before->terms) return {};
+    if (terms == before->terms) {
+      Reaffirm(context, name, subscribe.as_of);
+      return {};
+    }
   }
   const ConsumerGroup* const declared = FindDeclared(context.state, stream, name);
   Status may = CheckUnchangedSince(context, name, subscribe.as_of);
@@ -283,9 +297,10 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
   Subscriptions& subscriptions = stream.subscriptions;
   const std::string& name = unsubscribe.group;
   if (Status named = CheckName("consumer group", name); !named) return named;
-  if (subscriptions.left.contains(name)) return {};
   const bool declared = FindDeclared(context.state, stream, name) != nullptr;
   if (!subscriptions.groups.contains(name)) {
+    Reaffirm(context, name, unsubscribe.as_of);
+    if (subscriptions.left.contains(name)) return {};
     // It may have left, and have been declared since.
     if (declared && subscriptions.others_left_at > unsubscribe.as_of) return {};
     return Fail(Code::kInvalidArgument, "group {} has no subscription to stream {}{}", Quoted(name),
@@ -334,7 +349,7 @@ bool IsSound(const Subscriptions& portable) {
   return std::ranges::all_of(portable.groups, [](const auto& entry) {
     const auto& [terms, first, terms_from, changed_at, lag] = entry.second;
     return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
-           first <= terms_from && lag.held.empty() && lag.untold.Sound();
+           first <= terms_from && lag.held.empty() && lag.told_with.empty() && lag.untold.Sound();
   });
 }
 

@@ -38,6 +38,8 @@ Status Play(Process& process, const Client& client) {
   const std::string& group = process.options().group;
   if (group.empty()) return Produce(process, client);
   if (group == "observer") return Observe(process, client);
+  if (group == "model") return WriteForSubscribers(process, client);
+  if (group == "subscriber") return Follow(process, client);
   if (group == "director") return Direct(process, client);
   if (group == "restarter") return RestartFromCheckpoints(process, client);
   return Consume(process, client);

@@ -21,7 +21,7 @@ inline constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
 
 struct RankOptions {
   StreamPlan stream;
-  std::string group;  // Empty for a producer, or "observer", "director" or "restarter".
+  std::string group;  // Empty for a producer, or a role that main.cpp names.
   Rank rank = 0;
   Step first_step = 0;
   std::uint64_t luck = 0;         // Seeds this process's own choices.
@@ -124,6 +124,8 @@ class Process {
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
 Status Observe(Process& process, const Client& client);
+Status WriteForSubscribers(Process& process, const Client& client);
+Status Follow(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
 Status RestartFromCheckpoints(Process& process, const Client& client);
 

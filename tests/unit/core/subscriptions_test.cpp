@@ -192,6 +192,18 @@ TEST_F(Subscriptions, LateCommandsUndoNothing) {
   EXPECT_EQ(ocean_.stream().subscriptions.groups.at("g").terms.ranks, 2);
 }
 
+TEST_F(Subscriptions, ACallThatFailedDoesNotOverturnALaterAnswer) {
+  const core::Subscribe join{"g", {}, ocean_.now()};
+  ocean_.Must(core::Sync{});
+  EXPECT_EQ(ocean_.Refusal(core::Unsubscribe{"g", ocean_.now()}), Code::kInvalidArgument);
+  EXPECT_EQ(ocean_.Refusal(join), Code::kUnavailable);
+  ocean_.Subscribe("g");
+  const core::Unsubscribe leave{"g", ocean_.now()};
+  ocean_.Must(core::Sync{});
+  ocean_.Subscribe("g");
+  EXPECT_EQ(ocean_.Refusal(leave), Code::kUnavailable);
+}
+
 TEST_F(Subscriptions, AreDueOnDiskAndLeaveANewStreamAtRest) {
   ocean_.Subscribe("g");
   EXPECT_EQ(core::EntryAwaited(rig_.state(), "ocean", core::AwaitedBy(core::Subscribe{})),

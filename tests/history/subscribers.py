@@ -1,0 +1,100 @@
+"""Checks what the subscribers of a `followed` stream are given, and told that they skipped."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record
+
+FINAL_ANSWERS = {
+    "next": {"incomplete", "producer_lost", "end_of_stream"},
+    "open": {"already_freed"},  # By a rank that released it before its process died.
+}
+
+
+@dataclass
+class Written:
+    """One step of the model."""
+
+    arrays: set[str] = field(default_factory=set)
+    cells: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass
+class Membership:
+    """One group, from a subscription until it asks to leave."""
+
+    terms: Event
+    accounted_to: int
+    opened: dict[int, list[int]] = field(default_factory=dict)  # with the skips told of
+    skipped: set[int] = field(default_factory=set)
+
+
+class Group:
+    def __init__(self, steps: dict[int, Written]) -> None:
+        self._steps = steps
+        self._now: Membership | None = None
+        # An unsubscribe with no answer may have had no effect, so these outlast a membership.
+        self._done: set[int] = set()
+
+    def follow(self, call: Call) -> Iterator[str]:
+        if call.op == "unsubscribe":
+            self._now = None
+            if call.ok:
+                self._done.clear()
+        elif call.op == "release":
+            self._done.add(call.details["step"])
+        elif call.op == "subscribe" and call.ok and not self._now:
+            self._now = Membership(call.details, call.details["first"])
+        elif call.op == "get" and call.ok:
+            read = {cell: value for cell, value in call.details["cells"].items() if value != "fill"}
+            if read != self._steps[call.details["step"]].cells:
+                yield f"{call}, with bytes that were not put"
+        elif call.op in {"next", "open", "skipped"} and call.ok and self._now:
+            yield from (f"{call}, {wrong}" for wrong in self._judge(self._now, call))
+
+    def _judge(self, now: Membership, call: Call) -> Iterator[str]:
+        step, skipped = call.step, call.details["skipped"]
+        for each in skipped:
+            if not now.terms["may_skip"] or not self._wants(now, each) or each in now.opened:
+                yield f"naming step {each}, which was not one to be skipped"
+        now.skipped.update(skipped)
+        self._done.update(skipped)
+        if step is not None:
+            if not self._wants(now, step) or step in now.skipped:
+                yield "which was skipped, or not asked for"
+            if step < max(now.opened, default=step):
+                yield "after a later step"
+            if now.opened.setdefault(step, skipped) != skipped:
+                yield f"with other skips than {now.opened[step]}"
+        end = len(self._steps) if step is None else step
+        for each in range(now.accounted_to, end):
+            if self._wants(now, each) and each not in self._done:
+                yield f"passing over step {each} in silence"
+        now.accounted_to = max(now.accounted_to, end)
+
+    def _wants(self, now: Membership, step: int) -> bool:
+        if step not in self._steps or step % now.terms["every"]:
+            return False
+        return not now.terms["arrays"] or not self._steps[step].arrays.isdisjoint(
+            now.terms["arrays"]
+        )
+
+
+def subscribers_miss_nothing_in_silence(record: Record) -> Iterator[str]:
+    calls = [call for call in record.every_call if record.streams[call.rank.stream].subscribers]
+    steps: dict[str, dict[int, Written]] = defaultdict(dict)
+    for call in calls:
+        if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
+            yield str(call)
+        if call.op in {"declare", "put"}:
+            written = steps[call.rank.stream].setdefault(call.details["step"], Written())
+            written.arrays.update(call.details.get("arrays", ()))
+            written.cells |= call.details.get("cells", {})
+    groups: dict[Rank, Group] = {}
+    for call in calls:
+        yield from groups.setdefault(call.rank, Group(steps[call.rank.stream])).follow(call)
+
+
+def steps_skipped(record: Record) -> int:
+    return len({(c.rank, step) for c in record.every_call for step in c.details.get("skipped", ())})
