@@ -13,6 +13,14 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_property(SOURCE base/xxh3/avx512.c APPEND PROPERTY COMPILE_OPTIONS -mavx512f)
 endif()
 sluice_layer(packing sluice_base)
+target_compile_options(sluice_packing PRIVATE -O3) # Likewise, but sanitizers do check it.
+set_property(SOURCE packing/kernels/plain.cpp packing/kernels/avx2.cpp packing/kernels/avx512.cpp
+             PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set_property(SOURCE packing/kernels/avx2.cpp PROPERTY COMPILE_OPTIONS -mavx2 -mbmi2)
+  set_property(SOURCE packing/kernels/avx512.cpp
+               PROPERTY COMPILE_OPTIONS -mavx512cd -mavx512bw -mavx512dq -mavx512vl -mbmi2)
+endif()
 sluice_layer(geometry sluice_base)
 sluice_layer(protocol sluice_geometry)
 sluice_layer(io sluice_base Threads::Threads)

@@ -79,12 +79,14 @@ FuzzTarget LogTarget();
 FuzzTarget WorkloadTarget();
 FuzzTarget ClusterFileTarget();
 FuzzTarget QuantityTarget();
+FuzzTarget BlockTarget();
 
 inline std::vector<FuzzTarget> AllTargets() {
   return {LedgerTarget(),   ControlTarget(),   ReplyTarget(),       PlanTarget(),
           TableTarget(),    HandshakeTarget(), DataTarget(),        LogTarget(),
           RecoveryTarget(), WorkloadTarget(),  ClusterFileTarget(), QuantityTarget(),
-          SnapshotTarget(), ConsensusTarget(), PeerTarget(),        FrameTarget()};
+          SnapshotTarget(), ConsensusTarget(), PeerTarget(),        FrameTarget(),
+          BlockTarget()};
 }
 
 }  // namespace sluice::fuzz
