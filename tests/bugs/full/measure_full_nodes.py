@@ -1,0 +1,128 @@
+"""Prints the figures of docs/full-nodes.md. It needs up to 40 GiB, so no suite runs it.
+
+tests/bugs/run.sh tests/bugs/full/measure_full_nodes.py -s -k restart | grep ^=
+"""
+
+import itertools
+import signal
+import time
+
+import pytest
+from full_site import SMALL_FRAGMENTS, FullSite, Model, Turns
+
+from lab import MIB, Lab, Network, shell
+
+GIB = 1024 * MIB
+
+
+def show(text: str) -> None:
+    print(f"\n= {text}", flush=True)
+
+
+def start_and_join(site: FullSite, node: int) -> float:
+    began = time.monotonic()
+    site.cluster.start(node)
+    pid = site.cluster.processes[node].pid
+    site.cluster.await_status(lambda now: now["nodes"][node]["pid"] == pid, 300)
+    return time.monotonic() - began
+
+
+@pytest.mark.parametrize("gib", [2, 8, 24])
+def test_start(lab: Lab, gib: int) -> None:
+    site = FullSite(lab, [GIB // 4, GIB // 4, gib * GIB])
+    site.cluster.power_off(2)
+    show(f"a node of {gib} GiB has joined after {start_and_join(site, 2):.2f} s")
+
+
+@pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (12, False), (5, True)])
+def test_restart(lab: Lab, gib: int, small: bool) -> None:
+    site = FullSite(lab, [gib * GIB] * 3, SMALL_FRAGMENTS if small else ())
+    site.fill(gib * GIB * 16 // 10, 24)
+    held = site.cluster.status()["nodes"][2]["memory_used"]
+    site.cluster.kill(2)
+    began = time.monotonic()
+    joined = start_and_join(site, 2)
+    site.await_protected()
+    show(
+        f"with {held / GIB:.1f} of {gib} GiB in {'small' if small else 'usual'} fragments it has "
+        f"joined after {joined:.2f} s, and protects after {time.monotonic() - began:.2f} s"
+    )
+
+
+@pytest.mark.parametrize("mib", [512, 2048, 3800])
+def test_planning(lab: Lab, mib: int) -> None:
+    turns = Turns(lab)
+    site = FullSite(lab, [mib * MIB] * 10, SMALL_FRAGMENTS)
+    site.fill(6 * mib * MIB, 6)
+    fragments = site.cluster.status()["nodes"][9]["received_bytes"] // 4096
+    turns.begin()
+    site.cluster.wipe(9)
+    began = time.monotonic()
+    site.await_protected()
+    took, spent = time.monotonic() - began, turns.milliseconds()
+    show(
+        f"{fragments} fragments a node: protected {took:.0f} s after the death, "
+        f"{sum(turn > 20 for turn in spent)} turns over 20 ms, the longest {spent[:5]}"
+    )
+    site.check()
+
+
+@pytest.mark.parametrize("percent", [40, 85])
+@pytest.mark.parametrize("nodes", [10, 32])
+def test_return(lab: Lab, nodes: int, percent: int) -> None:
+    link_bytes_per_s = 1e9 / 8
+    network = Network()
+    site = FullSite(lab, [GIB * 3 // 4] * nodes, network=network)
+    room = site.cluster.status()["nodes"][0]["memory_capacity"] * (nodes - 1) * 8 // 9
+    site.fill(room * percent // 100, 16)
+    for node in range(nodes):
+        cap = f"root tbf rate {link_bytes_per_s:.0f}bps burst 256kb limit 2mb"
+        there = " ".join(map(str, network.on(node)))
+        shell(f"tc qdisc add dev v{node} {cap}; {there} tc qdisc add dev eth0 {cap}")
+    held = site.cluster.status()["nodes"][-1]["memory_used"]
+    site.cluster.wipe(nodes - 1)
+    start_and_join(site, nodes - 1)
+    began = time.monotonic()
+    done = [node["repaired_bytes"] for node in site.await_protected()["nodes"]]
+    took = time.monotonic() - began
+    allowed = 8 * held / nodes / link_bytes_per_s
+    show(
+        f"{nodes} nodes, {percent}% full: {held // MIB} MiB in {took:.1f} s, {allowed / took:.0%} "
+        f"of what the links allow; {sum(done) // MIB} MiB rebuilt, {done[-1] // MIB} on the node"
+    )
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "silent"])
+@pytest.mark.parametrize("with_leader", [False, True], ids=["others", "leader"])
+def test_blade(lab: Lab, how: signal.Signals, with_leader: bool) -> None:
+    site = FullSite(lab, [GIB // 2] * 40, SMALL_FRAGMENTS, nodes_per_host=4)
+    site.fill(10 * GIB, 10)
+
+    def leader() -> int:
+        return int(next(one["id"] for one in site.cluster.status()["nodes"] if one["leader"]))
+
+    first_leader = leader()
+    host = (first_leader // 4 + (0 if with_leader else 1)) % 10
+    model, steps = Model("live", 32 * MIB, 4 * MIB), itertools.count()
+
+    def stalls(seconds: float) -> list[float]:
+        found, end = [], time.monotonic() + seconds
+        while (began := time.monotonic()) < end:
+            model.put(step := next(steps))
+            found.append(time.monotonic() - began)
+            model.take(step)
+        return found
+
+    before = stalls(5)[1:]
+    for node in range(4 * host, 4 * host + 4):
+        site.cluster.processes.pop(node).send_signal(how)
+    began, after, leaders = time.monotonic(), stalls(8), {first_leader}
+    while not site.cluster.status()["protected"] and time.monotonic() < began + 200:
+        after += stalls(2)
+        leaders.add(leader())
+    show(
+        f"{how.name}, {'with' if with_leader else 'without'} the leader: worst stall "
+        f"{max(before):.2f} s before and {max(after):.2f} s after, {len(leaders | {leader()}) - 1} "
+        f"new leaders, protected after {time.monotonic() - began:.0f} s"
+    )
+    site.check()
