@@ -269,9 +269,10 @@ class RealMapping final : public MappedFile {
   [[nodiscard]] int descriptor() const override { return file_.get(); }
 
   // These return an errno value, or 0.
-  [[nodiscard]] int Map(int flags) const {
+  [[nodiscard]] int Map(int flags) const { return Map(flags, size_); }
+  [[nodiscard]] int Map(int flags, std::size_t first_bytes) const {
     if (range_ == MAP_FAILED) return ENOMEM;
-    const void* mapped = mmap(bytes().data(), size_, PROT_READ | PROT_WRITE,
+    const void* mapped = mmap(bytes().data(), first_bytes, PROT_READ | PROT_WRITE,
                               MAP_SHARED | MAP_FIXED | flags, descriptor(), 0);
     return mapped == MAP_FAILED ? errno : 0;
   }
@@ -284,7 +285,9 @@ class RealMapping final : public MappedFile {
   }
 
   bool TakeBack(ByteSpan part) override {
-    return posix_fallocate(descriptor(), part.data() - bytes().data(), std::ssize(part)) == 0;
+    if (Allocate(part) != 0) return false;
+    if (part.size() >= kHugePageBytes) PageIn(part);
+    return true;
   }
 
   [[nodiscard]] std::vector<ByteSpan> Holes() const override {
@@ -306,42 +309,57 @@ class RealMapping final : public MappedFile {
     return pread(descriptor(), &start, sizeof start, 0) > 0 && start != 0;
   }
 
-  // Paging a hole in would fill it. The rest is only advice.
+  // Paging a hole in would fill it.
   [[nodiscard]] int MapAroundHoles() const {
-    constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ, from Linux 5.14.
     const std::vector<ByteSpan> holes = Holes();
     if (const int error = Map(holes.empty() ? MAP_POPULATE : 0); error != 0 || holes.empty()) {
       return error;
     }
     std::byte* first = bytes().data();
     for (const ByteSpan hole : holes) {
-      madvise(first, hole.data() - first, kPopulateRead);
+      PageIn({first, hole.data()});
       first = hole.data() + hole.size();
     }
-    madvise(first, bytes().data() + size_ - first, kPopulateRead);
+    PageIn({first, bytes().data() + size_});
     return 0;
   }
 
   // The size is set first and at once, so a process that dies here leaves a file that can be
   // reopened.
-  [[nodiscard]] int Allocate(bool is_new) const {
+  [[nodiscard]] int Create(std::uint64_t allocated_bytes) const {
     if (ftruncate(descriptor(), static_cast<off_t>(size_)) < 0) return errno;
-    if (is_new) AskForHugePages();
-    int error = EINTR;
-    while (error == EINTR) error = posix_fallocate(descriptor(), 0, static_cast<off_t>(size_));
-    return error;
+    if (const int error = Map(0); error != 0) return error;
+    const ByteSpan start = bytes().first(std::min(size_, allocated_bytes));
+    if (const int error = Allocate(start); error != 0) return error;
+    return Map(MAP_POPULATE, start.size());
   }
 
  private:
+  [[nodiscard]] int Allocate(ByteSpan part) const {
+    const std::uint64_t offset = part.data() - bytes().data();
+    AskForHugePages(RoundUp(offset, kHugePageBytes),
+                    (offset + part.size()) / kHugePageBytes * kHugePageBytes);
+    int error = EINTR;
+    while (error == EINTR)
+      error = posix_fallocate(descriptor(), static_cast<off_t>(offset), std::ssize(part));
+    return error;
+  }
+
   // Huge pages are quicker to allocate, to copy into, to lend and to unmap. A memory file system
   // gives them for this advice even where it otherwise never does, to each stretch that has a page
   // already. Asking while the rest is still holes spares it a copy. It is only advice.
-  void AskForHugePages() const {
+  void AskForHugePages(std::uint64_t first, std::uint64_t end) const {
     constexpr int kCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1, which glibc 2.36 lacks.
-    for (std::size_t at = 0; at < size_; at += kHugePageBytes) {
+    for (std::uint64_t at = first; at < end; at += kHugePageBytes) {
       posix_fallocate(descriptor(), static_cast<off_t>(at), 1);
     }
-    if (Map(0) == 0) madvise(bytes().data(), size_, kCollapse);
+    if (first < end) madvise(bytes().data() + first, end - first, kCollapse);
+  }
+
+  // It is only advice.
+  static void PageIn(ByteSpan part) {
+    constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ, from Linux 5.14.
+    madvise(part.data(), part.size(), kPopulateRead);
   }
 
   Descriptor file_;
@@ -371,7 +389,8 @@ Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching c
   return directory;
 }
 
-Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
+Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes,
+                                                     std::uint64_t allocated_bytes) {
   if (IsForeign(path)) return Cannot("open", path, EPERM);
   Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
   if (!file) return Cannot("open", path);
@@ -395,11 +414,13 @@ Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::
   }
   auto mapping = std::make_unique<RealMapping>(std::move(file), std::move(locked), bytes);
   const bool used = mapping->WasUsed();
-  if (const int error = used ? 0 : mapping->Allocate(found == 0); error != 0) {
+  if (const int error = used ? 0 : mapping->Create(RoundUp(allocated_bytes, kHugePageBytes));
+      error != 0) {
     if (found == 0) unlink(path.c_str());
     return Cannot(fmt::format("allocate {} bytes for", bytes), path, error);
   }
-  const int error = used ? mapping->MapAroundHoles() : mapping->Map(MAP_POPULATE);
+  if (!used) return mapping;
+  const int error = bytes <= allocated_bytes ? mapping->MapAroundHoles() : mapping->Map(0);
   if (error != 0) return Cannot("map", path, error);
   return mapping;
 }

@@ -24,14 +24,14 @@ enum class Caching { kBuffered, kDirect };
 [[nodiscard]] Result<std::unique_ptr<Directory>> OpenDirectory(const std::filesystem::path& path,
                                                                Caching caching);
 
-// A shared mapping of a file that is allocated and paged in whole, so that using it cannot fail.
-// Only one that was in use before keeps its Holes. A new file is all zeros. The file is locked: a
-// second process gets an error.
+// A shared mapping of a file. All but its Holes is allocated, so that using it cannot fail. A new
+// file is all zeros. The file is locked: a second process gets an error.
 class MappedFile : public Pages {
  public:
-  // An existing file of another size is an error.
-  [[nodiscard]] static Result<std::unique_ptr<MappedFile>> Open(const std::filesystem::path& path,
-                                                                std::uint64_t bytes);
+  // An existing file of another size is an error. Of one that was never used, all past the first
+  // `allocated_bytes` is left a hole. One that is no larger is paged in too.
+  [[nodiscard]] static Result<std::unique_ptr<MappedFile>> Open(
+      const std::filesystem::path& path, std::uint64_t bytes, std::uint64_t allocated_bytes = kGiB);
   virtual ~MappedFile() = default;
   [[nodiscard]] virtual ByteSpan bytes() const = 0;
   [[nodiscard]] virtual int descriptor() const = 0;

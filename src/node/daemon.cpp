@@ -26,15 +26,8 @@
 namespace sluice::node {
 namespace {
 
-enum LoopIndex : std::size_t {
-  kControl,
-  kRepair,
-  kFlash,
-  kDisk,
-  kReplies,
-  kMoreReplies,
-  kFirstData
-};
+// The control thread, and one each for repair, flash and the disk, and two for replies.
+constexpr std::size_t kFixedHeaps = 6;
 
 rlimit DescriptorLimit() {
   rlimit limit{};
@@ -58,8 +51,8 @@ void BoundAllocator() {
 
 // With a heap for each thread, the control thread never waits for the others' allocations. But each
 // heap keeps some of what was freed in it, so threads past those that the memory allows for share.
-void LimitHeaps(std::size_t data_heaps) {
-  ::mallopt(M_ARENA_MAX, static_cast<int>(kFirstData + data_heaps));
+void LimitHeaps(std::size_t more_heaps) {
+  ::mallopt(M_ARENA_MAX, static_cast<int>(kFixedHeaps + more_heaps));
 }
 
 // A memory file system may refuse O_DIRECT, but then has no second copy to avoid.
@@ -90,16 +83,19 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
 // leave a node that holds its ports and its lock but answers nothing.
 void RunOrAbort(io::EventLoop& loop) noexcept { loop.Run(); }
 
+std::vector<io::Loop*> AsLoops(const std::vector<io::EventLoop*>& loops) {
+  return {loops.begin(), loops.end()};
+}
+
 // Runs each loop but the control loop on a thread of its own, for as long as it lives.
 class LoopThreads {
  public:
-  explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops)
-      : loops_(loops.subspan(kRepair)) {
-    constexpr std::array kNames = {"repair", "flash", "disk", "replies", "replies", "data"};
+  LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops,
+              std::span<const char* const> names)
+      : loops_(loops.subspan(1)) {
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       threads_.emplace_back(&io::EventLoop::Run, loops_[index].get());
-      ::pthread_setname_np(threads_.back().native_handle(),
-                           kNames[std::min(index, kNames.size() - 1)]);
+      ::pthread_setname_np(threads_.back().native_handle(), names[index]);
     }
   }
   ~LoopThreads() {
@@ -147,7 +143,7 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t are
   if (!kept) return Fail(kept.error());
   if (*kept == 0)
     ::unlink(ArenaIn(folder).c_str());  // It may be a link to a holder that has ended.
-  auto arena = io::MappedFile::Open(ArenaIn(folder), arena_bytes);
+  auto arena = io::MappedFile::Open(ArenaIn(folder), arena_bytes, FirstBytesOf(arena_bytes));
   if (!arena) return Fail(arena.error());
   if (Status noted = NoteBoot(**log); !noted) return noted;
   log_ = std::move(*log);
@@ -169,28 +165,49 @@ Result<std::unique_ptr<io::Directory>> Daemon::OpenFlash(const std::filesystem::
 
 Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const sigset_t signals = BlockStopSignals();
-  LimitHeaps(options.data_heaps);
+  const std::size_t upkeep = UpkeepThreadsFor(arena_->bytes().size(), options.data_threads);
+  LimitHeaps(options.data_heaps + 2 * (upkeep - 1));
   const QueuedLog log;
-  std::vector<io::EventLoop*> data_loops;
-  while (data_loops.size() < options.data_threads) {
-    const auto loop = AddLoop();
-    if (!loop) return Fail(loop.error());
-    if (loops_.size() > kFirstData) data_loops.push_back(*loop);
+  std::vector<const char*> names(upkeep, "repair");
+  names.insert(names.end(), {"flash", "disk", "replies", "replies"});
+  names.insert(names.end(), options.data_threads, "data");
+  names.insert(names.end(), upkeep > 1 ? upkeep : 0, "arena");
+  while (loops_.size() <= names.size()) {
+    if (const auto loop = AddLoop(); !loop) return Fail(loop.error());
   }
+  const auto named = [&](std::string_view name) {
+    std::vector<io::EventLoop*> loops;
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (names[index] == name) loops.push_back(loops_[index + 1].get());
+    }
+    return loops;
+  };
+  io::EventLoop& control = *loops_.front();
+  const std::vector<io::EventLoop*> data_loops = named("data");
   // A reply's checksums are copied, so a slot that is reused too soon fails the reader's check.
   for (io::EventLoop* loop : data_loops) loop->LendFrom(*arena_);
-  if (options.may_poll) loops_[kControl]->StayAwakeWhenBusy(data_loops);
-  loops_[kControl]->LeaveRepliesTo({loops_[kReplies].get(), loops_[kMoreReplies].get()});
+  if (options.may_poll) control.StayAwakeWhenBusy(data_loops);
+  control.LeaveRepliesTo(AsLoops(named("replies")));
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();
   config.descriptors = ShareDescriptors(DescriptorLimit().rlim_cur, config.cluster.founders.size(),
-                                        loops_.size(), arena_->bytes().size());
+                                        loops_.size(), arena_->bytes().size(), upkeep);
   control_listener_->Limit(config.descriptors.port, io::Listener::IdleOnes::kKeep);
   (*data_listener)->Limit(config.descriptors.port, io::Listener::IdleOnes::kClose);
 
   std::atomic<bool> removed = false;
-  NodeIo node_io = Io();
+  NodeIo node_io{.control = &control,
+                 .data = AsLoops(data_loops),
+                 .repair = AsLoops(named("repair")),
+                 .arena_loops = AsLoops(named(upkeep > 1 ? "arena" : "repair")),
+                 .flash_loop = named("flash").front(),
+                 .disk_loop = named("disk").front(),
+                 .arena = arena_->bytes(),
+                 .arena_pages = arena_.get(),
+                 .log = log_.get(),
+                 .disk = disk_.get(),
+                 .flash = flash_.get()};
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_founded = options.on_founded;
   node_io.on_disk_counts = options.on_disk_counts;
@@ -206,21 +223,21 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   Node& node = **started;
   const LogIndex loaded = node.ledger().state().index;
 
-  const auto metrics = ServeMetrics(options.metrics_bind, node, *loops_[kControl]);
+  const auto metrics = ServeMetrics(options.metrics_bind, node, control);
   if (!metrics) return Fail(metrics.error());
   control_listener_->Start([&node](std::size_t /*loop*/, std::unique_ptr<io::Channel> channel) {
     node.AcceptControl(std::move(channel));
   });
   (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
-  const LoopThreads threads(loops_);
+  const LoopThreads threads(loops_, names);
   std::future<Exit> exit = std::async(std::launch::async, [&] {
     const Exit why = AwaitExit(signals, removed, options);
-    loops_[kControl]->Stop();
+    control.Stop();
     return why;
   });
   // This thread has read the ledger. Another would have another heap, and the ledger would come to
   // take its room in both.
-  RunOrAbort(*loops_[kControl]);
+  RunOrAbort(control);
   NoteCleanStop(*log_);
   const core::State& state = node.ledger().state();
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
@@ -244,20 +261,6 @@ Result<io::EventLoop*> Daemon::AddLoop() {
   auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   return loops_.emplace_back(std::move(*loop)).get();
-}
-
-NodeIo Daemon::Io() const {
-  NodeIo node_io{.control = loops_[kControl].get(),
-                 .repair = loops_[kRepair].get(),
-                 .flash_loop = loops_[kFlash].get(),
-                 .disk_loop = loops_[kDisk].get(),
-                 .arena = arena_->bytes(),
-                 .arena_pages = arena_.get(),
-                 .log = log_.get(),
-                 .disk = disk_.get(),
-                 .flash = flash_.get()};
-  for (const auto& loop : std::span(loops_).subspan(kFirstData)) node_io.data.push_back(loop.get());
-  return node_io;
 }
 
 }  // namespace sluice::node

@@ -74,14 +74,13 @@ class Daemon {
   Daemon() = default;
 
   [[nodiscard]] Result<io::EventLoop*> AddLoop();
-  [[nodiscard]] NodeIo Io() const;
 
   // In this order, so that each outlives whatever may still refer to it.
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;
   std::unique_ptr<io::Directory> disk_;
   std::unique_ptr<io::Directory> flash_;
-  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // By LoopIndex.
+  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // The control loop is the first.
   std::unique_ptr<io::Listener> control_listener_;
 };
 

@@ -24,12 +24,13 @@ struct DescriptorShares {
 
 [[nodiscard]] constexpr DescriptorShares ShareDescriptors(std::size_t limit, std::size_t nodes,
                                                           std::size_t threads,
-                                                          std::uint64_t arena_bytes) {
+                                                          std::uint64_t arena_bytes,
+                                                          std::size_t repair_threads = 1) {
   constexpr std::size_t kFilesAndSpare = 128;
   constexpr std::size_t kPerThread = 5;  // Its loop's two, a pipe, and one for its statistics.
-  constexpr std::size_t kPerNode = 3;    // Dialled for control, for repair and for tiny puts.
+  const std::size_t per_node = 2 + repair_threads;  // Dialled for control, tiny puts and repair.
   const std::size_t own =
-      std::clamp(kFilesAndSpare + kPerThread * threads + kPerNode * nodes, limit / 8, limit / 2);
+      std::clamp(kFilesAndSpare + kPerThread * threads + per_node * nodes, limit / 8, limit / 2);
   // A connection takes about 1.5 KiB. The first ones are part of a node's fixed share of memory.
   const std::size_t affordable = 3584 + nodes + arena_bytes / kMiB;
   const std::size_t port = std::min((limit - own) / 2, affordable);

@@ -33,6 +33,18 @@ struct MemoryShares {
   return std::min(DataHeapsFor(memory), kEnoughForAnyLink);
 }
 
+// How much of a new arena is allocated before the node serves. That covers its marks and links.
+[[nodiscard]] constexpr std::uint64_t FirstBytesOf(std::uint64_t arena_bytes) {
+  return std::max(kGiB, arena_bytes / 56);
+}
+
+// How many threads rebuild fragments. As many others verify the arena, and allocate the rest of it.
+[[nodiscard]] constexpr std::size_t UpkeepThreadsFor(std::uint64_t arena_bytes,
+                                                     std::size_t data_threads) {
+  constexpr std::size_t kMost = 8;
+  return std::min({DivideUp(arena_bytes, kGiB), data_threads, kMost});
+}
+
 // Heap for the fragments that a node is rebuilding at once.
 [[nodiscard]] constexpr std::uint64_t RebuildingBytesFor(std::uint64_t arena_bytes) {
   return std::clamp(arena_bytes / 32, 2 * kMiB, 4 * kMiB);

@@ -77,7 +77,7 @@ class StagingNode final : public Node {
         feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
-        repairer_(self_, state(), *io_.repair, *store_),
+        repairer_(self_, state(), *io_.repair.front(), *store_),
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
         gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
@@ -438,7 +438,7 @@ class StagingNode final : public Node {
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<port::DataServer>> data_servers_;
   transfer::StandIn stand_in_{
-      *io_.repair, self_.cluster.credentials,
+      *io_.repair.front(), self_.cluster.credentials,
       std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};
   std::uint64_t stand_in_map_version_ = 0;
   Peers peers_;
@@ -496,7 +496,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .servers_with_scratch = config.threads_with_scratch,
                                    .arena_pages = io.arena_pages,
                                    .flash_mark = config.flash_mark,
-                                   .some_flash_is_missing = config.some_flash_is_missing});
+                                   .some_flash_is_missing = config.some_flash_is_missing,
+                                   .arena_loops = io.arena_loops});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
   if (Status opened = node->Open(config); !opened) return Fail(opened.error());

@@ -61,7 +61,8 @@ struct FolderTrouble {
 struct NodeIo {
   io::Loop* control = nullptr;
   std::vector<io::Loop*> data;
-  io::Loop* repair = nullptr;
+  std::vector<io::Loop*> repair;
+  std::vector<io::Loop*> arena_loops;  // See StoreOptions.
   io::Loop* flash_loop = nullptr;
   io::Loop* disk_loop = nullptr;
   ByteSpan arena;

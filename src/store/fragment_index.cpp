@@ -19,6 +19,17 @@ std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t len
   return std::nullopt;
 }
 
+HeldFragment Described(const FragmentId& id, const Copies& copies) {
+  const bool shadowed = copies.in_memory() && copies.unreadable;
+  return {id,
+          copies.length,
+          copies.in_memory(),
+          copies.on_flash() && !shadowed,
+          copies.unreadable && !shadowed,
+          shadowed,
+          copies.unverified};
+}
+
 template <class Set>
 std::vector<Generation> Drain(Set& generations) {
   std::vector<Generation> drained(generations.begin(), generations.end());
@@ -57,16 +68,49 @@ FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t 
 
 Status FragmentIndex::Recover() {
   const std::scoped_lock lock(mutex_);
-  return arena_.Recover([this](const FragmentId& id, Slot slot) {
+  const auto take = [this](bool unverified, const FragmentId& id, Slot slot) {
     if (Get(id).held()) return false;
-    Set(id, {}, {slot.length, slot.granule});
+    Set(id, {}, {.length = slot.length, .granule = slot.granule, .unverified = unverified});
     return true;
+  };
+  return arena_.Label().map([&] {
+    if (arena_.RecoverUnverified(std::bind_front(take, true))) return;
+    tables_.clear();
+    heap_bytes_ = 0;
+    arena_.RecoverVerified(std::bind_front(take, false));
   });
+}
+
+void FragmentIndex::Verify(Extent stretch) {
+  std::unique_lock lock(mutex_);
+  for (const FragmentId& id : arena_.RecordsIn(stretch)) Verify(id, lock);
+}
+
+void FragmentIndex::Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock) {
+  const Copies found = Get(id);
+  if (!found.unverified) return;
+  RecordPin pin = PinSlot(found.slot());
+  lock.unlock();
+  const bool sound = BodyMatches(pin.Body(), found.length);
+  lock.lock();
+  if (const Copies before = Get(id); before.granule == found.granule) {
+    Copies after = sound ? before : before.WithoutMemory();
+    after.unverified = false;
+    Set(id, before, after);
+    if (!sound) damaged_.insert(id.generation);
+  }
+  pin.index_.reset();
+  ReleasePin(found.slot());
 }
 
 FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uint32_t length) {
   std::unique_lock cache_bytes(cache_bytes_mutex_, std::defer_lock);
   std::unique_lock lock(mutex_);
+  Verify(id, lock);
+  for (bool grew = true; grew && arena_.free_bytes() < StoredBytes(length); lock.lock()) {
+    lock.unlock();
+    grew = grow_();
+  }
   if (cache_.stored_bytes() > 0 && arena_.free_bytes() < StoredBytes(length)) {
     lock.unlock();
     cache_bytes.lock();
@@ -115,7 +159,8 @@ Storing FragmentIndex::Publish(const FragmentId& id, RecordPin room) {
 }
 
 FragmentIndex::Found FragmentIndex::Find(const FragmentId& id) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  Verify(id, lock);
   const Copies copies = Get(id);
   if (!copies.in_memory()) return {copies, std::nullopt};
   return {copies, PinSlot(copies.slot())};
@@ -217,15 +262,20 @@ std::vector<Generation> FragmentIndex::Generations() const {
   return generations;
 }
 
-void FragmentIndex::Walk(Generation generation, const FragmentVisitor& visit) const {
+Walked FragmentIndex::Walk(Generation generation, WalkCursor& cursor, std::size_t most,
+                           const FragmentVisitor& visit) const {
   const std::scoped_lock lock(mutex_);
   const auto table = tables_.find(generation);
-  if (table == tables_.end()) return;
-  table->second.ForEach([&](const FragmentId& id, const Copies& copies) {
-    const bool shadowed = copies.in_memory() && copies.unreadable;
-    visit({id, copies.length, copies.in_memory(), copies.on_flash() && !shadowed,
-           copies.unreadable && !shadowed, shadowed});
+  if (table == tables_.end()) return cursor.next ? Walked::kLostItsPlace : Walked::kToTheEnd;
+  return table->second.ForSome(cursor, most, [&](const FragmentId& id, const Copies& copies) {
+    visit(Described(id, copies));
   });
+}
+
+std::optional<HeldFragment> FragmentIndex::Describe(const FragmentId& id) const {
+  const std::scoped_lock lock(mutex_);
+  const Copies copies = Get(id);
+  return copies.held() ? std::optional(Described(id, copies)) : std::nullopt;
 }
 
 std::size_t FragmentIndex::Count(Generation generation) const {
@@ -237,7 +287,9 @@ std::size_t FragmentIndex::Count(Generation generation) const {
 std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const {
   std::vector<HeldFragment> held;
   held.reserve(Count(generation));
-  Walk(generation, [&](const HeldFragment& fragment) { held.push_back(fragment); });
+  WalkCursor start;
+  Walk(generation, start, std::numeric_limits<std::size_t>::max(),
+       [&](const HeldFragment& fragment) { held.push_back(fragment); });
   return held;
 }
 
@@ -427,7 +479,7 @@ void FragmentIndex::PlaceOnFlash(const Copies& before, SegmentNumber segment,
   live_bytes_.at(segment) += StoredBytes(record.length);
   Set(record.id, before,
       {record.length, before.granule, segment,
-       static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes)});
+       static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes), false, before.unverified});
 }
 
 std::map<SegmentNumber, std::uint32_t> FragmentIndex::TakeThinnedSegments() {
@@ -448,6 +500,10 @@ void FragmentIndex::SetUnreadThrough(std::optional<Generation> newest, bool prog
 
 void FragmentIndex::Unpin(Slot slot) {
   const std::scoped_lock lock(mutex_);
+  ReleasePin(slot);
+}
+
+void FragmentIndex::ReleasePin(Slot slot) {
   const auto pinned = pinned_.find(slot.granule);
   if (--pinned->second.pins > 0) return;
   if (pinned->second.retired) arena_.Free(slot);
@@ -473,6 +529,7 @@ void FragmentIndex::Set(const FragmentId& id, const Copies& before, const Copies
   const auto [entry, created] = tables_.try_emplace(id.generation, id.generation);
   FragmentTable& table = entry->second;
   if (!created) heap_bytes_ -= table.HeapBytes();
+  if (created || (!before.held() && table.GrowthBytes() > 0)) table.NoteNewOrder(++orders_);
   table.Set(id, after);
   if (table.size() == 0) {
     tables_.erase(entry);

@@ -65,16 +65,21 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t least_heap_bytes);
 
-  // These two come before any other call. `wake` is called, without the lock, when there is
+  // These three come before any other call. `wake` is called, without the lock, when there is
   // something to spill or a segment to remove.
   void OnFlashWork(std::function<void()> wake) { wake_flash_ = std::move(wake); }
+  // `grow` is called without the lock, and returns whether the arena may have more room now.
+  void OnShortOfRoom(std::function<bool()> grow) { grow_ = std::move(grow); }
   [[nodiscard]] Status Recover();
 
   [[nodiscard]] Reservation Reserve(const FragmentId& id, std::uint32_t length);
   // Both check the body: the first where it lies in the room, the second before copying it there.
   [[nodiscard]] Storing Commit(const FragmentId& id, RecordPin room);
   [[nodiscard]] Storing Commit(const FragmentId& id, RecordPin room, ByteView body);
+  // It first verifies a copy in memory that an earlier process left, and discards a bad one.
   [[nodiscard]] Found Find(const FragmentId& id);
+  // Likewise, for all that start in these granules.
+  void Verify(Extent stretch);
   // No copy is held, and none can be in a segment that has yet to be read.
   [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
 
@@ -99,7 +104,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   // As in Store.
   [[nodiscard]] std::vector<Generation> Generations() const;
-  void Walk(Generation generation, const FragmentVisitor& visit) const;
+  Walked Walk(Generation generation, WalkCursor& cursor, std::size_t most,
+              const FragmentVisitor& visit) const;
+  [[nodiscard]] std::optional<HeldFragment> Describe(const FragmentId& id) const;
   [[nodiscard]] std::size_t Count(Generation generation) const;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
   [[nodiscard]] bool Holds(Generation generation) const;
@@ -163,6 +170,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   static constexpr std::uint32_t kHold = 1;
 
   void Unpin(Slot slot);
+  // It lets go of the lock while it reads.
+  void Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock);
 
   // The rest need the lock.
   [[nodiscard]] Copies Get(const FragmentId& id) const;
@@ -173,6 +182,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] bool IndexHasRoom(Generation generation) const;
   [[nodiscard]] Storing Publish(const FragmentId& id, RecordPin room);
   [[nodiscard]] RecordPin PinSlot(Slot slot);
+  void ReleasePin(Slot slot);
   // Whether the caller is to free it. Otherwise its last pin will.
   [[nodiscard]] bool Withdraw(Slot slot);
   void PlaceOnFlash(const Copies& before, SegmentNumber segment, const SegmentRecord& record);
@@ -181,6 +191,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   const std::uint64_t owner_;
   std::function<void()> wake_flash_;
+  std::function<bool()> grow_ = [] { return false; };
 
   // Shared to read the cache's bytes, and held alone to write them or to take their room. Locked
   // before `mutex_`.
@@ -192,6 +203,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   std::uint64_t max_heap_bytes_ = own_heap_bytes_;
   std::uint64_t aside_bytes_ = 0;
   std::map<Generation, FragmentTable> tables_;
+  std::uint64_t orders_ = 0;  // See FragmentTable::NoteNewOrder.
   std::uint64_t heap_bytes_ = 0;
   boost::unordered_flat_map<std::uint32_t, Pinned> pinned_;  // By first granule.
   boost::unordered_flat_map<SegmentNumber, std::uint32_t> live_bytes_;

@@ -10,6 +10,7 @@
 #include "store/arena/arena.h"
 #include "store/flash/read_cache.h"
 #include "store/flash/segment.h"
+#include "store/store.h"
 
 namespace sluice::store {
 
@@ -22,6 +23,7 @@ struct Copies {
   SegmentNumber segment = 0;
   std::uint16_t segment_granule = 0;
   bool unreadable = false;  // The device failed the last read of the copy on flash.
+  bool unverified = false;  // The copy in memory is an earlier process's, and has yet to be read.
 
   [[nodiscard]] bool in_memory() const { return granule != kNoGranule; }
   [[nodiscard]] bool on_flash() const { return segment != 0; }
@@ -35,7 +37,9 @@ struct Copies {
   [[nodiscard]] Copies WithoutMemory() const {
     return {length, kNoGranule, segment, segment_granule, unreadable};
   }
-  [[nodiscard]] Copies WithoutFlash() const { return {length, granule}; }
+  [[nodiscard]] Copies WithoutFlash() const {
+    return {.length = length, .granule = granule, .unverified = unverified};
+  }
 };
 
 // Pure bookkeeping, at 32 bytes a bucket. Not thread-safe.
@@ -53,6 +57,22 @@ class FragmentTable {
   void ForEach(Visitor visit) const {
     for (const auto& [key, copies] : entries_) visit(IdOf(key), copies);
   }
+
+  // As Store::Walk.
+  template <class Visitor>
+  Walked ForSome(WalkCursor& cursor, std::size_t most, Visitor visit) const {
+    auto entry =
+        cursor.next ? entries_.find({cursor.next->put, cursor.next->index}) : entries_.begin();
+    if (cursor.next && (entry == entries_.end() || cursor.order != order_))
+      return Walked::kLostItsPlace;
+    for (; entry != entries_.end() && most > 0; ++entry, --most)
+      visit(IdOf(entry->first), entry->second);
+    if (entry == entries_.end()) return Walked::kToTheEnd;
+    cursor = {IdOf(entry->first), order_};
+    return Walked::kPart;
+  }
+  // Before its entries change places. No other table or order has had that number.
+  void NoteNewOrder(std::uint64_t order) { order_ = order; }
 
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   [[nodiscard]] bool any_on_flash() const { return on_flash_ > 0; }
@@ -73,6 +93,7 @@ class FragmentTable {
 
   Generation generation_;
   Entries entries_;
+  std::uint64_t order_ = 0;
   std::vector<Key> evictable_;
   std::size_t on_flash_ = 0;
   std::uint64_t resident_bytes_ = 0;

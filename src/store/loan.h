@@ -1,6 +1,9 @@
-// The part of the arena whose memory the ledger has borrowed.
+// The part of the arena that has no memory: what the ledger has borrowed, and what a new arena has
+// yet to be given. Both are holes in its file, which no record uses until they are filled.
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "io/pages.h"
@@ -8,12 +11,14 @@
 
 namespace sluice::store {
 
-// For one thread.
+// Thread-safe.
 class Loan {
  public:
-  Loan(FragmentIndex& index, io::Pages* pages) : index_(index), pages_(pages) {}
+  // More than a moment's worth is taken back on the `loops`, if there are any.
+  Loan(FragmentIndex& index, io::Pages* pages, std::vector<io::Loop*> loops)
+      : index_(index), pages_(pages), loops_(std::move(loops)) {}
 
-  // Once the index is recovered: what an earlier process had lent stays lent.
+  // Once the index is recovered. Every hole stays lent until the first Set.
   [[nodiscard]] Status Resume();
   // Moves towards `bytes`. Returns how much more stays lent because the system has no memory for
   // it.
@@ -21,14 +26,28 @@ class Loan {
   // All the way, as far as that is free.
   void RaiseTo(std::uint64_t bytes);
 
+  // What the loops have yet to take back.
+  [[nodiscard]] std::uint64_t ReturningBytes() const;
+  // Does a moment of their work. False if there is none, or the system refuses.
+  bool TakeBackMore();
+
  private:
+  [[nodiscard]] bool Resume(ByteSpan hole);
   void Lend(ByteSpan piece);
-  [[nodiscard]] bool TakeBackLast();
+  void Work(io::Loop& loop);
+  [[nodiscard]] std::uint64_t LentBytes() const;
+  [[nodiscard]] bool TakeBack(std::uint64_t most_bytes);
 
   FragmentIndex& index_;
   io::Pages* pages_;
-  std::vector<ByteSpan> pieces_;
-  std::uint64_t bytes_ = 0;
+  const std::vector<io::Loop*> loops_;
+  std::atomic<std::size_t> workers_ = 0;
+  std::atomic<bool> refused_ = false;
+
+  mutable std::mutex mutex_;
+  std::vector<ByteSpan> pieces_;  // The last is taken back first, from its start.
+  std::uint64_t bytes_ = 0;       // Theirs.
+  std::uint64_t wanted_bytes_ = 0;
 };
 
 }  // namespace sluice::store

@@ -107,10 +107,19 @@ void Marks::Clear(std::uint64_t granule) {
   StoreInOrder(bits, bits & ~Bit(granule));
 }
 
+Marks Marks::Before(std::uint64_t granule) const {
+  return Marks(bits_.first(DivideUp(granule, CHAR_BIT)));
+}
+
 std::optional<std::uint64_t> Marks::Next(std::uint64_t granule) const {
-  for (; granule / CHAR_BIT < bits_.size(); granule = RoundUp(granule + 1, CHAR_BIT)) {
-    const auto rest = std::to_integer<unsigned>(bits_[granule / CHAR_BIT] >> (granule % CHAR_BIT));
+  while (granule / CHAR_BIT < bits_.size()) {
+    const ByteView bytes = bits_.subspan(granule / CHAR_BIT);
+    const auto rest = std::to_integer<unsigned>(bytes.front() >> (granule % CHAR_BIT));
     if (rest != 0) return granule + std::countr_zero(rest);
+    constexpr std::array<std::byte, 8> kNone{};
+    const bool skips =
+        bytes.size() >= kNone.size() && std::memcmp(bytes.data(), kNone.data(), kNone.size()) == 0;
+    granule = (granule / CHAR_BIT + (skips ? kNone.size() : 1)) * CHAR_BIT;
   }
   return std::nullopt;
 }

@@ -60,6 +60,8 @@ class Marks {
   void Clear(std::uint64_t granule);
   // The first mark at or after `granule`.
   [[nodiscard]] std::optional<std::uint64_t> Next(std::uint64_t granule) const;
+  // Those before `granule`, and up to seven more.
+  [[nodiscard]] Marks Before(std::uint64_t granule) const;
 
  private:
   ByteSpan bits_;

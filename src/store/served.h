@@ -55,6 +55,7 @@ struct Served {
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;
+  std::atomic<bool> served_ranks = false;  // Since the last StoreNews.
   Arrivals arrivals{};
 };
 

@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "store/arena_check.h"
 #include "store/loan.h"
 #include "store/served.h"
 
@@ -11,15 +12,19 @@ class TieredStore final : public Store {
   explicit TieredStore(const StoreOptions& options)
       : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
                                                options.least_index_bytes)),
-        loan_(*index_, options.arena_pages),
+        check_(*index_, options.arena.size()),
+        loan_(*index_, options.arena_pages, options.arena_loops),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
         served_{*index_, ReadService(*index_, flash_.get()), options.servers_with_scratch} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
+    index_->OnShortOfRoom([this] { return loan_.TakeBackMore(); });
   }
 
-  Status Recover() {
+  Status Recover(std::span<io::Loop* const> arena_loops) {
     const Status recovered = index_->Recover().and_then([this] { return loan_.Resume(); });
-    return recovered && flash_ ? flash_->Recover() : recovered;
+    return (recovered && flash_ ? flash_->Recover() : recovered).map([&] {
+      check_.Start(arena_loops);
+    });
   }
 
   bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) override {
@@ -31,15 +36,22 @@ class TieredStore final : public Store {
 
   std::vector<Generation> Generations() const override { return index_->Generations(); }
   std::size_t Count(Generation generation) const override { return index_->Count(generation); }
-  void Walk(Generation generation, const FragmentVisitor& visit) const override {
-    index_->Walk(generation, visit);
+  Walked Walk(Generation generation, WalkCursor& cursor, std::size_t most,
+              const FragmentVisitor& visit) const override {
+    return index_->Walk(generation, cursor, most, visit);
+  }
+  std::optional<HeldFragment> Describe(const FragmentId& id) const override {
+    return index_->Describe(id);
   }
   bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
   StoreNews TakeNews() override {
     const bool hung = flash_ && flash_->WatchForHang();
     // Asked first, so that the end of a check is never seen without the damage that it found.
     const bool suspect = flash_ && flash_->Suspect();
+    const bool verifying = check_.running();
     StoreNews news = index_->TakeNews();
+    news.verifying = verifying;
+    news.served_ranks = served_.served_ranks.exchange(false);
     news.flash_suspect = suspect;
     news.flash_hung = hung;
     news.flash_blocked = !flash_ || flash_->Blocked();
@@ -50,6 +62,7 @@ class TieredStore final : public Store {
 
   NodeUsage Usage() const override {
     NodeUsage usage = index_->MemoryUsage();
+    usage.memory_capacity += loan_.ReturningBytes();
     usage.received_bytes = served_.received_bytes;
     usage.sent_bytes = served_.sent_bytes;
     if (flash_) flash_->AddUsage(usage);
@@ -93,6 +106,7 @@ class TieredStore final : public Store {
 
  private:
   std::shared_ptr<FragmentIndex> index_;  // Shared with pins.
+  ArenaCheck check_;
   Loan loan_;
   std::unique_ptr<FlashTier> flash_;
   Served served_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
@@ -103,9 +117,15 @@ class TieredStore final : public Store {
 Result<std::unique_ptr<Store>> Store::Open(const StoreOptions& options) {
   Check(options.flash == nullptr || options.flash_loop != nullptr, "flash comes with its loop");
   auto store = std::make_unique<TieredStore>(options);
-  if (Status recovered = store->Recover(); !recovered) return Fail(recovered.error());
+  if (Status recovered = store->Recover(options.arena_loops); !recovered)
+    return Fail(recovered.error());
   store->TakeNews();  // What was already there is no news.
   return store;
+}
+
+void Store::Walk(Generation generation, const FragmentVisitor& visit) const {
+  WalkCursor start;
+  Walk(generation, start, std::numeric_limits<std::size_t>::max(), visit);
 }
 
 std::vector<HeldFragment> Store::Inventory(Generation generation) const {

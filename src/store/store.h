@@ -43,6 +43,8 @@ struct StoreOptions {
   std::uint64_t flash_mark = 0;          // See SegmentName.
   // Spill files lie in a folder that is out of reach, so no fragment is proven absent.
   bool some_flash_is_missing = false;
+  // They verify what the arena holds, and fill its holes. With none, Open and LendToLedger do.
+  std::vector<io::Loop*> arena_loops{};
 };
 
 struct HeldFragment {
@@ -56,8 +58,16 @@ struct HeldFragment {
   // Such a copy lies beside the one in memory, and is kept until that is spilled. It does not count
   // as `on_flash` or `unreadable`.
   bool shadowed = false;
+  bool unverified = false;  // The copy in memory is an earlier process's, and may yet prove bad.
 };
 using FragmentVisitor = std::function<void(const HeldFragment&)>;
+
+// How far a walk has come. A new one is at the start.
+struct WalkCursor {
+  std::optional<FragmentId> next;
+  std::uint64_t order = 0;
+};
+enum class Walked : std::uint8_t { kPart, kToTheEnd, kLostItsPlace };
 
 // What happened since the last look.
 struct StoreNews {
@@ -72,7 +82,9 @@ struct StoreNews {
   bool flash_hung = false;
   // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
   bool flash_blocked = false;
-  bool flash_full = false;  // It is blocked, and dropping what it holds would help.
+  bool flash_full = false;    // It is blocked, and dropping what it holds would help.
+  bool verifying = false;     // Some of what an earlier process left in memory may yet prove bad.
+  bool served_ranks = false;  // A put or a get has come.
   // Spill files that have yet to be taken back may hold generations up to this one.
   std::optional<Generation> unread_through{};
   std::optional<Error> flash_error{};  // The last.
@@ -82,9 +94,9 @@ struct StoreNews {
 // loops have stopped and its data servers are gone.
 class Store {
  public:
-  // Takes back every record that verifies, those on flash mostly in the background. That may
-  // include dropped ones, whose segment was still in use. Fails only on a format from a later
-  // release, or a sparse copy of an arena that cannot be allocated.
+  // Takes back every record, those on flash mostly in the background. None is used before it is
+  // verified. They may include dropped ones, whose segment was still in use. Fails only on a format
+  // from a later release, or a sparse copy of an arena that cannot be allocated.
   [[nodiscard]] static Result<std::unique_ptr<Store>> Open(const StoreOptions& options);
   virtual ~Store() = default;
 
@@ -95,9 +107,13 @@ class Store {
   [[nodiscard]] virtual bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) = 0;
 
   [[nodiscard]] virtual std::vector<Generation> Generations() const = 0;
-  // Shows `visit` each fragment, in no order. It must not call the store, which is locked
-  // meanwhile.
-  virtual void Walk(Generation generation, const FragmentVisitor& visit) const = 0;
+  // Shows `visit` up to `most` more fragments, in no order. It must not call the store, which is
+  // locked meanwhile. A walk that comes to the end has shown once each that was held throughout.
+  virtual Walked Walk(Generation generation, WalkCursor& cursor, std::size_t most,
+                      const FragmentVisitor& visit) const = 0;
+  // All at once.
+  void Walk(Generation generation, const FragmentVisitor& visit) const;
+  [[nodiscard]] virtual std::optional<HeldFragment> Describe(const FragmentId& id) const = 0;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
   [[nodiscard]] virtual std::size_t Count(Generation generation) const = 0;
   // Whether flash that may hold more of it is still being taken back, with no error just now.

@@ -313,10 +313,13 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
   const store::Store& store = machine.node->store();
   const auto before = std::exchange(seen.in_memory, {});
   const auto on_flash_before = std::exchange(seen.on_flash, {});
+  const auto unverified_before = std::exchange(seen.unverified, {});
   for (const Generation generation : store.Generations()) {
     for (const store::HeldFragment& held : store.Inventory(generation)) {
       seen.in_memory.emplace(held.id, held.in_memory);
       if (held.on_flash) seen.on_flash.insert(held.id);
+      if (held.unverified) seen.unverified.insert(held.id);
+      if (machine.data_losses > 0 && unverified_before.contains(held.id)) continue;
       if (held.in_memory || restarted || evicted_.contains(generation)) continue;
       const auto was = before.find(held.id);
       const bool live = std::ranges::count(std::views::values(buffers_), generation,

@@ -53,6 +53,7 @@ class Checker {
     std::array<std::uint64_t, 3> usage{};
     std::map<FragmentId, bool> in_memory;  // All its fragments.
     std::set<FragmentId> on_flash;
+    std::set<FragmentId> unverified;
     std::set<FragmentId> unread;  // Those on flash that this process has yet to find there.
   };
 

@@ -160,7 +160,8 @@ void Cluster::Start(Machine& machine) {
   };
   node::NodeIo io{.control = &control,
                   .data = {&data},
-                  .repair = &repair,
+                  .repair = {&repair},
+                  .arena_loops = {&repair},
                   .flash_loop = &flash,
                   .disk_loop = &disk,
                   .arena = machine.disk.arena,

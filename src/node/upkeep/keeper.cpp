@@ -95,6 +95,7 @@ void Keeper::Audit() {
   }
   if (news.refused) room_.NoteRefusal();
   Log(news);
+  verifying_ = news.verifying;
   const Flash flash{news.unread_through, news.flash_suspect && !news.flash_hung, news.flash_hung};
   if (std::exchange(flash_, flash).hung != flash.hung) RecheckAll();
   rebuilds_.AllowRetries();
@@ -115,12 +116,12 @@ void Keeper::Audit() {
   const bool needs_room = news.index_full || (stays_full && spills_.AreAwaited());
   for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
   audited_ = true;
-  shedder_.Note(news.flash_blocked, !Whole() && room_.Full());
+  shedder_.Note(news.flash_blocked, Lacks() && room_.Full());
 
   spills_.Order();
   planner_.Queue();
   planner_.StartRebuilds();
-  room_.Report({spills_.UncountedBytes(), !Whole() || (room_.Full() && planner_.Seeks())});
+  room_.Report({spills_.UncountedBytes(), Lacks() || (room_.Full() && planner_.Seeks())});
 }
 
 void Keeper::Log(const store::StoreNews& news) {
@@ -138,13 +139,15 @@ void Keeper::Log(const store::StoreNews& news) {
 }
 
 bool Keeper::Sound() const {
-  return audited_ && !flash_.suspect &&
+  return audited_ && !verifying_ && !flash_.suspect &&
          std::ranges::all_of(std::views::values(work_), &Work::sound);
 }
 
-bool Keeper::Whole() const {
+bool Keeper::Whole() const { return audited_ && !verifying_ && !Lacks(); }
+
+bool Keeper::Lacks() const {
   const auto lacks = [](const Work& work) { return work.lacking || work.taking_back; };
-  return audited_ && std::ranges::none_of(std::views::values(work_), lacks);
+  return std::ranges::any_of(std::views::values(work_), lacks);
 }
 
 bool Keeper::DoubtsFlash() const {

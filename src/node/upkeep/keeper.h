@@ -28,7 +28,7 @@ class Keeper {
   // Looks at everything that may be out of step.
   void Audit();
 
-  // Whether, as of the last audit, nothing is missing here,
+  // Whether, as of the last audit, nothing is missing or unverified here,
   [[nodiscard]] bool Whole() const;
   // and neither is its flash suspect or behind the ledger, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
@@ -54,6 +54,7 @@ class Keeper {
 
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
+  [[nodiscard]] bool Lacks() const;
   void Log(const store::StoreNews& news);
   Work& Recheck(Generation generation);
   [[nodiscard]] std::function<void(Generation)> Rechecker();
@@ -83,6 +84,7 @@ class Keeper {
 
   std::map<Generation, Work> work_;
   bool audited_ = false;
+  bool verifying_ = false;
   Flash flash_;
   Pace warnings_;
   Pace flash_warnings_;

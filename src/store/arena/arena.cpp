@@ -82,16 +82,39 @@ Arena::Arena(ByteSpan memory, std::uint64_t owner)
                      granules_ * kArenaGranuleBytes);
 }
 
-Status Arena::Recover(const Found& found) {
+Status Arena::Label() {
   if (granules_ == 0) return {};
-  if (Status known = CheckLabel(memory_); !known) return known;
-  WriteLabel(owner_, memory_);
+  return CheckLabel(memory_).map([this] { WriteLabel(owner_, memory_); });
+}
+
+bool Arena::RecoverUnverified(const Found& found) { return Recover(found, false); }
+
+void Arena::RecoverVerified(const Found& found) {
+  *this = Arena(memory_, owner_);
+  std::ignore = Recover(found, true);
+}
+
+bool Arena::Recover(const Found& found, bool verify) {
   for (auto mark = marks_.Next(0); mark; mark = marks_.Next(*mark + 1)) {
-    if (*mark >= granules_ || !RecoverRecord(static_cast<std::uint32_t>(*mark), found)) {
-      marks_.Clear(*mark);
-    }
+    const auto granule = static_cast<std::uint32_t>(*mark);
+    const auto header = *mark < granules_ ? ParseHeader(BytesOf({granule, 1})) : std::nullopt;
+    const bool sound = header && header->owner == owner_;
+    if (sound && RecoverRecord(*header, granule, found, verify)) continue;
+    if (sound && !verify) return false;
+    marks_.Clear(*mark);
   }
-  return {};
+  return true;
+}
+
+std::vector<FragmentId> Arena::RecordsIn(Extent stretch) const {
+  std::vector<FragmentId> records;
+  const Marks marks = marks_.Before(stretch.end());
+  for (auto mark = marks.Next(stretch.first); mark && *mark < stretch.end();
+       mark = marks.Next(*mark + 1)) {
+    const auto header = ParseHeader(BytesOf({static_cast<std::uint32_t>(*mark), 1}));
+    if (header) records.push_back(header->id);
+  }
+  return records;
 }
 
 Generation Arena::NewestGeneration() const {
@@ -204,17 +227,18 @@ bool Arena::Claim(const std::vector<Extent>& extents) {
   return false;
 }
 
-bool Arena::RecoverRecord(std::uint32_t granule, const Found& found) {
-  const std::optional<RecordHeader> header = ParseHeader(BytesOf({granule, 1}));
-  if (!header || header->owner != owner_) return false;
-  const Slot slot{granule, header->length};
-  std::vector<Extent> extents = header->scattered
+bool Arena::RecoverRecord(const RecordHeader& header, std::uint32_t granule, const Found& found,
+                          bool verify) {
+  const Slot slot{granule, header.length};
+  std::vector<Extent> extents = header.scattered
                                     ? FollowLinks(slot)
                                     : std::vector<Extent>{{granule, GranulesFor(slot.length)}};
   if (extents.empty() || !Claim(extents)) return false;
   if (extents.size() > 1) scattered_.emplace(granule, std::move(extents));
-  const Spans body = Slice(Record(slot), kRecordHeaderBytes, BodyBytes(slot.length));
-  if (BodyMatches(body, slot.length) && found(header->id, slot)) return true;
+  const bool sound =
+      !verify ||
+      BodyMatches(Slice(Record(slot), kRecordHeaderBytes, BodyBytes(slot.length)), slot.length);
+  if (sound && found(header.id, slot)) return true;
   Free(slot);
   return false;
 }

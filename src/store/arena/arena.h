@@ -40,8 +40,15 @@ class Arena {
 
   Arena(ByteSpan memory, std::uint64_t owner);
 
-  // Comes first. Offers each published record that verifies, and erases the rest.
-  [[nodiscard]] Status Recover(const Found& found);
+  // Comes first. It fails on a later release's format.
+  [[nodiscard]] Status Label();
+  // Offers each published record whose header is sound, and erases the rest. False, and unfinished,
+  // if two claim one name or one place: only their bodies can tell which is right.
+  [[nodiscard]] bool RecoverUnverified(const Found& found);
+  // Starts afresh, and offers only the records that verify whole.
+  void RecoverVerified(const Found& found);
+  // The published records that start there.
+  [[nodiscard]] std::vector<FragmentId> RecordsIn(Extent stretch) const;
 
   // Of the published records, or 0. It writes nothing, so it may look at another process's arena.
   [[nodiscard]] Generation NewestGeneration() const;
@@ -74,7 +81,9 @@ class Arena {
   void WriteLinks(const std::vector<Extent>& extents);
   [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;
   [[nodiscard]] bool Claim(const std::vector<Extent>& extents);
-  [[nodiscard]] bool RecoverRecord(std::uint32_t granule, const Found& found);
+  [[nodiscard]] bool Recover(const Found& found, bool verify);
+  [[nodiscard]] bool RecoverRecord(const RecordHeader& header, std::uint32_t granule,
+                                   const Found& found, bool verify);
 
   ByteSpan memory_;
   std::uint64_t owner_;

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
@@ -103,7 +104,7 @@ class Turns:
 
     def __init__(self, lab: Lab) -> None:
         self._file = lab.folder / "turns"
-        source = os.path.join(os.path.dirname(__file__), "longest_turn.c")
+        source = Path(__file__).with_name("longest_turn.c")
         shell(f"cc -O1 -shared -fPIC {source} -o {lab.folder}/turns.so")
         os.environ.update(TURNS_FILE=str(self._file), LD_PRELOAD=f"{lab.folder}/turns.so")
 
@@ -114,4 +115,4 @@ class Turns:
 
     def milliseconds(self) -> list[float]:
         """The longest first."""
-        return sorted(map(float, [0, *self._file.read_text().split()]), reverse=True)
+        return sorted(map(float, ["0", *self._file.read_text().split()]), reverse=True)

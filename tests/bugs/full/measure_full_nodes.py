@@ -37,7 +37,7 @@ def test_start(lab: Lab, gib: int) -> None:
 @pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (12, False), (5, True)])
 def test_restart(lab: Lab, gib: int, small: bool) -> None:
     site = FullSite(lab, [gib * GIB] * 3, SMALL_FRAGMENTS if small else ())
-    site.fill(gib * GIB * 16 // 10, 24)
+    site.fill(gib * GIB * 125 // 100, 24)
     held = site.cluster.status()["nodes"][2]["memory_used"]
     site.cluster.kill(2)
     began = time.monotonic()

@@ -18,9 +18,15 @@ using testing::IsEmpty;
 // Lists the fragments of one generation, and holds no bytes.
 class ListedStore final : public store::Store {
  public:
-  void Walk(Generation /*generation*/, const store::FragmentVisitor& visit) const override {
-    ++walks;
-    std::ranges::for_each(held, visit);
+  store::Walked Walk(Generation /*generation*/, store::WalkCursor& cursor, std::size_t most,
+                     const store::FragmentVisitor& visit) const override {
+    if (cursor.order == 0) ++walks;
+    for (; cursor.order < held.size() && most > 0; --most) visit(held[cursor.order++]);
+    return cursor.order < held.size() ? store::Walked::kPart : store::Walked::kToTheEnd;
+  }
+  std::optional<store::HeldFragment> Describe(const FragmentId& id) const override {
+    const auto found = std::ranges::find(held, id, &store::HeldFragment::id);
+    return found != held.end() ? std::optional(*found) : std::nullopt;
   }
   std::size_t Count(Generation /*generation*/) const override { return held.size(); }
   store::StoreNews TakeNews() override { return std::exchange(news, {}); }

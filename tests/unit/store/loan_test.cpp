@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sim/fakes/world.h"
 #include "store/store.h"
 #include "unit/store/fragments.h"
 
@@ -13,10 +14,9 @@ class LoanTest : public testing::Test, io::Pages {
  protected:
   static constexpr std::uint64_t kArena = 64 * kMiB;
 
-  Status Restart() {
-    return Store::Open({.arena = arena_, .arena_pages = this}).map([&](auto opened) {
-      store_ = std::move(opened);
-    });
+  Status Restart(std::vector<io::Loop*> loops = {}) {
+    return Store::Open({.arena = arena_, .arena_pages = this, .arena_loops = std::move(loops)})
+        .map([&](auto opened) { store_ = std::move(opened); });
   }
   [[nodiscard]] std::uint64_t GivenUp() const {
     return std::ranges::count(given_up_, true) * kBlockBytes;
@@ -69,6 +69,42 @@ TEST_F(LoanTest, OutlastsARestartAndIsReportedIfItCannotEnd) {
 
   full_ = false;
   for (int audit = 0; audit < 2; ++audit) EXPECT_EQ(store_->LendToLedger(0, 0), 0);
+  EXPECT_EQ(Missing() + GivenUp(), 0);
+}
+
+// All but the first 4 MiB of its arena is a hole, and its loop has yet to run.
+class GrowingArena : public LoanTest {
+ protected:
+  GrowingArena() {
+    Mark(4 * kMiB / kBlockBytes, given_up_.size(), true);
+    EXPECT_TRUE(Restart({&world_.Spawn("host").loop()}));
+    EXPECT_EQ(store_->LendToLedger(0, 0), 0);
+    EXPECT_GT(GivenUp(), 59 * kMiB);
+  }
+
+  sim::World world_{1};
+};
+
+TEST_F(GrowingArena, TakesFragmentsFasterThanItsLoopAllocates) {
+  for (std::uint32_t index = 0; index < 20; ++index)
+    EXPECT_TRUE(Insert(*store_, Id(1, index), kMiB));
+  EXPECT_LT(GivenUp(), 44 * kMiB);
+  EXPECT_EQ(Missing(), 0);
+  world_.RunFor(10s);
+  EXPECT_EQ(Missing() + GivenUp(), 0);
+}
+
+TEST_F(GrowingArena, TouchesNoHoleAndTellsWhatTheSystemWithholds) {
+  full_ = true;
+  std::uint32_t taken = 0;
+  while (Insert(*store_, Id(1, taken), kMiB)) ++taken;
+  EXPECT_EQ(taken, 2);
+  world_.RunFor(10s);
+  EXPECT_EQ(store_->LendToLedger(0, 0), GivenUp());
+  EXPECT_EQ(Missing(), GivenUp());
+
+  full_ = false;
+  for (int audit = 0; audit < 2; ++audit, world_.RunFor(10s)) store_->LendToLedger(0, 0);
   EXPECT_EQ(Missing() + GivenUp(), 0);
 }
 

@@ -1,0 +1,59 @@
+"""Starts, restarts and repairs of nodes that hold much. measure_full_nodes.py times them."""
+
+import contextlib
+from pathlib import Path
+
+from full_site import FullSite
+
+from lab import MIB, Lab, Nodes, eventually, expect, noise
+
+GIB = 1024 * MIB
+
+
+def arena_of(cluster: Nodes, node: int) -> Path:
+    return Path(cluster.status()["nodes"][node]["data_dirs"][0]) / "arena"
+
+
+def allocated(arena: Path) -> int:
+    return arena.stat().st_blocks * 512
+
+
+def test_a_growing_arena_outlasts_a_full_memory_folder(lab: Lab) -> None:
+    """The folder fills up after the node has started, and before it has all of its arena."""
+    device = lab.device("memory", "1400m")
+    cluster = lab.nodes(3, "--memory", "1300MiB", "--threads", 2)
+    cluster.start(0, "--memory-dir", device)
+    assert eventually(lambda: any(allocated(one) >= GIB for one in device.glob("*/arena")))
+    with (device / "ballast").open("wb", 0) as ballast:
+        with contextlib.suppress(OSError):
+            while ballast.write(bytes(MIB)):
+                pass
+        ballast.truncate(ballast.tell() - 8 * MIB)
+    cluster.start_all()
+    arena = arena_of(cluster, 0)
+    expect(allocated(arena) < arena.stat().st_size, "it allocated all before it served")
+
+    data, steps = noise(300 * MIB), 0
+    while cluster.try_put(steps, data, wait=3).code == 0:
+        steps += 1
+    assert steps >= 3
+    expect(cluster.running() == [0, 1, 2], "a node has died")
+    (device / "ballast").unlink()
+    expect(eventually(lambda: allocated(arena) == arena.stat().st_size), "it does not grow")
+    expect(all(cluster.gives(step, data) for step in range(steps)), "a step is wrong")
+
+
+def test_damage_to_a_stopped_node_is_mended_before_it_protects(lab: Lab) -> None:
+    site = FullSite(lab, [256 * MIB] * 3)
+    site.fill(192 * MIB, 6)
+    arena = arena_of(site.cluster, 0)
+    site.cluster.kill(0)
+    with arena.open("r+b") as file:
+        for offset in range(8 * MIB, 88 * MIB, 4 * MIB):
+            file.seek(offset)
+            file.write(b"damage")
+    site.cluster.start(0)
+    repaired = site.await_protected()["nodes"][0]["repaired_bytes"]
+    site.cluster.wipe(1)
+    expect(repaired > 0, "nothing was found")
+    site.check()
