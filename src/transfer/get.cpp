@@ -28,7 +28,7 @@ class GetTransfer final : public Job {
  public:
   GetTransfer(Context& context, GetJob job, DataPath::Done<void> done)
       : Job(context.flow, job.on_flash ? Traffic::kFlashGets : Traffic::kGets, job.generation,
-            job.bytes()),
+            job.bytes(), job.errand),
         context_(context),
         job_(std::move(job)),
         done_(std::move(done)),

@@ -39,9 +39,10 @@ struct Links::Peer {
   RecentPeak cut{};     // Silences that did not.
   std::optional<std::string> suspected_for{};
   bool probing = false;
+  bool replied = false;  // since the last tick
 };
 
-Links::Links(io::Loop& loop, wire::Credentials credentials, const Flow* flow)
+Links::Links(io::Loop& loop, wire::Credentials credentials, Flow* flow)
     : loop_(loop), credentials_(std::move(credentials)), flow_(flow) {}
 
 Links::~Links() = default;
@@ -124,6 +125,7 @@ void Links::Suspect(NodeId node) {
 
 void Links::OnReply(NodeId node) {
   peers_[node]->suspected_for.reset();
+  peers_[node]->replied = true;
   NoteLife(*peers_[node]);
 }
 
@@ -194,7 +196,11 @@ void Links::Tick() {
 
 void Links::Listen(Peer& peer, Duration elapsed) {
   const Duration silence = peer.link.Listen(elapsed);
-  if (silence == 0s && peer.link.busy()) NoteLife(peer);
+  const bool replied = std::exchange(peer.replied, false);  // Perhaps only to a ping.
+  if (silence == 0s && peer.link.busy()) {
+    NoteLife(peer);
+    if (flow_ != nullptr && !replied) flow_->NoteBytesUnderWay();
+  }
   if (silence == 0s) peer.pinged = false;
   peer.silence = silence;
   // A node that is only waiting for its flash answers this at once.

@@ -27,8 +27,8 @@ enum class Standing : std::uint8_t {
 // When a node is shunned or declared dead, the calls that wait for it are told so.
 class Links final : Link::Observer {
  public:
-  // With a `flow`, it shares the host's address book.
-  Links(io::Loop& loop, wire::Credentials credentials, const Flow* flow = nullptr);
+  // With a `flow`, it shares the host's address book, and tells when bytes are under way.
+  Links(io::Loop& loop, wire::Credentials credentials, Flow* flow = nullptr);
   ~Links();
 
   void SetMap(const ClusterMap& map);
@@ -69,7 +69,7 @@ class Links final : Link::Observer {
 
   io::Loop& loop_;
   wire::Credentials credentials_;
-  const Flow* flow_;
+  Flow* flow_;
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.

@@ -27,7 +27,7 @@ std::uint64_t BytesToSend(const Context& context, const PutJob& job) {
 class PutTransfer final : public Job {
  public:
   PutTransfer(Context& context, PutJob job, DataPath::Done<StoredPut> done)
-      : Job(context.flow, Traffic::kPuts, job.generation, BytesToSend(context, job)),
+      : Job(context.flow, Traffic::kPuts, job.generation, BytesToSend(context, job), job.errand),
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),

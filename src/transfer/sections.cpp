@@ -18,8 +18,10 @@ std::vector<GetJob> Divide(const GetJob& job, std::size_t count) {
   for (const GetJob::Part* part : by_put) {
     for (std::uint64_t from = part->from; from < part->end();) {
       if (room == 0) {
-        sections.push_back(
-            {.generation = job.generation, .puts = job.puts, .on_absent = job.on_absent});
+        sections.push_back({.generation = job.generation,
+                            .puts = job.puts,
+                            .on_absent = job.on_absent,
+                            .errand = job.errand});
         room = section_bytes;
       }
       const std::uint64_t bytes = std::min(room, part->end() - from);

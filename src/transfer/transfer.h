@@ -12,6 +12,7 @@
 #include "base/striping.h"
 #include "geometry/strided.h"
 #include "io/loop.h"
+#include "transfer/errand.h"
 #include "wire/handshake.h"
 #include "wire/shunning.h"
 
@@ -62,6 +63,7 @@ struct PutJob {
   std::optional<Section> section{};
   // What DataPath::EncodeAhead made of these parts.
   std::shared_ptr<const EncodedPut> encoded{};
+  std::shared_ptr<Errand> errand{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };
@@ -98,6 +100,7 @@ struct GetJob {
   // Told, in a task of its own, of each fragment that a node says it does not have. That task may
   // come after the transfer has ended.
   std::function<void()> on_absent{};
+  std::shared_ptr<Errand> errand{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -9,13 +9,17 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 3;
+constexpr int kLayoutVersion = 4;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
-// A size class is a power of two. A transfer waits for none that is further above it than this.
+// A size class is a power of two. A transfer waits for none that is further above it than this,
 constexpr std::uint32_t kClassesAbove = 3;
-constexpr std::uint32_t kSizeClasses = 48;
+// or whose stream is further above its own than this.
+constexpr std::uint32_t kStreamClassesAbove = 1;
+// The usual wait forgets a slow answer after about this many others.
+constexpr int kWaitMemory = 16;
+constexpr Duration kLongestUsualWait = 10s;
 // A node that was passed over for its silence is tried again after this long.
 constexpr Duration kSilenceMemory = 1s;
 // A queue that was seen at a node is taken to drain this many times slower than it could.
@@ -34,6 +38,7 @@ struct alignas(kCacheLineBytes) SharedSeat {
   Word bell;
   std::atomic<Generation> generation;
   Word bytes;
+  Word stream;
   Word claimed;
   Word ring_at;
   SharedInstant alive_at;
@@ -42,6 +47,7 @@ struct alignas(kCacheLineBytes) SharedSeat {
 struct SharedQueue {
   alignas(kCacheLineBytes) Word budget;  // 0 at first.
   SharedInstant rest_until;
+  SharedDuration usual_wait;
   Word last_ticket;
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
   std::array<SharedSeat, kSeats> seats;
@@ -61,6 +67,8 @@ bool Within(Duration span, Instant then, Instant now) {
   return then > now - span && then < now + span;
 }
 
+std::uint32_t PowerOfTwo(std::uint64_t bytes) { return std::bit_width(bytes); }
+
 }  // namespace
 
 struct Board::Memory {
@@ -77,8 +85,8 @@ Board::Board(io::Loop& loop, std::string_view name, io::Task on_ring)
                             std::move(on_ring))),
       memory_(*reinterpret_cast<Memory*>(neighbours_->memory().data())) {}
 
-std::optional<Board::Seat> Board::Sit(Traffic traffic, Generation generation, std::uint64_t bytes) {
-  SharedQueue& queue = memory_[traffic];
+std::optional<Board::Seat> Board::Sit(Seat wanted) {
+  SharedQueue& queue = memory_[wanted.traffic];
   for (std::size_t first = 0; first < kSeats; first += kWordBits) {
     for (std::uint64_t taken = queue.WordOf(first); ~taken != 0;) {
       const std::size_t index = first + std::countr_one(taken);
@@ -86,16 +94,18 @@ std::optional<Board::Seat> Board::Sit(Traffic traffic, Generation generation, st
       seat.alive_at = loop_.Now();  // First, so that nobody takes it for an abandoned one.
       taken = queue.WordOf(index).fetch_or(SharedQueue::BitOf(index));
       if ((taken & SharedQueue::BitOf(index)) != 0) continue;
-      const std::uint64_t ticket = ++queue.last_ticket;
+      wanted.ticket = ++queue.last_ticket;
+      wanted.index = index;
       seat.claimed.store(0, kRelaxed);
       seat.bell.store(neighbours_->own_bell(), kRelaxed);
-      seat.generation.store(generation, kRelaxed);
-      seat.bytes.store(bytes, kRelaxed);
-      seat.ticket = ticket;
-      return Seat{traffic, generation, bytes, ticket, index};
+      seat.generation.store(wanted.generation, kRelaxed);
+      seat.bytes.store(wanted.bytes, kRelaxed);
+      seat.stream.store(wanted.stream, kRelaxed);
+      seat.ticket = wanted.ticket;
+      return wanted;
     }
   }
-  ReadQueue(traffic);  // That frees the abandoned ones, for whoever comes next.
+  ReadQueue(wanted.traffic);  // That frees the abandoned ones, for whoever comes next.
   return std::nullopt;
 }
 
@@ -121,6 +131,7 @@ void Board::ReadQueue(Traffic traffic) {
   SharedQueue& queue = memory_[traffic];
   const Instant now = loop_.Now();
   queue_.clear();
+  bytes_by_stream_.clear();
   for (std::uint32_t first = 0; first < kSeats; first += kWordBits) {
     for (std::uint64_t taken = queue.WordOf(first); taken != 0; taken &= taken - 1) {
       const std::uint32_t index = first + std::countr_zero(taken);
@@ -128,10 +139,10 @@ void Board::ReadQueue(Traffic traffic) {
       const Instant alive_at = seat.alive_at.load(kRelaxed);
       if (!Within(kSeatLapse, alive_at, now)) queue.WordOf(index) &= ~SharedQueue::BitOf(index);
       const std::uint64_t claimed = std::min(seat.claimed.load(kRelaxed), kMostBudgetBytes);
-      queue_.push_back(
-          {seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed),
-           Within(kClaimLapse, alive_at, now) ? claimed : 0, index,
-           std::min<std::uint32_t>(std::bit_width(seat.bytes.load(kRelaxed)), kSizeClasses - 1)});
+      queue_.push_back({seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed),
+                        Within(kClaimLapse, alive_at, now) ? claimed : 0, seat.bytes.load(kRelaxed),
+                        seat.stream.load(kRelaxed), index});
+      bytes_by_stream_[queue_.back().stream] += queue_.back().bytes;
     }
   }
 }
@@ -139,6 +150,15 @@ void Board::ReadQueue(Traffic traffic) {
 void Board::Allot(Traffic traffic) {
   SharedQueue& queue = memory_[traffic];
   ReadQueue(traffic);
+  // Ranks that arrived together find at different moments that they have waited long. Each would
+  // be the first in the queue until the next had.
+  std::uint64_t last_promoted = 0;
+  for (const Entry& entry : queue_) {
+    if (entry.generation == Generation{}) last_promoted = std::max(last_promoted, entry.ticket);
+  }
+  for (Entry& entry : queue_) {
+    if (entry.ticket < last_promoted) entry.generation = Generation{};
+  }
   std::ranges::sort(queue_, {},
                     [](const Entry& entry) { return std::pair(entry.generation, entry.ticket); });
   const Instant now = loop_.Now();
@@ -150,13 +170,23 @@ void Board::Allot(Traffic traffic) {
   allotment.ahead.resize(kSeats);
   allotment.budget = budget;
   allotment.claimed = 0;
-  std::array<std::uint64_t, kSizeClasses> ahead_of{};  // By size class.
+  allotment.overtakes.resize(kSeats);
+  allotment.claims = 0;
+  claimed_by_class_.clear();
   for (const Entry& entry : queue_) {
-    const std::uint64_t allowance = budget - std::min(budget, ahead_of[entry.size_class]);
-    allotment.ahead[entry.index] = ahead_of[entry.size_class];
+    const SizeClass size{PowerOfTwo(entry.bytes), PowerOfTwo(bytes_by_stream_.at(entry.stream))};
+    std::uint64_t ahead = 0;
+    for (const auto& [other, claimed] : claimed_by_class_) {
+      const bool waits = other.own <= size.own + kClassesAbove &&
+                         other.stream <= size.stream + kStreamClassesAbove;
+      if (waits) ahead += claimed;
+    }
+    const std::uint64_t allowance = budget - std::min(budget, ahead);
+    allotment.ahead[entry.index] = ahead;
+    allotment.overtakes[entry.index] = ahead < allotment.claimed;
     allotment.claimed += entry.claimed;
-    const std::uint32_t smallest = entry.size_class - std::min(entry.size_class, kClassesAbove);
-    for (std::uint64_t& ahead : std::span(ahead_of).subspan(smallest)) ahead += entry.claimed;
+    if (entry.claimed > 0) ++allotment.claims;
+    claimed_by_class_[size] += entry.claimed;
 
     SharedSeat& seat = queue.seats[entry.index];
     std::uint64_t ring_at = allowance > 0 ? seat.ring_at.load() : 0;
@@ -174,6 +204,16 @@ std::uint64_t Board::AllowanceOf(const Seat& seat) const {
 std::uint64_t Board::ClaimedAhead(const Seat& seat) const {
   const Allotment& allotment = allotments_[static_cast<std::size_t>(seat.traffic)];
   return allotment.ahead.empty() ? 0 : allotment.ahead[seat.index];
+}
+
+bool Board::Overtakes(const Seat& seat) const {
+  const Allotment& allotment = allotments_[static_cast<std::size_t>(seat.traffic)];
+  return !allotment.overtakes.empty() && allotment.overtakes[seat.index];
+}
+
+std::uint64_t Board::EvenShare(Traffic traffic) const {
+  const Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
+  return allotment.budget / std::max<std::uint64_t>(allotment.claims, 1);
 }
 
 std::uint64_t Board::Claimed(Traffic traffic) const {
@@ -197,12 +237,19 @@ std::uint64_t Board::OwnBudget(Traffic traffic) const {
 
 // Of two answers that race, one may go uncounted.
 Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce) {
+  const Duration usual = UsualWait(traffic);
+  memory_[traffic].usual_wait.store(
+      std::max(delay.path + delay.queued, usual - usual / kWaitMemory), kRelaxed);
   const std::uint64_t before = OwnBudget(traffic);
   const std::uint64_t after = NextBudget(before, bytes, delay);
   if (after < before || scarce) memory_[traffic].budget.store(after, kRelaxed);
   const Duration rest = RestAfter(Budget(traffic), bytes, delay);
   if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
   return rest;
+}
+
+Duration Board::UsualWait(Traffic traffic) const {
+  return std::clamp<Duration>(memory_[traffic].usual_wait.load(kRelaxed), 0s, kLongestUsualWait);
 }
 
 void Board::NoteAsked(NodeId node) {

@@ -9,6 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
+
 #include "base/striping.h"
 #include "io/loop.h"
 #include "transfer/flow/address_book.h"
@@ -31,7 +33,8 @@ class Board {
   struct Seat {
     Traffic traffic{};
     Generation generation{};
-    std::uint64_t bytes = 0;  // It does not wait for transfers that are many times larger.
+    std::uint64_t bytes = 0;   // It does not wait for transfers that are many times larger,
+    std::uint64_t stream = 0;  // nor for a stream that has much more in the queue than its own.
     std::uint64_t ticket = 0;
     std::size_t index = 0;
   };
@@ -44,9 +47,8 @@ class Board {
   // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached.
   Board(io::Loop& loop, std::string_view name, io::Task on_ring);
 
-  // None if all are taken.
-  [[nodiscard]] std::optional<Seat> Sit(Traffic traffic, Generation generation,
-                                        std::uint64_t bytes);
+  // Fills in its ticket and index. None if all are taken.
+  [[nodiscard]] std::optional<Seat> Sit(Seat wanted);
   // False if the seat was given away, after seconds with no sign of life.
   [[nodiscard]] bool Update(const Seat& seat, const Claim& claim);
   void Leave(const Seat& seat);
@@ -57,12 +59,18 @@ class Board {
   [[nodiscard]] std::uint64_t AllowanceOf(const Seat& seat) const;
   // What those that it waits for have claimed, as of the last Allot.
   [[nodiscard]] std::uint64_t ClaimedAhead(const Seat& seat) const;
+  // Whether it passes any that came before it, as of the last Allot.
+  [[nodiscard]] bool Overtakes(const Seat& seat) const;
+  // The budget over the number of claims, as of the last Allot.
+  [[nodiscard]] std::uint64_t EvenShare(Traffic traffic) const;
   // The sum of the claims, as of the last Allot.
   [[nodiscard]] std::uint64_t Claimed(Traffic traffic) const;
 
   [[nodiscard]] std::uint64_t Budget(Traffic traffic) const;
   // Moves the budget, though not upwards unless it is `scarce`. Returns the pause that is now due.
   Duration Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce);
+  // How long the slower of the host's last requests took.
+  [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 
   void NoteAsked(NodeId node);
   // Splits the round trip, if that is known.
@@ -78,11 +86,20 @@ class Board {
     Generation generation{};
     std::uint64_t ticket = 0;
     std::uint64_t claimed = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t stream = 0;
     std::uint32_t index = 0;
-    std::uint32_t size_class = 0;
+  };
+  // Transfers that are alike in their own bytes and in their streams', to a power of two.
+  struct SizeClass {
+    std::uint32_t own = 0;
+    std::uint32_t stream = 0;
+    auto operator<=>(const SizeClass&) const = default;
   };
   struct Allotment {
     std::vector<std::uint64_t> ahead;  // By seat.
+    std::vector<bool> overtakes;       // Likewise.
+    std::uint64_t claims = 0;
     std::uint64_t budget = 0;
     std::uint64_t claimed = 0;
   };
@@ -94,6 +111,8 @@ class Board {
   std::unique_ptr<io::Neighbours> neighbours_;
   Memory& memory_;
   std::vector<Entry> queue_;
+  boost::container::flat_map<std::uint64_t, std::uint64_t> bytes_by_stream_;
+  boost::container::flat_map<SizeClass, std::uint64_t> claimed_by_class_;
   std::array<Allotment, kTrafficKinds> allotments_;
 };
 

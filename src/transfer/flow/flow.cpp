@@ -11,6 +11,10 @@ namespace {
 // What a job keeps from those behind it, beyond what it has in flight. One thread may be unable to
 // fill a link, so the rest of a large budget goes to the next ranks.
 constexpr std::uint64_t kMostReservedBytes = 2 * kMiB;
+// Two fragments, so that a job that shares with all makes one while the other is on its way.
+constexpr std::uint64_t kLeastEvenShareBytes = 512 * kKiB;
+// A job that has had no answer for this many of the host's usual waits is stuck.
+constexpr int kWaitsUntilStuck = 3;
 // A job that still awaits answers is woken for no less room than this.
 constexpr std::uint64_t kRingBytes = kMiB;
 // A job prepares when the claims ahead of it are down to two budgets and this. If all prepared at
@@ -51,11 +55,11 @@ Duration Flow::ExpectedWait(NodeId node) const {
 
 AddressBook Flow::addresses() const { return board_ ? board_->addresses() : AddressBook(); }
 
-std::optional<Board::Seat> Flow::Sit(Traffic traffic, Generation generation, std::uint64_t bytes) {
-  if (bytes < least_seated_bytes_) return std::nullopt;
+std::optional<Board::Seat> Flow::Sit(const Board::Seat& wanted) {
+  if (wanted.bytes < least_seated_bytes_) return std::nullopt;
   if (!board_) board_.emplace(loop_, board_name_, [this] { ScheduleSeated(); });
   RenewLater();
-  return board_->Sit(traffic, generation, bytes);
+  return board_->Sit(wanted);
 }
 
 void Flow::Schedule(Group& group) {
@@ -80,23 +84,34 @@ void Flow::Work(Group& group) {
   }
 
   spent_bytes_ = 0;
-  const std::uint64_t most = MostInFlight(group.path);
-  for (const auto& [place, job] : group.jobs) {
-    const std::uint64_t allowance = seated ? board_->AllowanceOf(*job->seat_) : most;
-    if (!job->prepared_ && NearItsTurn(*job)) {
-      job->prepared_ = true;
-      job->Prepare();
+  for (const bool overtaking : {true, false}) {
+    for (const auto& [place, job] : group.jobs) {
+      if ((seated && board_->Overtakes(*job->seat_)) == overtaking) Work(*job);
     }
-    while (job->awake_ && job->in_flight_bytes_ < allowance && group.in_flight_bytes < most &&
-           spent_bytes_ < kSpellBytes) {
-      job->Step();
-    }
-    const bool held = job->awake_ && job->in_flight_bytes_ >= allowance;
-    group.scarce |= held;
-    if (seated) Publish(*job, held);
   }
   group.due = false;
   if (spent_bytes_ >= kSpellBytes) Schedule(group);
+}
+
+void Flow::Work(Job& job) {
+  Group& group = job.group_;
+  const std::uint64_t most = MostInFlight(group.path);
+  if (!job.prepared_ && NearItsTurn(job)) {
+    job.prepared_ = true;
+    job.Prepare();
+  }
+  const std::uint64_t allowance = job.seat_ ? board_->AllowanceOf(*job.seat_) : most;
+  while (job.awake_ && job.in_flight_bytes_ < job.OwnShareOf(allowance) &&
+         group.in_flight_bytes < most && spent_bytes_ < kSpellBytes) {
+    job.Step();
+  }
+  group.scarce |= job.awake_ && job.in_flight_bytes_ >= job.OwnShareOf(allowance);
+  const bool held = job.awake_ && job.in_flight_bytes_ >= allowance;
+  if (job.errand_ && job.awake_ && job.in_flight_bytes_ == 0) {
+    // Only claims that show life can hold it.
+    job.errand_->NoteMoved(held ? loop_.Now() : group.answered_at);
+  }
+  if (job.seat_) Publish(job, held);
 }
 
 void Flow::Promote(Group& group) {
@@ -119,16 +134,23 @@ bool Flow::NearItsTurn(const Job& job) const {
 
 void Flow::Publish(Job& job, bool waiting) {
   const std::uint64_t in_flight = job.in_flight_bytes_;
-  Board::Claim claim{
-      .bytes = std::max(in_flight, std::min(in_flight + job.left_bytes_, kMostReservedBytes)),
-      // A job that is stuck, on a silent node or on slow flash, lets the others pass.
-      .alive_at = in_flight == 0 && job.awake_ ? loop_.Now() : job.moved_at_};
+  const std::uint64_t reserved = std::min(in_flight + job.left_bytes_, kMostReservedBytes);
+  Board::Claim claim{.bytes = std::max(in_flight, job.OwnShareOf(reserved)),
+                     .alive_at = LastLifeOf(job)};
   if (waiting) claim.ring_at = in_flight == 0 ? 1 : in_flight + kRingBytes;
   if (board_->Update(*job.seat_, claim)) return;
   // With no seat to be had, it goes by the allowance of whoever has its old one.
-  if (const auto seat = board_->Sit(job.seat_->traffic, job.seat_->generation, job.seat_->bytes)) {
-    job.seat_ = seat;
-  }
+  if (const auto seat = board_->Sit(*job.seat_)) job.seat_ = seat;
+}
+
+// A job that is stuck, on a silent node or on slow flash, lets the others pass. One on a slow link
+// must not, or they would make it slower still.
+Instant Flow::LastLifeOf(const Job& job) const {
+  const Instant now = loop_.Now();
+  if (job.in_flight_bytes_ == 0) return job.awake_ ? now : job.moved_at_;
+  const Duration patience = kWaitsUntilStuck * board_->UsualWait(job.seat_.value().traffic);
+  return std::min(now, std::max(job.moved_at_, bytes_moved_at_) + std::max(patience, kClaimLapse) -
+                           kClaimLapse);
 }
 
 void Flow::RenewLater() {
@@ -156,9 +178,11 @@ Job::InFlight::~InFlight() {
   job_->flow_.Schedule(job_->group_);
 }
 
-Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes)
+Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes,
+         std::shared_ptr<Errand> errand)
     : flow_(flow),
-      seat_(flow.Sit(traffic, generation, bytes)),
+      errand_(std::move(errand)),
+      seat_(flow.Sit({traffic, generation, bytes, errand_ ? errand_->stream() : 0})),
       group_(seat_ ? flow.seated_[static_cast<std::size_t>(traffic)] : flow.unseated_),
       place_(generation, flow.next_serial_++),
       total_bytes_(bytes),
@@ -175,6 +199,11 @@ void Job::Retire() {
   if (!seat_) return;
   flow_.board_->Leave(*seat_);
   flow_.Schedule(group_);
+}
+
+std::uint64_t Job::OwnShareOf(std::uint64_t bytes) const {
+  if (!shares_ || !seat_) return bytes;
+  return std::min(bytes, std::max(flow_.board_->EvenShare(seat_->traffic), kLeastEvenShareBytes));
 }
 
 void Job::Wake() {
@@ -200,17 +229,22 @@ void Job::NoteAsked(NodeId node) {
   if (seat_) flow_.board_->NoteAsked(node);
 }
 
-void Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
-  if (!seat_ || !answer) return;
+std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
+  if (Succeeded(answer)) {
+    group_.answered_at = flow_.loop_.Now();
+    if (errand_) errand_->NoteMoved(group_.answered_at);
+  }
+  if (!seat_ || !answer) return std::nullopt;
   std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
-  if (!delay) return;
+  if (!delay) return delay;
   group_.path = delay->path;
   if (seat_->traffic == Traffic::kRepairs) delay->queued *= kRepairDeference;
   const Duration rest =
       flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes), *delay, group_.scarce);
-  if (rest == 0s) return;
+  if (rest == 0s) return delay;
   flow_.loop_.After(
       rest, flow_.lifetime_.Guard([&flow = flow_, &group = group_] { flow.Schedule(group); }));
+  return delay;
 }
 
 }  // namespace sluice::transfer

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "io/loop.h"
+#include "transfer/errand.h"
 #include "transfer/flow/board.h"
 #include "transfer/link.h"
 #include "transfer/transfer.h"
@@ -33,6 +34,8 @@ class Flow {
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
   // The host's. Until then it is one that keeps nothing.
   [[nodiscard]] AddressBook addresses() const;
+  // Some request or answer has come further on its way, though it is not whole yet.
+  void NoteBytesUnderWay() { bytes_moved_at_ = loop_.Now(); }
 
  private:
   friend Job;
@@ -45,17 +48,19 @@ class Flow {
     Duration path{};      // Of the last answer.
     bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
     bool due = false;
+    Instant answered_at = Instant::min();
   };
 
-  [[nodiscard]] std::optional<Board::Seat> Sit(Traffic traffic, Generation generation,
-                                               std::uint64_t bytes);
+  [[nodiscard]] std::optional<Board::Seat> Sit(const Board::Seat& wanted);
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
+  void Work(Job& job);
   // Counts the jobs that have waited long as being of the oldest step.
   void Promote(Group& group);
   [[nodiscard]] bool NearItsTurn(const Job& job) const;
   void Publish(Job& job, bool waiting);
+  [[nodiscard]] Instant LastLifeOf(const Job& job) const;
   void RenewLater();
 
   io::Loop& loop_;
@@ -66,6 +71,7 @@ class Flow {
   std::uint64_t least_seated_bytes_ = 0;
   std::uint64_t next_serial_ = 0;
   std::uint64_t spent_bytes_ = 0;
+  Instant bytes_moved_at_ = Instant::min();
   bool renewing_ = false;
   io::Lifetime lifetime_;
 };
@@ -98,11 +104,17 @@ class Job : public Transfer {
 
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
-  void NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);
+  // Gives the request's delay, if the job has a seat and that is known.
+  std::optional<Delay> NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);
 
  protected:
   // It expects to move about `bytes`.
-  Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes);
+  Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes,
+      std::shared_ptr<Errand> errand = nullptr);
+
+  // For a job whose thread cannot fill the link. It then takes only an even share of the budget, so
+  // that many of the host's ranks work at once.
+  void ShareWithAll(bool shares) { shares_ = shares; }
 
   void Wake();
   void Sleep() { awake_ = false; }
@@ -135,8 +147,11 @@ class Job : public Transfer {
   virtual void Prepare() {}
 
   void Retire();
+  // Of `bytes` that the queue would let it have.
+  [[nodiscard]] std::uint64_t OwnShareOf(std::uint64_t bytes) const;
 
   Flow& flow_;
+  std::shared_ptr<Errand> errand_;
   std::optional<Board::Seat> seat_;
   Flow::Group& group_;
   std::pair<Generation, std::uint64_t> place_;  // in the group
@@ -147,6 +162,7 @@ class Job : public Transfer {
   Instant moved_at_;
   bool awake_ = false;
   bool prepared_ = false;
+  bool shares_ = false;
   io::Lifetime lifetime_;
 };
 

@@ -19,10 +19,12 @@ class Host {
   explicit Host(const sim::Link& link = {.bytes_per_s = kLinkBytesPerS})
       : rig({.nodes = 9, .policy = {}, .arena_bytes = 48 * kMiB, .link = link}) {}
 
-  Rank& Put(const Bytes& bytes, Generation generation = kGeneration) {
+  Rank& Put(const Bytes& bytes, Generation generation = kGeneration,
+            std::string_view stream = "s") {
     Rank& rank = ranks.emplace_back(rig.NewClient());
     PutJob job = PutOf(bytes);
     job.generation = generation;
+    job.errand = std::make_shared<Errand>(stream);
     rank.transfer = rank.client.path->Put(job, Noting<StoredPut>(rank));
     return rank;
   }
@@ -144,6 +146,51 @@ TEST(Flow, SmallPutsDoNotQueueBehindLargeOnes) {
   for (const std::size_t size : {4 * kKiB, 512 * kKiB}) {
     const Bytes small = host.rig.RandomBytes(size);
     EXPECT_LT(host.Await(host.Put(small)), 100ms) << size;
+  }
+}
+
+TEST(Flow, ASmallStreamDoesNotWaitForItsHostsBulkStep) {
+  for (const int small_ranks : {1, 16}) {
+    Host host;
+    const Bytes bulk = host.rig.RandomBytes(2 * kMiB);
+    const Bytes small = host.rig.RandomBytes(512 * kKiB);
+    for (int rank = 0; rank < 128; ++rank) host.Put(bulk, Generation{1}, "bulk");
+    for (std::uint64_t step = 2; step < 6; ++step) {
+      host.rig.world().RunFor(100ms);
+      for (int rank = 0; rank < small_ranks; ++rank) host.Put(small, Generation{step}, "coupling");
+      EXPECT_LT(host.Await(host.ranks.back()), 50ms + 2 * TimeFor(small.size() * small_ranks));
+    }
+    EXPECT_LT(host.AwaitAll(), TimeFor(128 * bulk.size() + 4 * small.size() * small_ranks) * 1.05);
+  }
+}
+
+TEST(Flow, ASmallStreamThatNeverRestsLeavesTheBulkStepHalfOfTheLink) {
+  Host host;
+  const Bytes bulk = host.rig.RandomBytes(2 * kMiB);
+  const Bytes small = host.rig.RandomBytes(512 * kKiB);
+  for (int rank = 0; rank < 48; ++rank) host.Put(bulk, Generation{1}, "bulk");
+  for (int rank = 0; rank < 8; ++rank) host.Put(small, Generation{2}, "coupling");
+  for (std::size_t rank = 48; !host.ranks[47].took; ++rank) {
+    host.Await(host.ranks[rank]);
+    host.Put(small, Generation{rank}, "coupling");
+  }
+  EXPECT_LT(host.Await(host.ranks[47]), TimeFor(48 * bulk.size()) * 2);
+}
+
+TEST(Flow, StreamsOfOneSizeShareOneQueue) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int member = 0; member < 32; ++member) host.Put(bytes, kGeneration, std::to_string(member));
+  EXPECT_LT(host.Await(host.ranks[0]), TimeFor(3 * bytes.size()));
+}
+
+TEST(Flow, RanksKeepTheirTurnsOnALinkWhereOneRequestOutlastsAClaim) {
+  for (const std::uint64_t bytes_per_s : {4 * kMiB, 12 * kMiB}) {
+    Host host({.bytes_per_s = bytes_per_s});
+    const Bytes bytes = host.rig.RandomBytes(kMiB);
+    for (int rank = 0; rank < 64; ++rank) host.Put(bytes);
+    EXPECT_LT(host.Await(host.ranks[7]), TimeFor(16 * bytes.size(), bytes_per_s));
+    EXPECT_LT(host.AwaitAll(), TimeFor(64 * bytes.size(), bytes_per_s) * 1.2) << bytes_per_s;
   }
 }
 
