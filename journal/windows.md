@@ -99,3 +99,16 @@ The C calls, the Fortran arguments and the ADIOS2 setting `OpenSteps` compile, b
 - A deal walks all streams, and all steps of a stream that has a quota. It is made only while memory is short, or for a stream with a quota. Its cost was not measured.
 - The ensemble of 155 streams has run only on the ledger alone, with one rank each, and no stall was measured.
 - The code grew, from 1,630 lines to 2,400 with the quotas. The guesses now sit in one file, but dealing takes more lines than the claims did.
+
+## What a second reader found
+
+Eight random series of 100 s, with five streams, changing quotas, rewinds, kills and reboots, lost nothing. These were mended:
+
+| Case | What happened | Now |
+|---|---|---|
+| A put waited only for its quota | Other streams went to flash, with 95% of memory free | Only streams under that quota are spilled for it |
+| The producer of a declared window died | A backlog took the window, and the restarted job waited | A declared window outlasts its producer |
+| A quota was lowered below a waiting step | It waited for ever | `too_large` |
+| A reader kept more steps open than were declared | The put waited to its timeout | It is told what to declare |
+
+A step whose undeclared small puts outgrow its reservation can pass its quota, by 39 MiB under a cap of 30 in one case. Refusing its last puts would break the promise that an admitted step can be finished, so that stays.

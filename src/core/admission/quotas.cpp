@@ -42,6 +42,13 @@ bool Matches(std::string_view pattern, std::string_view stream) {
 
 Status Apply(State& state, const SetQuota& set) {
   if (Status named = CheckName("stream", set.streams); !named) return named;
+  if (StemOf(set.streams).find('*') != std::string_view::npos) {
+    return Fail(Code::kInvalidArgument, "a star can only end a quota's name, unlike that of {}",
+                Quoted(set.streams));
+  }
+  if (set.quota.memory_bytes == 0) {
+    return Fail(Code::kInvalidArgument, "a cap of 0 on memory would let no step in");
+  }
   if (std::max(set.quota.memory_bytes, set.quota.flash_bytes) > kMaxQuotaBytes) {
     return Fail(Code::kTooLarge, "a quota cannot pass 2^60 bytes");
   }

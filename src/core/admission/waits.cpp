@@ -156,7 +156,8 @@ Wait Waits::ForMemory(const Buffer& buffer) {
   why =
       WithHolders(fmt::format("{} and {} is free{}{}", why, FormatSize(free),
                               need <= free ? ", but kept for steps that come first" : "", behind));
-  if (due && !suspended && stream.room.granted_bytes == 0 && stream.freed_steps == 0) {
+  if (due && !suspended && stream.room.granted_bytes == 0 && stream.freed_steps == 0 &&
+      state_.buffers.size() > stream.live.size()) {
     why +=
         "; no room was kept for this new stream: declare its first step before a backlog "
         "grows, or cap the backlog with `sluice quota`";
@@ -166,15 +167,25 @@ Wait Waits::ForMemory(const Buffer& buffer) {
 
 std::optional<Error> Waits::WhatToDeclare(const Buffer& buffer) {
   const Stream& stream = state_.streams.at(buffer.stream);
-  if (stream.room.open_steps > 0 || stream.room.in_line.value != buffer.generation) return {};
+  if (stream.room.in_line.value != buffer.generation) return {};
+  if (!buffer.reservation && MemoryCapOf(state_, buffer.stream)) {
+    const Status fits = CheckWindowFits(state_, buffer.stream, buffer.step, buffer.declaration());
+    if (!fits) return fits.error();
+  }
   const std::uint32_t open = OpenBefore(state_, stream, buffer.step);
-  if (open < 2 || IsSuspended(buffer) || !HasMetadataRoomToFill(state_, buffer)) return {};
+  if (open < std::max(stream.room.open_steps, 2U) || IsSuspended(buffer) ||
+      !HasMetadataRoomToFill(state_, buffer))
+    return {};
   const std::int64_t need = RoomToAdmit(state_, buffer);
   const auto may_spill = [&](const Node& node) {
     return TakesPuts(node.state()) && node.info.flash_bytes > 0 &&
            HasFlashFor(node, need / Members(state_));
   };
-  if (grants().OwedTo(buffer.stream) < need || std::ranges::any_of(state_.nodes, may_spill)) {
+  const bool would_fit = stream.room.open_steps > 0
+                             ? (open + 1) * need <= TotalRoom(state_) &&
+                                   grants().QuotaThatHolds(buffer, need) == nullptr
+                             : need <= grants().OwedTo(buffer.stream);
+  if (!would_fit || std::ranges::any_of(state_.nodes, may_spill)) {
     return {};
   }
   return Error{Code::kBackpressure,

@@ -28,7 +28,8 @@ class Waits {
   // Why its puts wait for room, or may find the nodes full.
   [[nodiscard]] Wait Of(const Buffer& buffer);
   // What to declare, if its stream has outgrown its estimated window, and only another stream's
-  // readers could end the wait. They may be the very ones that wait for this step.
+  // readers could end the wait. They may be the very ones that wait for this step. Or that a
+  // quota has been lowered below it.
   [[nodiscard]] std::optional<Error> WhatToDeclare(const Buffer& buffer);
 
  private:

@@ -42,7 +42,9 @@ bool MayGoOn(const Stream& stream) { return !stream.closed() && !stream.claim_la
 bool HasEnded(const State& state, const Stream& stream) {
   if (!MayGoOn(stream)) return true;
   if (stream.live.empty() || stream.HasLiveWriter()) return false;
-  if (stream.phase() == Phase::kProducerLost) return !FollowsOpenSteps(state, stream, stream.End());
+  if (stream.phase() == Phase::kProducerLost) {
+    return stream.room.open_steps == 0 && !FollowsOpenSteps(state, stream, stream.End());
+  }
   // An import declares each step before it completes the one before, so it has no more to bring.
   const Buffer& last = state.buffers.at(stream.live.rbegin()->second);
   return stream.unfinished.empty() && last.origin && last.declared_at == stream.newest.declared_at;

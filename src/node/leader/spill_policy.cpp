@@ -6,7 +6,9 @@
 #include <ranges>
 
 #include "core/admission/admission.h"
+#include "core/admission/grants.h"
 #include "core/admission/line.h"
+#include "core/admission/promise.h"
 #include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/streams/order.h"
@@ -27,10 +29,18 @@ constexpr std::int64_t kWorthwhileBytes = kMiB;
 struct Pressure {
   std::int64_t flash_free = 0;
   bool has_flash = false;
-  bool someone_waits = false;  // For room, not for a queue limit.
+  bool someone_waits = false;  // For room, not for a queue limit or a quota.
   bool relief_coming = false;  // Some buffer in memory is on its way to flash.
   bool rest_coming = false;    // Or what is left of one, on the nodes that were slower.
   std::uint64_t spilled_bytes = 0;
+  std::set<std::string_view> full_quotas{};  // Under which some step waits.
+
+  // Whether a step would get room if this stream's backlog left memory.
+  [[nodiscard]] bool WaitsFor(std::string_view stream) const {
+    return someone_waits || std::ranges::any_of(full_quotas, [&](std::string_view pattern) {
+             return core::Matches(pattern, stream);
+           });
+  }
 };
 
 Pressure PressureOf(const core::State& state) {
@@ -41,8 +51,15 @@ Pressure PressureOf(const core::State& state) {
       pressure.has_flash |= node.info.flash_bytes > 0;
     }
   }
+  std::optional<core::Grants> grants;
+  if (!state.quotas.empty()) grants.emplace(state);
   for (const auto& [generation, buffer] : state.buffers) {
-    if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) pressure.someone_waits = true;
+    if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) {
+      const std::string* quota =
+          grants ? grants->QuotaThatHolds(buffer, core::RoomToAdmit(state, buffer)) : nullptr;
+      if (quota != nullptr) pressure.full_quotas.insert(*quota);
+      pressure.someone_waits |= quota == nullptr;
+    }
     if (!buffer.flash.sent() || buffer.shares.empty()) continue;
     pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
     const auto shares = std::views::values(buffer.shares);
@@ -208,7 +225,8 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
 bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t total_room,
                                  Duration now) {
   Pressure pressure = PressureOf(state_);
-  if (!pressure.someone_waits && core::FreeRoom(state_).safe > total_room / 2) return false;
+  const bool plenty = !pressure.someone_waits && core::FreeRoom(state_).safe > total_room / 2;
+  if (plenty && pressure.full_quotas.empty()) return false;
   if (std::exchange(spilled_bytes_, pressure.spilled_bytes) != pressure.spilled_bytes) {
     spilled_at_ = now;
   }
@@ -217,7 +235,8 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
   std::int64_t found_bytes = 0;
   core::FlashQuotas quotas(state_);
   for (auto& [stream, watch, candidates] : lagging) {
-    if (!pressure.someone_waits && CatchingUp(state_, *stream)) continue;
+    const bool awaited = pressure.WaitsFor(state_.buffers.at(stream->live.begin()->second).stream);
+    if (!awaited && (plenty || CatchingUp(state_, *stream))) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
     for (const auto& [step, generation] : std::views::reverse(stream->live)) {
       const core::Buffer& buffer = state_.buffers.at(generation);
@@ -226,7 +245,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
       if (!buffer.flash.sent()) {
         if (bytes > pressure.flash_free) {
-          if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&
+          if (pressure.has_flash && awaited && !pressure.relief_coming &&
               warnings_.Due(Instant(now), kWarningPeriod)) {
             spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
                          buffer.Name());
@@ -237,8 +256,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
         const bool queue_fits =
             limit > 0 && core::ReservationFor(state_, buffer) <= total_room / limit;
         const bool read_next = step == stream->live.begin()->first;
-        if (pressure.someone_waits ? read_next && pressure.relief_coming
-                                   : read_next || queue_fits) {
+        if (awaited ? read_next && pressure.relief_coming : read_next || queue_fits) {
           continue;
         }
         if (!quotas.TryTake(buffer)) continue;
@@ -251,7 +269,8 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
     std::ranges::stable_partition(candidates,
                                   [](const core::Buffer* one) { return one->flash.sent(); });
   }
-  return pressure.someone_waits || found_bytes >= WorthwhileBytes(state_, total_room);
+  return pressure.someone_waits || !pressure.full_quotas.empty() ||
+         found_bytes >= WorthwhileBytes(state_, total_room);
 }
 
 std::optional<FlashSpeed> SpillPolicy::Speed() const {

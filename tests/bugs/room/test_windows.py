@@ -6,12 +6,12 @@ from itertools import count
 
 import sluice
 from lab import KIB, MIB, Lab, declaration, error_of, expect, filled
-from sluice.errors import BackpressureError, TooLargeError
+from sluice.errors import BackpressureError, InvalidArgumentError, TooLargeError
 
 
-def fill_backlog(writer: sluice.Writer, size: int) -> int:
-    """Returns the number of steps that were put before one was held."""
-    for step in count():
+def fill_backlog(writer: sluice.Writer, size: int, first: int = 0) -> int:
+    """Returns the first step that was held."""
+    for step in count(first):
         put = partial(writer.put, step, filled(size), declaration(size), timeout=2)
         while error := error_of(put):
             if isinstance(error, BackpressureError):
@@ -126,3 +126,58 @@ def test_a_declared_window_outlasts_an_export(lab: Lab) -> None:
     other.sluice("import", "--from", folder).must()
     step = other.connect().reader("s", "consumers").next()
     assert (step.declaration.open_steps, step.declaration.puts_per_rank) == (3, 5)
+
+
+def test_a_declared_window_outlasts_its_producer(lab: Lab) -> None:
+    cluster, size = lab.up("--nodes", 6), 8 * MIB
+    client, declared = cluster.connect(), declaration(size, open_steps=8, fill_timeout=2)
+    first_job = lab.rank("""
+        ice = client.writer("ice")
+        ice.put(0, filled(8 * MIB), declaration(8 * MIB, open_steps=8, fill_timeout=2))
+        input("put\\n")
+    """)
+    ocean = client.writer("ocean")
+    held = fill_backlog(ocean, size)
+    first_job.kill()
+    cluster.await_status(lambda now: any(stream["lost_producers"] for stream in now["streams"]))
+    fill_backlog(ocean, size, held)
+
+    ice = client.writer("ice")
+    for step in range(1, 8):
+        ice.put(step, filled(size), declared, timeout=20)
+
+
+def test_a_full_quota_sends_no_other_stream_to_flash(lab: Lab) -> None:
+    cluster, size = lab.up("--nodes", 5, "--memory", "256MiB", "--flash", "1GiB"), 4 * MIB
+    client = cluster.connect()
+    calm = client.writer("calm")
+    for step in range(4):
+        calm.put(step, filled(size), declaration(size))
+    client.set_quota("greedy", memory=20 * MIB, flash=20 * MIB)
+    fill_backlog(client.writer("greedy"), size)
+    status = cluster.await_status(lambda now: any(step["flash_bytes"] for step in now["buffers"]))
+    expect(
+        {step["stream"] for step in status["buffers"] if step["flash_bytes"]} == {"greedy"}, status
+    )
+
+
+def test_a_quota_that_could_mean_nothing_is_refused(lab: Lab) -> None:
+    client = lab.up("--nodes", 3).connect()
+    for streams, memory in (("*-ocean", MIB), ("ocean", 0)):
+        error = error_of(partial(client.set_quota, streams, memory=memory))
+        expect(isinstance(error, InvalidArgumentError), error)
+
+
+def test_too_few_declared_steps_are_told_so(lab: Lab) -> None:
+    error = keep_open(lab, 8, open_steps=2)
+    expect(isinstance(error, BackpressureError) and "Declare open_steps" in str(error), error)
+
+
+def test_a_waiting_step_is_refused_by_a_lowered_quota(lab: Lab) -> None:
+    client, size = lab.up("--nodes", 5).connect(), 4 * MIB
+    writer = client.writer("s")
+    client.set_quota("s", memory=20 * MIB)
+    held = fill_backlog(writer, size)
+    client.set_quota("s", memory=MIB)
+    error = error_of(partial(writer.put, held, filled(size), declaration(size), timeout=60))
+    expect(isinstance(error, TooLargeError), error)

@@ -133,6 +133,7 @@ Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint3
 // It finishes, or is told what to declare. Once that is declared, no acknowledged step is stuck.
 TEST(Promise, ElseItMustDeclareThem) {
   int told = 0;
+  int finished = 0;
   for (const Rank participants : {2, 4}) {
     for (std::uint64_t bytes = 60 * kMiB; bytes <= 132 * kMiB; bytes += 8 * kMiB) {
       SCOPED_TRACE(testing::Message() << participants << " ranks, " << bytes / kMiB << " MiB");
@@ -143,10 +144,13 @@ TEST(Promise, ElseItMustDeclareThem) {
       const auto puts = static_cast<std::uint32_t>(DivideUp(bytes / participants, kSmall));
       if (const Status declared = LateRankMakesSmallPuts(participants, bytes, puts); !declared) {
         EXPECT_THAT(declared.error().message, testing::HasSubstr("can never fit: its"));
+      } else {
+        ++finished;
       }
     }
   }
   EXPECT_GT(told, 0);
+  EXPECT_GT(finished, 0);
 }
 
 TEST(Promise, StepsThatFitCanBePutRankByRank) {
