@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace sluice {
+namespace {
+
+constexpr std::uint32_t kLengthSteps = 256;
+
+}  // namespace
 
 std::uint32_t DataFragmentsFor(const StripePolicy& policy, std::size_t domains) {
   if (domains <= policy.parity) return 0;
@@ -31,8 +36,38 @@ std::uint64_t Striping::OffsetOf(std::uint64_t fragment) const {
   return OffsetOf(fragment / width(), fragment % width());
 }
 
-std::uint32_t Striping::Length(std::uint64_t fragment) const {
-  return Length(fragment / width(), fragment % width());
+std::uint32_t Striping::Span(std::uint64_t fragment) const {
+  return Span(fragment / width(), fragment % width());
+}
+
+std::byte LengthCode(const Striping& striping, std::uint64_t packed_bytes) {
+  const std::uint64_t steps = DivideUp(packed_bytes, striping.fragment_bytes / kLengthSteps);
+  return static_cast<std::byte>(steps < kLengthSteps ? steps : 0);
+}
+
+std::uint32_t LengthFor(const Striping& striping, std::byte code, std::uint32_t span) {
+  if (code == std::byte{0}) return span;
+  const std::uint32_t length =
+      std::to_integer<std::uint32_t>(code) * (striping.fragment_bytes / kLengthSteps);
+  return std::min(span, std::max<std::uint32_t>(length, kBlockBytes));
+}
+
+std::uint32_t LengthOf(const Striping& striping, ByteView lengths, std::uint64_t stripe,
+                       std::uint64_t column) {
+  const std::uint32_t span = striping.Span(stripe, column);
+  if (lengths.empty() || span == 0) return span;
+  if (column < striping.data) {
+    return LengthFor(striping, lengths[stripe * striping.data + column], span);
+  }
+  std::uint32_t longest = 0;
+  for (std::uint32_t data = 0; data < striping.data; ++data) {
+    longest = std::max(longest, LengthOf(striping, lengths, stripe, data));
+  }
+  return longest;
+}
+
+bool Placement::Valid() const {
+  return striping.Valid() && nodes.size() == striping.fragments() && LengthsSuit(striping, lengths);
 }
 
 std::string FormatAddress(const Address& address) {

@@ -1,6 +1,6 @@
 // How a put's bytes are cut into fragments, and where those are kept.
 //
-// A put is one byte string: its pieces, each packed in C order. Stripe s has fragments
+// A put is one byte string: its pieces, each laid out in C order. Stripe s has fragments
 // s * width() to (s + 1) * width() - 1, data first, then parity.
 #pragma once
 
@@ -53,19 +53,38 @@ struct Striping {
   [[nodiscard]] std::uint64_t fragments() const { return stripes() * width(); }
   // Where a data fragment starts in the put. For parity, where its stripe does.
   [[nodiscard]] std::uint64_t OffsetOf(std::uint64_t fragment) const;
-  // The last stripe's data may end early: the rest counts as zeros, and a fragment of length 0 is
-  // stored nowhere. Parity is as long as its stripe's first fragment.
-  [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const;
+  // How many of the put's bytes it stands for. The last stripe's data may end early: the rest
+  // counts as zeros, and a fragment that spans none is stored nowhere. Parity spans as many as its
+  // stripe's first fragment.
+  [[nodiscard]] std::uint32_t Span(std::uint64_t fragment) const;
+  // Those that span any bytes.
+  [[nodiscard]] std::uint64_t data_fragments() const { return DivideUp(bytes, fragment_bytes); }
 
   // The same by stripe and column, which takes no division.
   [[nodiscard]] std::uint64_t OffsetOf(std::uint64_t stripe, std::uint64_t column) const {
     return (stripe * data + (column < data ? column : 0)) * fragment_bytes;
   }
-  [[nodiscard]] std::uint32_t Length(std::uint64_t stripe, std::uint64_t column) const {
+  [[nodiscard]] std::uint32_t Span(std::uint64_t stripe, std::uint64_t column) const {
     const std::uint64_t left = bytes - std::min(bytes, OffsetOf(stripe, column));
     return static_cast<std::uint32_t>(std::min<std::uint64_t>(left, fragment_bytes));
   }
 };
+
+// A data fragment is packed if it is shorter than its span. A put's `lengths` have a byte for each
+// data fragment: 0 if it is raw, or else its length in 256ths of a full span. A put with no packed
+// fragment has no `lengths`. None is packed to less than a block, since a store's index has room
+// for one fragment a block.
+
+// The byte for a fragment that packs to so many bytes, before it is padded.
+[[nodiscard]] std::byte LengthCode(const Striping& striping, std::uint64_t packed_bytes);
+// What that byte means for a fragment of this span. Every byte means something.
+[[nodiscard]] std::uint32_t LengthFor(const Striping& striping, std::byte code, std::uint32_t span);
+// What a node stores of a fragment. Parity is as long as the longest of its stripe.
+[[nodiscard]] std::uint32_t LengthOf(const Striping& striping, ByteView lengths,
+                                     std::uint64_t stripe, std::uint64_t column);
+[[nodiscard]] inline bool LengthsSuit(const Striping& striping, ByteView lengths) {
+  return lengths.empty() || lengths.size() == striping.data_fragments();
+}
 
 struct FragmentId {
   Generation generation{};
@@ -86,6 +105,13 @@ struct Placement {
   PutId put{};
   Striping striping;
   std::vector<NodeId> nodes;  // By fragment; kNoNode for those of length 0.
+  Bytes lengths{};
+
+  // For one from a peer.
+  [[nodiscard]] bool Valid() const;
+  [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const {
+    return LengthOf(striping, lengths, fragment / striping.width(), fragment % striping.width());
+  }
 };
 
 // A node's word that it stored fragments of a put.

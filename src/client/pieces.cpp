@@ -99,8 +99,7 @@ bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core
   // In this order, each bound keeps the next one's arithmetic from overflowing.
   return shared_array < patch.first_array + patch.arrays &&
          stored.element_bytes == patch.element_bytes &&
-         geometry::Inside(stored.box, declaration.arrays[shared_array].shape) &&
-         put.striping.Valid() && put.nodes.size() == put.striping.fragments() &&
+         geometry::Inside(stored.box, declaration.arrays[shared_array].shape) && put.Valid() &&
          stored.arrays <= kMaxArrays && stored.offset <= put.striping.bytes &&
          stored.array_bytes() <= put.striping.bytes && stored.end() <= put.striping.bytes;
 }

@@ -29,7 +29,7 @@ PackedPlacement Pack(const Placement& placement) {
     packed.SetPlace(bytes.data(), fragment,
                     std::ranges::find(choices, nodes[fragment]) - choices.begin());
   }
-  return {placement.put, placement.striping, std::move(bytes)};
+  return {placement.put, placement.striping, std::move(bytes), placement.lengths};
 }
 
 bool PackedNodes::Sound(ByteView nodes, std::uint64_t fragments) {

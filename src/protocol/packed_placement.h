@@ -15,6 +15,7 @@ struct PackedPlacement {
   PutId put{};
   Striping striping;
   Bytes nodes;
+  Bytes lengths{};  // As in a Placement.
 };
 
 [[nodiscard]] PackedPlacement Pack(const Placement& placement);

@@ -259,7 +259,7 @@ class RecoverTransfer final : public Job {
     if (Status status = CheckPlacement(placement_); !status) {
       return Report(std::move(done_), Fail(status.error()));
     }
-    const std::uint32_t length = placement_.striping.Length(fragment_);
+    const std::uint32_t length = placement_.Length(fragment_);
     if (length == 0) {
       return Report(std::move(done_),
                     Fail(Code::kInvalidArgument, "the put has no fragment {}", fragment_));

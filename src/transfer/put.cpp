@@ -133,7 +133,7 @@ class PutTransfer final : public Job {
     }
 
     const wire::StoreFragment request{{job_.generation, current.placement.put, index},
-                                      striping.Length(index)};
+                                      striping.Span(index)};
     Store& store = current.stores.try_emplace(index, *this, request).first->second;
     store.route = current.route;
     store.in_flight = Take(request.length);
@@ -221,7 +221,7 @@ class PutTransfer final : public Job {
                     Fail(Code::kConflict, "the put's bytes changed while they were being sent"));
     }
     const NodeId node = try_->placement.nodes[store.index];
-    NoteAnswer(node, try_->placement.striping.Length(store.index), answer);
+    NoteAnswer(node, try_->placement.Length(store.index), answer);
     if (!Succeeded(answer)) {
       const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
       if (full) context_.placer.NoteFull(node);

@@ -134,7 +134,7 @@ FragmentRead ReadPlan::Next() {
                         preceding / striping.data * striping.width() + preceding % striping.data),
                     .start = static_cast<std::int64_t>(preceding * striping.fragment_bytes),
                     .get_bytes = bytes_};
-  const std::uint64_t length = striping.Length(read.fragment);
+  const std::uint64_t length = striping.Span(read.fragment);
   std::uint64_t lowest = length;
   std::uint64_t highest = 0;
   while (!cursors_.empty() && cursors_.top().place == place) {

@@ -16,9 +16,7 @@ constexpr int kMostDoublings = 9;
 }  // namespace
 
 Status CheckPlacement(const Placement& placement) {
-  if (placement.striping.Valid() && placement.nodes.size() == placement.striping.fragments()) {
-    return {};
-  }
+  if (placement.Valid()) return {};
   return Fail(Code::kSystem, "the placement of a put of {} bytes is malformed",
               placement.striping.bytes);
 }
@@ -45,7 +43,7 @@ Rebuild::Rebuild(Context& context, Job& job, Generation generation, const Placem
   const std::uint32_t end = RoundUp(offset + out.size(), kBlockBytes);
   for (std::uint32_t column = 0; column < placement.striping.width(); ++column) {
     const std::uint32_t index = stripe_start_.index + column;
-    const std::uint32_t length = std::clamp(placement.striping.Length(index), offset, end) - offset;
+    const std::uint32_t length = std::clamp(placement.Length(index), offset, end) - offset;
     columns_.push_back({placement.nodes[index], length});
   }
 }

@@ -31,7 +31,7 @@ struct ReadBlocks {
 };
 
 // For thin selections. The node checks the blocks that it touches; the reply's body is the
-// selected bytes, packed (at most kMaxFragmentBytes), then fresh checksums of them.
+// selected bytes, end to end (at most kMaxFragmentBytes), then fresh checksums of them.
 struct ReadSelection {
   struct Part {
     geometry::Strided pattern;  // Offsets count from the fragment's start.
@@ -48,6 +48,8 @@ struct ReadSelection {
   std::vector<Part> parts;
   // With any, only memory is read, and a failure says nothing of any one fragment.
   std::vector<Further> further{};
+  // All the fragments are packed. Offsets are into their unpacked bytes, which the node checks.
+  bool packed = false;
 };
 
 // A reader found a bad checksum. The node checks its copy, and discards it for repair if it is bad.

@@ -47,6 +47,7 @@ struct Grant {
   bool lease_dropped = false;                // By dormancy, so the writer should ask for it back.
   // There is no room, and the put is not to wait for it any longer.
   std::optional<Error> refusal{};
+  bool backlogged = false;  // The stream's steps pile up, so packing pays on any link.
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -39,8 +39,8 @@ std::vector<NodeId> Place(const core::State& state, const Striping& striping) {
   for (std::uint64_t fragment = 0; fragment < striping.fragments(); ++fragment) {
     if (fragment % striping.width() == 0) std::ranges::sort(by_load);
     auto& [load, node] = by_load.at(fragment % striping.width());
-    load += striping.Length(fragment);
-    nodes.push_back(striping.Length(fragment) > 0 ? node : kNoNode);
+    load += striping.Span(fragment);
+    nodes.push_back(striping.Span(fragment) > 0 ? node : kNoNode);
   }
   return nodes;
 }

@@ -297,7 +297,7 @@ void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementVie
   bool sound = striping.parity == plan_.policy.parity;
   for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
-    sound = (node == kNoNode) == (striping.Length(fragment) == 0);
+    sound = (node == kNoNode) == (striping.Span(fragment) == 0);
     if (node == kNoNode || rescued_.contains(buffer.generation)) continue;
     for (std::size_t other = fragment - fragment % striping.width(); other < fragment; ++other) {
       const NodeId neighbour = placement.nodes[other];
@@ -487,7 +487,7 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
                            const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const bool misplaced = core::Misplaced(state, placement, fragment);
-    const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+    const std::uint64_t bytes = StoredBytes(placement.Length(fragment));
     for (const Machine& machine : cluster_.machines()) {
       if (!machine.node || machine.id >= state.nodes.size()) continue;
       const bool could_take = misplaced ? core::CanAdopt(state, placement, fragment, machine.id)

@@ -92,8 +92,8 @@ std::uint64_t EntriesCost(const State& state, const Striping& put) {
   return state.flash_spread > 0 ? DivideUp(kOnFlash * put.fragments(), state.flash_spread) : 0;
 }
 
-std::uint64_t PutCost(const Striping& striping, std::uint64_t nodes_bytes) {
-  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes));
+std::uint64_t PutCost(const Striping& striping, std::uint64_t nodes_bytes, std::uint64_t lengths) {
+  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes, lengths));
 }
 
 std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
@@ -105,13 +105,16 @@ std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& add
          addition.indexed_boxes * box + addition.uses_of_lists * kUseOfList;
 }
 
-// If the puts are of equal size, and each chooses among a few more nodes than a stripe has.
+// If the puts are packed and of equal size, and each chooses among a few more nodes than a stripe
+// has.
 std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t puts) {
   const Striping striping =
       Striping::For(std::max<std::uint64_t>(bytes / puts, 1), state.policy.data, state.policy);
   const std::uint64_t nodes_bytes =
       striping.stripes() == 1 ? 2 * striping.width() : 32 + striping.fragments() / 2;
-  return PutCost(striping, 2 + nodes_bytes) + EntriesCost(state, striping);
+  const std::uint64_t lengths =
+      striping.fragment_bytes > kBlockBytes ? striping.data_fragments() : 0;
+  return PutCost(striping, 2 + nodes_bytes, lengths) + EntriesCost(state, striping);
 }
 
 }  // namespace
@@ -148,7 +151,8 @@ std::uint64_t MetadataOf(const BoxList& list) {
 }
 
 std::uint64_t MetadataOf(const State& state, const Buffer& buffer, const PackedPlacement& put) {
-  return PutCost(put.striping, put.nodes.size()) + IndexMetadata(state, buffer, put.striping);
+  return PutCost(put.striping, put.nodes.size(), put.lengths.size()) +
+         IndexMetadata(state, buffer, put.striping);
 }
 
 std::uint64_t IndexMetadata(const State& state, const Buffer& buffer, const Striping& put) {

@@ -78,15 +78,15 @@ bool IsKept(const Stream& stream, const Buffer& buffer) {
          stream.freed.End() <= buffer.step;
 }
 
-auto StoredByChoice(const Striping& striping, const PackedNodes& nodes) {
+auto StoredByChoice(const PlacementView& placement) {
+  const Striping& striping = placement.striping;
+  const PackedNodes& nodes = placement.nodes.packed;
   boost::container::small_vector<std::uint64_t, 16> stored(nodes.choices());
-  const std::size_t last_stripe = nodes.size() - striping.width();
-  for (std::size_t fragment = 0; fragment < last_stripe; ++fragment) {
-    stored[nodes.PlaceOf(fragment)] += StoredBytes(striping.fragment_bytes);
-  }
-  for (std::uint32_t column = 0; column < striping.width(); ++column) {
-    const std::uint64_t length = striping.Length(last_stripe / striping.width(), column);
-    if (length > 0) stored[nodes.PlaceOf(last_stripe + column)] += StoredBytes(length);
+  for (std::size_t stripe = 0, fragment = 0; fragment < nodes.size(); ++stripe) {
+    for (std::uint32_t column = 0; column < striping.width(); ++column, ++fragment) {
+      const std::uint64_t length = LengthOf(striping, placement.lengths, stripe, column);
+      if (length > 0) stored[nodes.PlaceOf(fragment)] += StoredBytes(length);
+    }
   }
   return stored;
 }
@@ -151,8 +151,9 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlaceme
   buffer.written_bytes += placement.striping.bytes;
 
   const std::size_t shares = buffer.shares.size();
-  const PackedNodes nodes = PlacementView::Of(placement).nodes.packed;
-  const auto stored = StoredByChoice(placement.striping, nodes);
+  const PlacementView view = PlacementView::Of(placement);
+  const PackedNodes& nodes = view.nodes.packed;
+  const auto stored = StoredByChoice(view);
   for (std::size_t place = 0; place < stored.size(); ++place) {
     if (stored[place] == 0) continue;
     state.GrowShare(buffer, nodes.Choice(place), stored[place]);

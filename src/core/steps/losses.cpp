@@ -17,7 +17,7 @@ bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>
   std::uint32_t lacking = 0;
   for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
     if (index % striping.width() == 0) lacking = 0;
-    if (striping.Length(index) > 0 && !present[placement.nodes[index]]) ++lacking;
+    if (striping.Span(index) > 0 && !present[placement.nodes[index]]) ++lacking;
     if (lacking > striping.parity) return true;
   }
   return false;

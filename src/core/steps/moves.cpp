@@ -83,7 +83,7 @@ void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
         if (std::ranges::none_of(stripe, in_it)) open.push_back(&need);
       }
       if (open.size() != 1) continue;
-      open.front()->bytes += StoredBytes(striping.Length(index * striping.width() + column));
+      open.front()->bytes += StoredBytes(placement.Length(index * striping.width() + column));
     }
   }
 }
@@ -160,7 +160,7 @@ NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementVie
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any. A node
   // may have less room than the ledger knows, so later rounds begin at each node in turn.
   const std::uint64_t guesses = round == 0 ? 32 : 1;
-  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+  const std::uint64_t bytes = StoredBytes(placement.Length(fragment));
   std::uint64_t place = 0;
   for (std::uint64_t tries = 0; tries < guesses + state.nodes.size(); ++tries) {
     const std::uint64_t guess = HashOf(placement.put, std::size_t{fragment}, tries);
@@ -228,7 +228,7 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const NodeId from = placement.nodes[adopt.fragment];
   buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
   buffer.moved_at = state.index;
-  MoveShare(state, buffer, from, adopt, StoredBytes(placement.striping.Length(adopt.fragment)));
+  MoveShare(state, buffer, from, adopt, StoredBytes(placement.Length(adopt.fragment)));
   if (takes_back) NoteRegained(buffer);
   ReviewLoss(state, buffer);
   if (buffer.flash.sent()) state.disk_due = state.rearranged_at = state.index;

@@ -13,12 +13,15 @@ constexpr std::size_t kIdBytes = 8;
 struct ShortStriping {
   std::uint64_t bytes = 0;
   std::uint32_t fragment_blocks = 0;
-  std::uint32_t columns = 0;  // Four times the data fragments, plus the parity.
+  // Four times the data fragments, plus the parity, plus kHasLengths if the put has those.
+  std::uint32_t columns = 0;
 };
+constexpr std::uint32_t kHasLengths = 128;
+static_assert(4 * kMaxDataFragments + kMaxParityFragments < kHasLengths);
 
-ShortStriping Shortened(const Striping& striping) {
+ShortStriping Shortened(const Striping& striping, bool has_lengths) {
   return {striping.bytes, static_cast<std::uint32_t>(striping.fragment_bytes / kBlockBytes),
-          4 * striping.data + striping.parity};
+          4 * striping.data + striping.parity + (has_lengths ? kHasLengths : 0)};
 }
 
 std::uint64_t IdAt(const Placements& placements, std::uint32_t index) {
@@ -26,12 +29,19 @@ std::uint64_t IdAt(const Placements& placements, std::uint32_t index) {
   return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(start));
 }
 
-// With where its nodes start.
-std::pair<Striping, std::size_t> StripingAt(const Bytes& packed, std::size_t start) {
+struct PlacementRecord {
+  Striping striping;
+  std::size_t nodes_at = 0;
+  std::size_t lengths = 0;  // How many follow the nodes.
+};
+
+PlacementRecord RecordAt(const Bytes& packed, std::size_t start) {
   codec::Reader reader(ByteView(packed).subspan(start + kIdBytes));
   const auto [bytes, blocks, columns] = reader.Next<ShortStriping>();
-  return {{bytes, static_cast<std::uint32_t>(blocks * kBlockBytes), columns / 4, columns % 4},
-          packed.size() - reader.rest().size()};
+  const Striping striping{bytes, static_cast<std::uint32_t>(blocks * kBlockBytes),
+                          columns % kHasLengths / 4, columns % 4};
+  return {striping, packed.size() - reader.rest().size(),
+          columns >= kHasLengths ? striping.data_fragments() : 0};
 }
 
 void Index(Placements& placements, std::size_t start) {
@@ -44,7 +54,8 @@ void Index(Placements& placements, std::size_t start) {
 
 PlacementView PlacementView::Of(const PackedPlacement& placement) {
   const Striping& striping = placement.striping;
-  return {placement.put, striping, {{placement.nodes.data(), striping.fragments()}}};
+  return {
+      placement.put, striping, {{placement.nodes.data(), striping.fragments()}}, placement.lengths};
 }
 
 Stripe PlacementView::StripeAt(std::uint64_t stripe) const {
@@ -64,7 +75,8 @@ bool PlacementView::MayUse(NodeId node) const {
 }
 
 Placement PlacementView::Copy() const {
-  Placement copy{put, striping, std::vector<NodeId>(nodes.size())};
+  Placement copy{
+      put, striping, std::vector<NodeId>(nodes.size()), {lengths.begin(), lengths.end()}};
   for (std::size_t fragment = 0; fragment < nodes.size(); ++fragment) {
     copy.nodes[fragment] = nodes[fragment];
   }
@@ -72,12 +84,13 @@ Placement PlacementView::Copy() const {
 }
 
 PlacementView Placements::operator[](std::size_t index) const {
-  const auto [striping, nodes] = StripingAt(packed, lookups->starts[index]);
+  const auto [striping, nodes_at, lengths] = RecordAt(packed, lookups->starts[index]);
+  const PackedNodes nodes(&packed[nodes_at], striping.fragments());
   const auto found = moves.find(index);
-  return {
-      PutId{IdAt(*this, index)},
-      striping,
-      {{&packed[nodes], striping.fragments()}, found != moves.end() ? &found->second : nullptr}};
+  return {PutId{IdAt(*this, index)},
+          striping,
+          {nodes, found != moves.end() ? &found->second : nullptr},
+          ByteView(packed).subspan(nodes_at + nodes.bytes(), lengths)};
 }
 
 std::optional<std::uint32_t> Placements::IndexOf(PutId put) const {
@@ -90,28 +103,31 @@ std::optional<PlacementView> Placements::Find(PutId put) const {
   return index ? std::optional((*this)[*index]) : std::nullopt;
 }
 
-std::size_t Placements::BytesOf(const Striping& striping, std::size_t nodes_bytes) {
-  const auto [bytes, blocks, columns] = Shortened(striping);
+std::size_t Placements::BytesOf(const Striping& striping, std::size_t nodes_bytes,
+                                std::size_t lengths) {
+  const auto [bytes, blocks, columns] = Shortened(striping, lengths > 0);
   return kIdBytes + codec::VarintBytes(bytes) + codec::VarintBytes(blocks) +
-         codec::VarintBytes(columns) + nodes_bytes;
+         codec::VarintBytes(columns) + nodes_bytes + lengths;
 }
 
 void Placements::Add(const PackedPlacement& placement) {
   const std::size_t start = packed.size();
-  MakeRoomFor(BytesOf(placement.striping, placement.nodes.size()) + 2 * codec::kMaxVarintBytes,
+  MakeRoomFor(BytesOf(placement.striping, placement.nodes.size(), placement.lengths.size()) +
+                  2 * codec::kMaxVarintBytes,
               packed);
   packed.resize(start + kIdBytes);
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&packed[start]),
                                   static_cast<std::uint64_t>(placement.put));
-  codec::Writer(packed).Write(Shortened(placement.striping));
+  codec::Writer(packed).Write(Shortened(placement.striping, !placement.lengths.empty()));
   packed.insert(packed.end(), placement.nodes.begin(), placement.nodes.end());
+  packed.insert(packed.end(), placement.lengths.begin(), placement.lengths.end());
   Index(*this, start);
 }
 
 void Placements::Move(PutId put, std::uint32_t fragment, NodeId to) {
   const std::uint32_t index = IndexOf(put).value();
   const PlacementView::Nodes nodes = (*this)[index].nodes;
-  std::byte* bytes = &packed[StripingAt(packed, lookups->starts[index]).second];
+  std::byte* bytes = &packed[RecordAt(packed, lookups->starts[index]).nodes_at];
   const bool moved_before = nodes.moves != nullptr && nodes.moves->contains(fragment);
   if (!moved_before && nodes.packed.TryMove(bytes, fragment, to)) return;
   moves[index][fragment] = to;
@@ -121,8 +137,8 @@ void Placements::Move(PutId put, std::uint32_t fragment, NodeId to) {
 void Placements::RebuildLookups() {
   for (std::size_t start = 0; start < packed.size();) {
     Index(*this, start);
-    const auto [striping, nodes] = StripingAt(packed, start);
-    start = nodes + PackedNodes(&packed[nodes], striping.fragments()).bytes();
+    const auto [striping, nodes_at, lengths] = RecordAt(packed, start);
+    start = nodes_at + PackedNodes(&packed[nodes_at], striping.fragments()).bytes() + lengths;
   }
 }
 

@@ -37,10 +37,14 @@ struct PlacementView {
   PutId put{};
   Striping striping;
   Nodes nodes;
+  ByteView lengths{};
 
-  // Its striping is valid, and its nodes are sound.
+  // Its striping is valid, and its nodes and lengths are sound.
   [[nodiscard]] static PlacementView Of(const PackedPlacement& placement);
 
+  [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const {
+    return LengthOf(striping, lengths, fragment / striping.width(), fragment % striping.width());
+  }
   [[nodiscard]] Stripe StripeAt(std::uint64_t stripe) const;
   // False only if the node has none of its fragments. It takes no walk over them.
   [[nodiscard]] bool MayUse(NodeId node) const;
@@ -53,7 +57,7 @@ struct Placements {
     PlaceTable by_id;
   };
 
-  // In the order of the buffer's puts: each one's id in 8 bytes, its striping, and its nodes.
+  // In the order of the buffer's puts: each one's id in 8 bytes, its striping, nodes and lengths.
   Bytes packed;
   std::map<std::uint32_t, Moves> moves;  // By put.
   std::uint64_t moved = 0;               // Fragments, in all of those.
@@ -77,7 +81,8 @@ struct Placements {
   [[nodiscard]] bool Has(PutId put) const { return IndexOf(put).has_value(); }
   [[nodiscard]] std::optional<PlacementView> Find(PutId put) const;
   // What Add appends to `packed`.
-  [[nodiscard]] static std::size_t BytesOf(const Striping& striping, std::size_t nodes_bytes);
+  [[nodiscard]] static std::size_t BytesOf(const Striping& striping, std::size_t nodes_bytes,
+                                           std::size_t lengths);
 
   // Its id is new here.
   void Add(const PackedPlacement& placement);

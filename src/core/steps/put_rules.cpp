@@ -113,7 +113,7 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
   for (std::uint64_t index = 0; index < stripes; ++index) {
     const Stripe stripe = placement.StripeAt(index);
     for (std::size_t column = 0; column < stripe.size(); ++column) {
-      const bool empty = index + 1 == stripes && striping.Length(index, column) == 0;
+      const bool empty = index + 1 == stripes && striping.Span(index, column) == 0;
       if ((stripe[column] == kNoNode) != empty) return stripe[column];
       if (!Misplaced(state, stripe, column)) continue;
       doubles_up = doubles_up || (MayHaveDoubledUp(striping) && PutsDoubleUp(state));
@@ -129,7 +129,7 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
   const Striping& striping = placement.striping;
   if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
       !PackedNodes::Sound(placement.nodes, striping.fragments()) ||
-      buffer.placements.Has(placement.put)) {
+      !LengthsSuit(striping, placement.lengths) || buffer.placements.Has(placement.put)) {
     return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
   }
   if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||

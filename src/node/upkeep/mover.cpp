@@ -31,7 +31,7 @@ bool Mover::MayBringToFlash(std::uint64_t bytes) const {
 void Mover::TakeOver(const core::Buffer& buffer, const FragmentId& id) {
   const core::PlacementView placement = buffer.placements.Find(id.put).value();
   if (core::MovesOnFlash(state_, buffer, placement.nodes[id.index])) {
-    AwaitFlash(id, StoredBytes(placement.striping.Length(id.index)));
+    AwaitFlash(id, StoredBytes(placement.Length(id.index)));
   } else {
     Propose(id, false);
   }

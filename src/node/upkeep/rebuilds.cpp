@@ -30,7 +30,7 @@ bool Rebuilds::InHand(const FragmentId& id) const {
 void Rebuilds::Start(const core::Buffer& buffer, const core::PlacementView& placement,
                      std::uint32_t index) {
   const FragmentId id{buffer.generation, placement.put, index};
-  const std::uint64_t bytes = StoredBytes(placement.striping.Length(index));
+  const std::uint64_t bytes = StoredBytes(placement.Length(index));
   if (!HasRoom(buffer, placement.nodes[index], bytes)) return;
   under_way_.insert(id);
   bytes_ += bytes;

@@ -93,7 +93,7 @@ void RepairPlanner::Add(const FragmentId& id, Plan& plan) const {
 }
 
 bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
-                    std::uint32_t fragment, std::uint64_t round) const {
+                           std::uint32_t fragment, std::uint64_t round) const {
   const NodeId holder = placement.nodes[fragment];
   const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
   // A dead node's goes to a node with flash for it too, but does not wait long for one.
@@ -105,7 +105,7 @@ bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
   if (!core::CanTake(state_, buffer, placement, fragment, self_.id())) return false;
-  return StoredBytes(placement.striping.Length(fragment)) <= room_.FreeBytes();
+  return StoredBytes(placement.Length(fragment)) <= room_.FreeBytes();
 }
 
 // Newest first, since readers may free the oldest before their turn. But what can be rebuilt from

@@ -18,7 +18,7 @@ void Repairer::Rebuild(const FragmentId& id, const Placement& placement,
     loop_.Post([this, map = core::MapOf(state_)] { path_->SetMap(map); });
   }
   loop_.Post([this, id, placement, done = std::move(done)] {
-    const std::uint32_t length = placement.striping.Length(id.index);
+    const std::uint32_t length = placement.Length(id.index);
     const auto recovered = [this, id, length](Result<ByteView> body) {
       End(id, Keep(id, length, std::move(body)));
     };

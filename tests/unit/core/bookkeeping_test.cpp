@@ -38,7 +38,7 @@ void ExpectSumsAgree(const core::State& state) {
     for (const auto& [node, share] : buffer.shares) resident[node] += share.resident();
     for (const core::PlacementView placement : buffer.placements) {
       for (std::size_t index = 0; index < placement.nodes.size(); ++index) {
-        placed[placement.nodes[index]] += StoredBytes(placement.striping.Length(index));
+        placed[placement.nodes[index]] += StoredBytes(placement.Length(index));
       }
     }
   }

@@ -17,7 +17,7 @@ bool Repairs(Rig& rig, const std::string& stream) {
     for (const std::uint32_t fragment :
          core::FindMisplaced(rig.state(), buffer.placements[index])) {
       const core::PlacementView put = buffer.placements[index];
-      if (StoredBytes(put.striping.Length(fragment)) > core::RoomToAdopt(rig.state())) return false;
+      if (StoredBytes(put.Length(fragment)) > core::RoomToAdopt(rig.state())) return false;
       const Receipt adopter =
           rig.ReceiptOf(core::AdopterOf(rig.state(), buffer, put, fragment, 0, false));
       rig.Apply(core::BufferCommand{

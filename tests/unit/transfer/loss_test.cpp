@@ -91,7 +91,7 @@ TEST_F(Loss, FragmentsThatAreAbsentOneAfterTheOtherAreNotLost) {
   rig.node(NodeOf(1)).process->Pause();
   rig.world().After(10ms, [&] {
     EXPECT_TRUE(rig.node(NodeOf(0)).store->Insert({kGeneration, placement.put, 0},
-                                                  placement.striping.Length(0), first));
+                                                  placement.Length(0), first));
     Drop(1);
     rig.node(NodeOf(1)).process->Resume();
   });
@@ -113,7 +113,7 @@ TEST_F(LossWithTwoParities, AnyTwoFragmentsAreRecoveredWithTheirChecksums) {
   std::vector<Bytes> bodies;
   for (std::uint32_t i = 0; i < placement.nodes.size(); ++i) {
     const Bytes& body = bodies.emplace_back(rig.Recover(placement, i).value());
-    const std::uint32_t length = placement.striping.Length(i);
+    const std::uint32_t length = placement.Length(i);
     ASSERT_TRUE(ChecksumsMatch(ByteView(body).first(length), ByteView(body).subspan(length)));
   }
   for (std::uint32_t a = 0; a < bodies.size(); ++a) {
@@ -124,7 +124,7 @@ TEST_F(LossWithTwoParities, AnyTwoFragmentsAreRecoveredWithTheirChecksums) {
       EXPECT_TRUE(Holds(rig.Recover(placement, b), bodies[b]));
       EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
       ASSERT_TRUE(rig.node(NodeOf(a)).store->Insert({kGeneration, placement.put, a},
-                                                    placement.striping.Length(a), bodies[a]));
+                                                    placement.Length(a), bodies[a]));
       rig.Start(NodeOf(b));
     }
   }

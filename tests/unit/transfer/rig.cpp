@@ -208,7 +208,7 @@ testing::AssertionResult WellPlaced(const Placement& placement, const ClusterMap
   for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     if (fragment % striping.width() == 0) domains.clear();
     const NodeId node = placement.nodes[fragment];
-    if ((node == kNoNode) != (striping.Length(fragment) == 0) ||
+    if ((node == kNoNode) != (striping.Span(fragment) == 0) ||
         (node != kNoNode && !domains.insert(map.nodes[node].domain).second)) {
       return testing::AssertionFailure() << "fragment " << fragment << " is on node " << node;
     }

@@ -1,0 +1,57 @@
+#include "transfer/put_bytes.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace sluice::transfer {
+
+Fragment::Fragment(ByteView contents, std::shared_ptr<const void> holder)
+    : bytes(contents),
+      scratch(std::move(holder)),
+      sums(ChecksumBytes(contents.size()), boost::container::default_init) {
+  WriteChecksums(bytes, {sums.data(), sums.size()});
+}
+
+Digest Fragment::DigestAt(std::uint64_t offset) const {
+  Digest digest;
+  for (std::size_t at = 0; at < sums.size(); at += sizeof(Checksum), offset += kBlockBytes) {
+    std::array<std::uint64_t, 2> placed_sum{offset};
+    std::memcpy(&placed_sum[1], &sums[at], sizeof(Checksum));
+    digest = Combine(digest, DigestOf(std::as_bytes(std::span(placed_sum))));
+  }
+  return digest;
+}
+
+PutBytes::PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool)
+    : parts_(parts), pool_(pool) {
+  ends_.reserve(parts.size());
+  for (const PutJob::Part& part : parts) ends_.push_back(size() + part.pattern.bytes());
+}
+
+std::size_t PutBytes::PartAt(std::uint64_t offset) const {
+  return std::ranges::upper_bound(ends_, offset) - ends_.begin();
+}
+
+SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
+  const std::size_t index = PartAt(offset);
+  const std::uint64_t from = offset - StartOf(index);
+  if (const PutJob::Part& part = parts_[index]; part.Lends(from, from + length)) {
+    return std::make_shared<Fragment>(ByteView(part.base + part.pattern.OffsetOf(from), length));
+  }
+  return Copy(offset, length);
+}
+
+SharedFragment PutBytes::Copy(std::uint64_t offset, std::size_t length) const {
+  std::size_t index = PartAt(offset);
+  std::uint64_t from = offset - StartOf(index);
+  Scratch scratch = pool_.Take(length);
+  for (std::size_t done = 0; done < length; ++index, from = 0) {
+    const std::size_t bytes = std::min(length - done, ends_[index] - offset - done);
+    parts_[index].Gather(from, scratch.bytes.subspan(done, bytes));
+    done += bytes;
+  }
+  return std::make_shared<Fragment>(scratch.bytes, std::move(scratch.owner));
+}
+
+}  // namespace sluice::transfer
