@@ -46,9 +46,9 @@ def seconds(threads: int, tasks: int, work: Callable[[int], object]) -> float:
 
 
 def compressor_rate(rows: NDArray[np.float32], cores: int) -> float:
-    # Each call takes 8 MiB, in blocks of one row, so that Python's own time does not count.
+    # Each call takes 8 MiB, in blocks like the archive's, so that Python's own time does not count.
     values = rows.ravel()[: 2 * MIB]
-    codec = numcodecs.Blosc("zstd", 1, numcodecs.Blosc.SHUFFLE, min(rows[0].nbytes, values.nbytes))
+    codec = numcodecs.Blosc("zstd", 1, numcodecs.Blosc.SHUFFLE, min(rows[0].nbytes, MIB))
     tasks = 64 * cores
     return tasks * values.nbytes / seconds(cores, tasks, lambda _: len(codec.encode(values)))
 

@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kChunkBytes = 32 * kMiB;
 // The table then lies in the file's first page.
 constexpr std::size_t kMostRows = 1000;
+// Smaller rows are gathered in memory, so that few files are open at once.
+constexpr std::size_t kLargeRow = 256 * kKiB;
 // Of a Table: the words of the header, and the one that has the frame's length.
 constexpr std::size_t kHeaderWords = kFrameHeaderBytes / sizeof(std::uint32_t);
 constexpr std::size_t kLengthWord = 3;
@@ -22,32 +24,45 @@ constexpr std::size_t kFlagsByte = 2;
 constexpr unsigned kNotSplit = 0x10;
 constexpr unsigned kFrameFlags = BLOSC_DOSHUFFLE | kNotSplit | BLOSC_ZSTD_FORMAT << 5U;
 
-// A block is its length, and then its bytes. One that is as long as its row is only shuffled.
-void AppendBlock(ByteView row, std::size_t element, Bytes& blocks) {
-  const ByteView frame = Compress(row, element, Compressor::kZstd, row.size());
+// A block is its length, and then its bytes. One that is as long as its values is only shuffled.
+void AppendBlock(ByteView values, std::size_t element, Bytes& blocks) {
+  const ByteView frame = Compress(values, element, Compressor::kZstd, values.size());
   const auto flags = std::to_integer<unsigned>(frame[kFlagsByte]);
   if ((flags & BLOSC_MEMCPYED) == 0) {
     std::array<std::size_t, 3> sizes{};
     blosc_cbuffer_sizes(frame.data(), sizes.data(), &sizes[1], &sizes[2]);
-    Check(flags == kFrameFlags && sizes[2] == row.size(), "Blosc makes one whole block of a row");
+    Check(flags == kFrameFlags && sizes[2] == values.size(), "Blosc makes one whole block");
     const ByteView block = frame.subspan(kFrameHeaderBytes + sizeof(std::uint32_t));
     return void(blocks.insert(blocks.end(), block.begin(), block.end()));
   }
-  const auto length = static_cast<std::uint32_t>(row.size());
+  const auto length = static_cast<std::uint32_t>(values.size());
   blocks.resize(blocks.size() + sizeof length + length);
   const ByteSpan shuffled = ByteSpan(blocks).last(length);
   std::memcpy(shuffled.data() - sizeof length, &length, sizeof length);
   auto next = shuffled.begin();
   for (std::size_t place = 0; place < element; ++place) {
-    for (std::size_t at = place; at < length; at += element) *next++ = row[at];
+    for (std::size_t at = place; at < length; at += element) *next++ = values[at];
   }
+}
+
+// A block should fit in a core's cache, but must divide the row.
+std::size_t BlocksIn(std::size_t row_bytes, std::size_t element_bytes) {
+  const std::size_t enough = DivideUp(row_bytes, kMiB);
+  for (std::size_t blocks = enough; blocks <= 4 * enough; ++blocks) {
+    if (row_bytes % (blocks * element_bytes) == 0) return blocks;
+  }
+  return 1;
 }
 
 }  // namespace
 
 ChunkForm::ChunkForm(std::size_t row, std::size_t element, ByteView fill)
-    : row_bytes(row), element_bytes(element), rows(RowsFor(row)), has_fill(!fill.empty()) {
-  Bytes missing(row);
+    : row_bytes(row),
+      element_bytes(element),
+      rows(RowsFor(row)),
+      row_blocks(BlocksIn(row, element)),
+      has_fill(!fill.empty()) {
+  Bytes missing(row / row_blocks);
   FillWith(fill, missing);
   AppendBlock(missing, element, filler);
 }
@@ -56,11 +71,18 @@ std::size_t ChunkForm::RowsFor(std::size_t row_bytes) {
   return std::clamp<std::size_t>(kChunkBytes / row_bytes, 1, kMostRows);
 }
 
-void ChunkTail::Add(ByteView row) {
-  if (row.empty()) return void(starts_.emplace_back());
-  Check(row.size() == form_->row_bytes && !IsFull(), "a row fits its chunk");
-  starts_.emplace_back(blocks_.size());
-  AppendBlock(row, form_->element_bytes, blocks_);
+Status ChunkTail::Add(ByteView row) {
+  Check(!IsFull() && (row.empty() || row.size() == form_->row_bytes), "a row fits its chunk");
+  if (row.empty()) starts_.resize(starts_.size() + form_->row_blocks);
+  const std::size_t block_bytes = row.size() / form_->row_blocks;
+  for (std::size_t at = 0; at < row.size(); at += block_bytes) {
+    starts_.emplace_back(written_ + blocks_.size());
+    AppendBlock(row.subspan(at, block_bytes), form_->element_bytes, blocks_);
+    if (row.size() < kLargeRow) continue;
+    if (Status written = WriteBlocks(); !written) return written;
+  }
+  if (file_) ::sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  return {};
 }
 
 Status ChunkTail::Write(std::span<ChunkTail> tails) {
@@ -76,81 +98,76 @@ Status ChunkTail::Write(std::span<ChunkTail> tails) {
 }
 
 ChunkTail::Table ChunkTail::EmptyTable() const {
-  const std::size_t words = kHeaderWords + form_->rows;
+  const std::size_t words = kHeaderWords + form_->rows * form_->row_blocks;
   const std::uint32_t filler_at = words * sizeof(std::uint32_t);
   Table table(words, filler_at);
   table[0] = BLOSC_VERSION_FORMAT | BLOSC_ZSTD_VERSION_FORMAT << 8U | kFrameFlags << 16U |
              form_->element_bytes << 24U;
   table[1] = form_->rows * form_->row_bytes;
-  table[2] = form_->row_bytes;
+  table[2] = form_->row_bytes / form_->row_blocks;
   table[kLengthWord] = filler_at + form_->filler.size();
   return table;
 }
 
-Status ChunkTail::WriteRows() {
+Status ChunkTail::Open() {
   const Table empty = table_ = EmptyTable();
   const std::uint32_t filler_at = empty.back();
-  file_ = io::Descriptor(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file_ && errno == ENOENT) {
-    return blocks_.empty() && form_->has_fill ? Status() : WriteDraft(form_->filler);
+  io::Descriptor file(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file && errno == ENOENT) {
+    return blocks_.empty() && form_->has_fill ? Status() : OpenDraft(form_->filler);
   }
-  if (!file_) return Outcome(false);
-  ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
-  if (!ReadAt(file_.get(), as_writable_bytes(std::span(table_)), 0)) return Outcome(false);
+  if (!file) return Outcome(false);
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  if (!ReadAt(file.get(), as_writable_bytes(std::span(table_)), 0)) return Outcome(false);
   if (!std::equal(empty.begin(), empty.begin() + kLengthWord, table_.begin())) {
     return Fail(Damaged(path_, "it is not a chunk that `sluice archive` wrote"));
   }
   // Rows that were taken back, or never counted. A reader may be using them, so the file stays.
   std::optional<std::uint32_t> stale_from;
-  for (std::uint32_t& start : std::span(table_).subspan(kHeaderWords + first_row_)) {
+  for (std::uint32_t& start : std::span(table_).subspan(kHeaderWords + first_block_)) {
     if (start > filler_at) stale_from = std::min(stale_from.value_or(start), start);
     start = filler_at;
   }
-  if (!stale_from) return Append();
-  Bytes earlier(*stale_from - filler_at);
-  if (!ReadAt(file_.get(), earlier, filler_at)) return Outcome(false);
-  return WriteDraft(earlier);
-}
-
-// The frame's length grows first, so that no reader sees a row that lies beyond it.
-Status ChunkTail::Append() {
-  if (blocks_.empty()) {
-    file_ = {};
-    return {};
+  if (stale_from) {
+    Bytes earlier(*stale_from - filler_at);
+    return ReadAt(file.get(), earlier, filler_at) ? OpenDraft(earlier) : Outcome(false);
   }
-  const std::uint32_t end = table_[kLengthWord];
-  EnterRows(end);
-  const int file = file_.get();
-  if (!WriteAt(file, blocks_, end) || ::ftruncate(file, table_[kLengthWord]) != 0) {
-    Status failed = Outcome(false);
-    std::ignore = ::ftruncate(file, end);
-    return failed;
-  }
-  if (!WriteAt(file, as_bytes(std::span(table_).first(kHeaderWords)), 0)) return Outcome(false);
-  ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
+  if (!blocks_.empty()) file_ = std::move(file);
   return {};
 }
 
-Status ChunkTail::WriteDraft(ByteView earlier_blocks) {
-  const ByteView table = as_bytes(std::span(table_));
-  const std::uint32_t end = table.size() + earlier_blocks.size();
-  EnterRows(end);
+Status ChunkTail::OpenDraft(ByteView earlier_blocks) {
+  const std::size_t table_bytes = std::span(table_).size_bytes();
+  table_[kLengthWord] = table_bytes + earlier_blocks.size();
   is_draft_ = true;
   file_ = io::Descriptor(
       ::open(DraftOf(path_).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  const int file = file_.get();
-  return Outcome(file_ && WriteAt(file, table, 0) && WriteAt(file, earlier_blocks, table.size()) &&
-                 WriteAt(file, blocks_, end))
-      .map([&] { ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); });
+  return Outcome(file_ && WriteAt(file_.get(), earlier_blocks, table_bytes));
 }
 
-void ChunkTail::EnterRows(std::uint32_t from) {
-  auto entry = table_.begin() + static_cast<std::ptrdiff_t>(kHeaderWords + first_row_);
+Status ChunkTail::WriteBlocks() {
+  Status status = table_.empty() ? Open() : Status();
+  if (status) status = Outcome(WriteAt(file_.get(), blocks_, table_[kLengthWord] + written_));
+  // On a full disk, it leaves the frame just as long as that says.
+  if (!status && file_) std::ignore = ::ftruncate(file_.get(), table_[kLengthWord]);
+  written_ += blocks_.size();
+  blocks_.clear();
+  return status;
+}
+
+// The frame's length grows before its table, so that no reader sees a block that lies beyond it.
+Status ChunkTail::WriteRows() {
+  if (Status written = WriteBlocks(); !written || !file_) return written;
+  auto entry = table_.begin() + static_cast<std::ptrdiff_t>(kHeaderWords + first_block_);
   for (const std::optional<std::uint32_t>& start : starts_) {
-    if (start) *entry = from + *start;
+    if (start) *entry = table_[kLengthWord] + *start;
     ++entry;
   }
-  table_[kLengthWord] = from + blocks_.size();
+  table_[kLengthWord] += written_;
+  const std::span words = std::span(table_).first(is_draft_ ? table_.size() : kHeaderWords);
+  const int file = file_.get();
+  return Outcome(::ftruncate(file, table_[kLengthWord]) == 0 && WriteAt(file, as_bytes(words), 0))
+      .map([&] { ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); });
 }
 
 Status ChunkTail::PointToRows() {

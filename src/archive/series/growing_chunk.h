@@ -1,8 +1,8 @@
 // A compressed chunk that gains rows without being written again, and is valid at every moment.
 //
-// A Blosc frame has a table of where each of its blocks lies. Here a block is one row, and the rows
-// that are missing all point to one block of fill values. A row is appended to the file and synced,
-// and only then does the table point to it.
+// A Blosc frame has a table of where each of its blocks lies. Here a row is a whole number of
+// blocks, and those of missing rows all point to one block of fill values. A row is appended to the
+// file and synced, and only then does the table point to it.
 #pragma once
 
 #include <filesystem>
@@ -24,19 +24,22 @@ struct ChunkForm {
   std::size_t row_bytes;
   std::size_t element_bytes;
   std::size_t rows;
+  std::size_t row_blocks;
   bool has_fill;  // Otherwise readers cannot do without the file, even if all its rows are missing.
-  Bytes filler;   // The block of a missing row.
+  Bytes filler;   // A block of a missing row.
 };
 
 // Replaces a chunk's rows from `first_row` on. Those that it is not given become missing.
 class ChunkTail {
  public:
   ChunkTail(std::filesystem::path path, const ChunkForm& form, std::size_t first_row)
-      : path_(std::move(path)), form_(&form), first_row_(first_row) {}
+      : path_(std::move(path)), form_(&form), first_block_(first_row * form.row_blocks) {}
 
   // With no values, the row is missing.
-  void Add(ByteView row);
-  [[nodiscard]] bool IsFull() const { return first_row_ + starts_.size() == form_->rows; }
+  [[nodiscard]] Status Add(ByteView row);
+  [[nodiscard]] bool IsFull() const {
+    return first_block_ + starts_.size() == form_->rows * form_->row_blocks;
+  }
 
   // They are on the disk when this returns. After a failure, the earlier rows are as they were.
   [[nodiscard]] static Status Write(std::span<ChunkTail> tails);
@@ -51,16 +54,18 @@ class ChunkTail {
   [[nodiscard]] Status Settle();
 
   [[nodiscard]] Table EmptyTable() const;
-  [[nodiscard]] Status Append();
-  [[nodiscard]] Status WriteDraft(ByteView earlier_blocks);
-  void EnterRows(std::uint32_t from);
+  [[nodiscard]] Status Open();
+  [[nodiscard]] Status OpenDraft(ByteView earlier_blocks);
+  [[nodiscard]] Status WriteBlocks();
   [[nodiscard]] Status Outcome(bool succeeded) const;
 
   std::filesystem::path path_;
   const ChunkForm* form_;
-  std::size_t first_row_;
-  Bytes blocks_;
-  std::vector<std::optional<std::uint32_t>> starts_;  // In `blocks_`, of each row.
+  std::size_t first_block_;
+  std::vector<std::optional<std::uint32_t>>
+      starts_;                 // Of each new block, from the frame's old end.
+  std::uint32_t written_ = 0;  // So many bytes of those blocks are in the file,
+  Bytes blocks_;               // and these follow.
   Table table_;
   io::Descriptor file_;  // None if nothing is to be written.
   bool is_draft_ = false;

@@ -85,7 +85,7 @@ class Share::Pass {
                          fmt::format("{}{}", row_ / form.rows, tile.key),
                      form, row_ % form.rows);
       }
-      tail->Add(values_of(each / statistics, statistic));
+      if (Status added = tail->Add(values_of(each / statistics, statistic)); !added) return added;
       if (!tail->IsFull() && row_ + 1 < task_.end_row) continue;
       finished.push_back(std::move(*tail));
       tail.reset();
