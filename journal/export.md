@@ -10,7 +10,7 @@ The options that were not chosen were rejected by reasoning, and not built.
 |---|---|
 | Each node copies its fragments | The quickest, but only a cluster with the same nodes could take them, and no tool could open them |
 | HDF5 or netCDF | One file a step needs MPI-IO or a lock for several writers, and a library that the command does not otherwise need |
-| **Zarr, version 2, uncompressed** | Chosen. A chunk is a raw file and the metadata is JSON, so it needs no library. Debian 12's zarr reads only version 2 |
+| **Zarr, version 2** | Chosen. A chunk is a file and the metadata is JSON, so it needs no library but a [compressor](archive.md). Debian 12's zarr reads only version 2 |
 
 Zarr cannot say where an array has holes, who has released a step, or what type an attribute has. A record beside it does, and an import
 reads only that record and the chunks. So editing `.zattrs` for an archive's sake does not change what is imported.

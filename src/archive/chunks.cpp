@@ -6,6 +6,7 @@
 
 #include "archive/points.h"
 #include "geometry/box.h"
+#include "protocol/declaration.h"
 
 namespace sluice::archive {
 namespace {
@@ -13,6 +14,12 @@ namespace {
 constexpr std::size_t kFewBoxes = 64;
 // A put stores its lists, so a batch should hold the same points of many arrays.
 constexpr std::uint64_t kMaxListedPoints = std::uint64_t{1} << 18U;
+
+// A file takes as much of a disk anyway.
+constexpr std::uint64_t kMostUncompressed = 4 * kKiB;
+// An array of its own takes four files. That is borne for a few, which then open with the rest.
+constexpr std::uint64_t kSmallArrayBytes = kMiB;
+constexpr std::ptrdiff_t kFewSmallArrays = 32;
 
 void HalveDownTo(std::uint64_t most, std::span<std::uint64_t> lengths) {
   while (geometry::Elements(lengths) > most) {
@@ -57,15 +64,30 @@ std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
       Box box{place, shape};
       std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
       const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
-      ordered.emplace(
-          std::pair(shares ? alike->second.first_array : index, place),
-          Chunk{index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, 0, 0, storage});
+      ordered.emplace(std::pair(shares ? alike->second.first_array : index, place),
+                      Chunk{index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, 0, 0,
+                            storage, IsCompressed(manifest, index)});
     }
   }
   std::vector<Chunk> chunks;
   chunks.reserve(ordered.size());
   for (auto& [order, chunk] : ordered) chunks.push_back(std::move(chunk));
   return chunks;
+}
+
+void AddBatches(std::span<Chunk> chunks, std::size_t most_chunks, std::vector<Batch>& batches) {
+  std::size_t number = CountChunks(batches);
+  std::size_t used = kBatchBytes;
+  for (Chunk& chunk : chunks) {
+    if (used + chunk.bytes > kBatchBytes || batches.back().size() == most_chunks) {
+      batches.emplace_back();
+      used = 0;
+    }
+    chunk.offset = used;
+    chunk.number = number++;
+    used += RoundUp(chunk.bytes, alignof(std::max_align_t));
+    batches.back().push_back(std::move(chunk));
+  }
 }
 
 }  // namespace
@@ -83,20 +105,27 @@ Dims ChunkShapeOf(const Manifest& manifest, std::size_t array, std::uint64_t mos
   return shape;
 }
 
+bool IsCompressed(const Manifest& manifest, std::size_t array) {
+  return manifest.is_compact &&
+         core::ArrayBytes(manifest.declaration.arrays[array]) > kMostUncompressed;
+}
+
 std::vector<Batch> BatchesOf(const Manifest& manifest, std::size_t most_chunks) {
+  const auto is_small = [&](const Chunk& chunk) {
+    return chunk.bytes < kSmallArrayBytes &&
+           chunk.box == geometry::Whole(manifest.declaration.arrays[chunk.array].shape);
+  };
+  std::vector<Chunk> chunks = ChunksInOrder(manifest);
+  auto zipped = chunks.end();
+  if (manifest.is_compact && std::ranges::count_if(chunks, is_small) > kFewSmallArrays) {
+    zipped = std::ranges::stable_partition(chunks, std::not_fn(is_small)).begin();
+  }
   std::vector<Batch> batches;
-  std::size_t number = 0;
-  std::size_t used = 0;
-  for (Chunk& chunk : ChunksInOrder(manifest)) {
-    if (batches.empty() || used + chunk.bytes > kBatchBytes ||
-        batches.back().size() == most_chunks) {
-      batches.emplace_back();
-      used = 0;
-    }
-    chunk.offset = used;
-    chunk.number = number++;
-    used += RoundUp(chunk.bytes, alignof(std::max_align_t));
-    batches.back().push_back(std::move(chunk));
+  AddBatches({chunks.begin(), zipped}, most_chunks, batches);
+  const std::size_t loose = batches.size();
+  AddBatches({zipped, chunks.end()}, kChunksToPut, batches);
+  for (std::size_t number = loose; number < batches.size(); ++number) {
+    for (Chunk& chunk : batches[number]) chunk.zip = fmt::format(".small-{}.zip", number - loose);
   }
   return batches;
 }

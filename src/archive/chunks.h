@@ -19,6 +19,8 @@ inline constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int
 [[nodiscard]] Dims ChunkShapeOf(const Manifest& manifest, std::size_t array,
                                 std::uint64_t most_elements = kMaxChunkElements);
 
+[[nodiscard]] bool IsCompressed(const Manifest& manifest, std::size_t array);
+
 struct Chunk {
   std::size_t array = 0;
   Box box;                 // At the array's far edges it sticks out.
@@ -27,7 +29,10 @@ struct Chunk {
   std::size_t offset = 0;  // In its batch's buffer.
   std::size_t number = 0;  // In the step.
   std::shared_ptr<const Storage> storage;
+  bool is_compressed = false;
+  std::string zip{};  // The file of which `path` is a member, if any. It has just this batch.
 
+  [[nodiscard]] const std::string& File() const { return zip.empty() ? path : zip; }
   [[nodiscard]] ByteSpan In(ByteSpan buffer) const { return buffer.subspan(offset, bytes); }
 };
 

@@ -110,15 +110,4 @@ Result<Bytes> LoadAll(const fs::path& path) {
   return Fail(wire::FileError("read", path, errno));
 }
 
-Status Load(const fs::path& path, ByteSpan into) {
-  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file && !HasSize(file.get(), into.size())) {
-    return Fail(Code::kDataLost, "{} is damaged: it should have {} bytes", Quoted(path.native()),
-                into.size());
-  }
-  if (file && ReadAt(file.get(), into, 0)) return {};
-  if (errno == ENOENT) return Fail(Code::kDataLost, "{} is missing", Quoted(path.native()));
-  return Fail(wire::FileError("read", path, errno));
-}
-
 }  // namespace sluice::archive

@@ -30,7 +30,5 @@ void Touch(const std::filesystem::path& path);
 
 // kDataLost if it is missing.
 [[nodiscard]] Result<Bytes> LoadAll(const std::filesystem::path& path);
-// The file must be just as long as `into`.
-[[nodiscard]] Status Load(const std::filesystem::path& path, ByteSpan into);
 
 }  // namespace sluice::archive

@@ -208,10 +208,18 @@ Status Index::Write(const fs::path& folder) const {
   return WriteRecord(folder, {{"streams", Each(streams, StreamJson)}});
 }
 
-Result<Findings> Findings::Read(const fs::path& folder) { return ReadRecord(folder, FindingsFrom); }
+Result<Findings> Findings::Read(const fs::path& folder) {
+  return ReadRecord(folder, [](const Json& json) {
+    Findings report = FindingsFrom(json);
+    json.at("file_bytes").get_to(report.file_bytes);
+    return report;
+  });
+}
 
 Status Findings::Write(const fs::path& folder) const {
-  return WriteRecord(folder, FindingsJson(*this));
+  Json report = FindingsJson(*this);
+  report["file_bytes"] = file_bytes;
+  return WriteRecord(folder, report);
 }
 
 std::uint64_t Manifest::FilledBytes(std::size_t array) const {
@@ -238,6 +246,7 @@ Result<Manifest> Manifest::Read(const fs::path& step_folder) {
     contents.at("coverage_of").get_to(manifest.coverage_of);
     manifest.findings = FindingsFrom(contents.at("findings"));
     manifest.mark = contents.value("mark", kUsualMark);
+    manifest.is_compact = contents.value("compact", false);
     CheckSound(manifest);
     return manifest;
   });
@@ -249,6 +258,7 @@ Status Manifest::Write(const fs::path& step_folder) const {
                                    {"coverages", Each(coverages, CoverageJson)},
                                    {"coverage_of", coverage_of},
                                    {"mark", mark},
+                                   {"compact", is_compact},
                                    {"findings", FindingsJson(findings)}});
 }
 

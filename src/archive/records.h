@@ -54,8 +54,9 @@ struct Index {
 
 // What is learnt of a step by reading its elements. Each part of an export reports its share.
 struct Findings {
-  std::vector<Checksum> checksums{};  // Of the chunks' files, by their number.
+  std::vector<Checksum> checksums{};  // Of the chunks before compression, by their number.
   std::set<std::size_t> clashes{};    // The arrays in which data equals the mark of their holes.
+  std::vector<std::uint64_t> file_bytes{};  // Of the file that has each chunk. Only in a report.
 
   // kUnavailable if the folder has none.
   [[nodiscard]] static Result<Findings> Read(const std::filesystem::path& folder);
@@ -74,6 +75,8 @@ struct Manifest {
   std::vector<std::size_t> coverage_of{};
   Findings findings{};
   std::uint64_t mark = kUsualMark;  // Of the holes among 64-bit integers.
+  // Its chunks are compressed, and its small arrays share files. Before format 4 neither was so.
+  bool is_compact = true;
 
   [[nodiscard]] const Coverage& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];

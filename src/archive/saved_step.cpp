@@ -82,20 +82,6 @@ Result<Manifest> FindSaved(const fs::path& folder, const LiveStep& live) {
   return ReadStepAt(PlaceOf(folder, live), live.fingerprint);
 }
 
-Status LoadChunks(const fs::path& place, const Manifest& manifest, const Batch& batch,
-                  ByteSpan buffer) {
-  const std::vector<Checksum>& checksums = manifest.findings.checksums;
-  for (const Chunk& chunk : batch) {
-    const ByteSpan bytes = chunk.In(buffer);
-    const fs::path path = place / chunk.path;
-    if (Status loaded = Load(path, bytes); !loaded) return loaded;
-    if (chunk.number >= checksums.size() || ChecksumOf(bytes) != checksums[chunk.number]) {
-      return Fail(Code::kDataLost, "{} is damaged: its checksum is wrong", Quoted(path.native()));
-    }
-  }
-  return {};
-}
-
 Status VerifySaved(const fs::path& folder, const LiveStep& live, Crew& crew) {
   return FindSaved(folder, live).and_then([&](const Manifest& manifest) {
     const std::vector<Batch> batches = BatchesOf(manifest);

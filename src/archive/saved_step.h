@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "archive/chunks.h"
+#include "archive/chunk_files.h"
 #include "archive/crew.h"
 #include "archive/live_step.h"
 
@@ -29,9 +29,6 @@ namespace sluice::archive {
 [[nodiscard]] Result<Manifest> ReadSaved(const std::filesystem::path& folder, const LiveStep& live);
 // Likewise, wherever it is.
 [[nodiscard]] Result<Manifest> FindSaved(const std::filesystem::path& folder, const LiveStep& live);
-// Reads the batch's files from `place`, the step's folder, and checks them.
-[[nodiscard]] Status LoadChunks(const std::filesystem::path& place, const Manifest& manifest,
-                                const Batch& batch, ByteSpan buffer);
 // Checks all that an import would.
 [[nodiscard]] Status VerifySaved(const std::filesystem::path& folder, const LiveStep& live,
                                  Crew& crew);

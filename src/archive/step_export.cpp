@@ -124,6 +124,7 @@ Status StepExport::Begin() {
   }
   batches_ = BatchesOf(manifest_);
   manifest_.findings.checksums.resize(CountChunks(batches_));
+  manifest_.findings.file_bytes.resize(CountChunks(batches_));
   return {};
 }
 
@@ -148,7 +149,7 @@ Status StepExport::SaveShare(const Part& part) {
   // Folders are made only here, so that no share is split between a renamed draft and a new one.
   std::set<fs::path> folders;
   for (const Batch* batch : share) {
-    for (const Chunk& chunk : *batch) folders.insert((place_ / chunk.path).parent_path());
+    for (const Chunk& chunk : *batch) folders.insert((place_ / chunk.File()).parent_path());
   }
   for (const fs::path& folder : folders) {
     if (Status created = launch::CreateFolders(folder); !created) return created;
@@ -163,16 +164,13 @@ Status StepExport::SaveBatch(const Batch& batch, const Client& client, ByteSpan 
   const auto get = [&](const OpenStep& step) {
     return GetChunks(step, manifest_, batch, buffer, options_.patience);
   };
-  Status status =
-      Observe(client, live_, options_.patience).and_then(get).map([&](std::set<std::size_t> found) {
-        const std::scoped_lock lock(clashes_mutex_);
-        manifest_.findings.clashes.merge(found);
-      });
-  for (auto chunk = batch.begin(); status && chunk != batch.end(); ++chunk) {
-    const ByteSpan bytes = chunk->In(buffer);
-    manifest_.findings.checksums[chunk->number] = ChecksumOf(bytes);
-    status = Save(place_ / chunk->path, bytes);
-  }
+  const auto save = [&](const std::set<std::size_t>& clashes) {
+    return SaveChunks(place_, manifest_, batch, buffer, clashes, manifest_.findings).map([&] {
+      const std::scoped_lock lock(clashes_mutex_);
+      manifest_.findings.clashes.insert(clashes.begin(), clashes.end());
+    });
+  };
+  Status status = Observe(client, live_, options_.patience).and_then(get).and_then(save);
   Touch(context_.folder);
   return status;
 }
@@ -196,22 +194,25 @@ Status StepExport::Collect(const Part& part) {
   const Result<Findings> report = Findings::Read(ReportOf(part));
   if (!report) return Fail(report.error());
   Findings& all = manifest_.findings;
-  if (report->checksums.size() != all.checksums.size()) return Fail(Code::kDataLost, "bad report");
+  if (report->checksums.size() != all.checksums.size() ||
+      report->file_bytes.size() != all.checksums.size()) {
+    return Fail(Code::kDataLost, "bad report");
+  }
   all.clashes.insert(report->clashes.begin(), report->clashes.end());
   const std::vector<const Batch*> share = ShareOf(part);
-  return context_.crew.Run(share.size(),
-                           [&](std::size_t number, const Client&, ByteSpan buffer) -> Status {
-                             for (const Chunk& chunk : *share[number]) {
-                               std::error_code missing;
-                               if (fs::file_size(place_ / chunk.path, missing) != chunk.bytes) {
-                                 return Fail(Code::kDataLost, "a chunk is missing");
-                               }
-                               all.checksums[chunk.number] = report->checksums[chunk.number];
-                             }
-                             if (!context_.drafts.IsOld(live_)) return {};
-                             Touch(context_.folder);
-                             return LoadChunks(place_, manifest_, *share[number], buffer);
-                           });
+  return context_.crew.Run(
+      share.size(), [&](std::size_t number, const Client&, ByteSpan buffer) -> Status {
+        for (const Chunk& chunk : *share[number]) {
+          std::error_code missing;
+          if (fs::file_size(place_ / chunk.File(), missing) != report->file_bytes[chunk.number]) {
+            return Fail(Code::kDataLost, "a chunk is missing");
+          }
+          all.checksums[chunk.number] = report->checksums[chunk.number];
+        }
+        if (!context_.drafts.IsOld(live_)) return {};
+        Touch(context_.folder);
+        return LoadChunks(place_, manifest_, *share[number], buffer);
+      });
 }
 
 Status StepExport::CollectOrSave(const Part& part) {
@@ -231,13 +232,23 @@ Status StepExport::CollectOrSave(const Part& part) {
 }
 
 Status StepExport::WriteRecords() {
+  std::set<std::size_t> zipped;
+  std::vector<std::string> zips;
+  for (const Batch& batch : batches_) {
+    if (batch.front().zip.empty()) continue;
+    zips.push_back(batch.front().zip);
+    for (const Chunk& chunk : batch) zipped.insert(chunk.array);
+  }
+  std::vector<Attribute> attributes = manifest_.declaration.attributes;
+  if (!zips.empty()) attributes.push_back(Attribute::Of("sluice_small_arrays", zips));
   const auto describe_array = [&](std::size_t array, const Client&, ByteSpan) {
+    if (zipped.contains(array)) return Status();
     Touch(context_.folder);
     return WriteArray(place_, manifest_, array);
   };
   return WriteGroup(home_.parent_path())
       .and_then([&] { return context_.crew.Run(manifest_.coverage_of.size(), describe_array); })
-      .and_then([&] { return WriteGroup(place_, manifest_.declaration.attributes); })
+      .and_then([&] { return WriteGroup(place_, attributes); })
       .and_then([&] { return manifest_.Write(place_); });
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "archive/chunks.h"
+#include "archive/compression.h"
 #include "archive/files.h"
 #include "archive/with_type.h"
 #include "launch/data_folder.h"
@@ -144,14 +145,19 @@ Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes)
   return WriteNode(folder, DescribeGroup(attributes));
 }
 
-Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
+ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
   ArraySpec stored = manifest.declaration.arrays[array];
-  const fs::path folder = step_folder / FileNameFor(stored.name);
-  if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
   const Storage storage(manifest, array);
   stored.dtype = storage.dtype();
   stored.fill = storage.fill();
-  return WriteNode(folder, DescribeArray(stored, ChunkShapeOf(manifest, array), nullptr));
+  return DescribeArray(stored, ChunkShapeOf(manifest, array),
+                       IsCompressed(manifest, array) ? CompressorJson() : Json());
+}
+
+Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
+  const fs::path folder = step_folder / FileNameFor(manifest.declaration.arrays[array].name);
+  if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
+  return WriteNode(folder, DescribeArray(manifest, array));
 }
 
 }  // namespace sluice::archive

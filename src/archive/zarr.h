@@ -20,6 +20,7 @@ struct ZarrNode {
 // `stored` has the type and the fill value of the chunks.
 [[nodiscard]] ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks,
                                      const Json& compressor);
+[[nodiscard]] ZarrNode DescribeArray(const Manifest& manifest, std::size_t array);
 // A name for each axis, also if the array declares none.
 [[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
 [[nodiscard]] Json AttributesJson(std::span<const Attribute> attributes);

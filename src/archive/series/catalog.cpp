@@ -42,7 +42,7 @@ class Names {
 
   std::string ForCoordinate(const ArraySpec& array) {
     std::string name = ForAxis(FileNameFor(array.name), array.shape[0]);
-    while (!variables_.insert(name).second) name = ForAxis(name + '_', array.shape[0]);
+    while (!variables_.insert(name).second) name = ForAxis(name.append("_"), array.shape[0]);
     return name;
   }
 

@@ -62,7 +62,8 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     if (!status) return Fail(status.error());
     const bool more = std::any_of(std::ranges::upper_bound(*complete, step.step()), complete->end(),
                                   [&](Step later) { return recipe_.Takes(later); });
-    if (!more || steps.size() == most || (bytes += weight) >= enough) break;
+    bytes += weight;
+    if (!more || steps.size() == most || bytes >= enough) break;
     Result<OpenStep> next = reader_.value().Next(kBacklogTimeout);
     if (!next) {
       // Any further call would confirm news. Other errors come again in their turn.

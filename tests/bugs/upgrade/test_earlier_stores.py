@@ -145,7 +145,7 @@ def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     folders = [cluster.folder / f"node-{node}" for node in range(4)]
     cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 2 for f in folders))
     cluster.sluice("export", "--to", "saved", "new").must()
-    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 3
+    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 4
     nodes = cluster.kill(how=signal.SIGTERM)
     logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
     assert [version(log) for log in logs] == [3] * 4
