@@ -20,11 +20,21 @@ constexpr Timeout kBacklogTimeout = 100ms;
 // Between looks at a stream whose model has stopped.
 constexpr Timeout kStalledPause = 200ms;
 
+// If no step comes for so long, the model may be waiting for those that were spared.
+constexpr Timeout kSparePause = 1s;
+
 }  // namespace
 
-Status Feed::Join() { return Restart(); }
+// It names no arrays, since a mistyped one would then free every step that waits for a subscriber.
+Status Feed::Join() {
+  const Subscription terms{.every = recipe_.every, .from_oldest = true};
+  const Result<Step> joined = client_.Subscribe(recipe_.stream, group_, terms, options_.patience);
+  const bool is_declared = !joined && joined.error().code == Code::kConflict;
+  return joined || is_declared ? Restart() : Fail(joined.error());
+}
 
 Status Feed::Restart() {
+  spared_.clear();
   ranks_ = 1;  // A rewind ends retirements.
   return client_.OpenReader(recipe_.stream, group_, 0).map([&](Reader reader) {
     reader_ = std::move(reader);
@@ -37,8 +47,16 @@ Status Feed::Confirm() {
 
 Status Feed::Release(Step step) const { return reader_.value().Release(step, options_.patience); }
 
+Status Feed::ReleaseSpared() {
+  Status status;
+  for (const Step step : std::exchange(spared_, {})) {
+    if (status) status = Release(step);
+  }
+  return status;
+}
+
 Result<Feed::News> Feed::Await(std::size_t most) {
-  Result<OpenStep> first = reader_.value().Next(options_.patience);
+  Result<OpenStep> first = reader_.value().Next(spared_.empty() ? options_.patience : kSparePause);
   if (!first) return Interpret(first.error());
   last_told_.clear();
   return Gather(std::move(*first), most);
@@ -58,7 +76,9 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     Status status = RetireOtherRanks(step.declaration());
     const std::uint64_t weight = WeightOf(step);
     if (weight > 0) steps.push_back({recipe_.stream, step.step(), step.fingerprint()});
-    if (weight == 0 && status) status = step.Release(options_.patience);
+    if (weight == 0) spared_.push_back(step.step());
+    has_taken_any_ |= weight > 0;
+    if (status && (has_taken_any_ || recipe_.arrays.empty())) status = ReleaseSpared();
     if (!status) return Fail(status.error());
     const bool more = std::any_of(std::ranges::upper_bound(*complete, step.step()), complete->end(),
                                   [&](Step later) { return recipe_.Takes(later); });
@@ -121,7 +141,7 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
     case Code::kEndOfStream:
       return Ended{};
     case Code::kNotYet:
-      return Steps();
+      return ReleaseSpared().map([] { return News(); });
     case Code::kUnavailable:  // The wait may only have ended during an election.
       return client::Porter(client_).Read({recipe_.stream, 0}, options_.patience).map([](auto&&) {
         return News();

@@ -33,6 +33,9 @@ class Feed {
   // Once a rewind has been dealt with. Until then no other call may be made.
   [[nodiscard]] Status Confirm();
   [[nodiscard]] Status Release(Step step) const;
+  // Until it has seen one of the recipe's arrays, their names may be mistyped. So it releases the
+  // steps that lack them only when no more come, and at the end of the stream only by this call.
+  [[nodiscard]] Status ReleaseSpared();
 
  private:
   [[nodiscard]] Result<News> Gather(OpenStep first, std::size_t most);
@@ -49,6 +52,8 @@ class Feed {
   std::optional<Reader> reader_;
   Rank ranks_ = 1;  // Of the group, as far as they have been dealt with.
   bool has_checked_names_ = false;
+  bool has_taken_any_ = false;
+  std::vector<Step> spared_;
   std::string last_told_;
 };
 

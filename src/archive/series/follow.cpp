@@ -79,7 +79,7 @@ class LeadingPart {
     return store_.EndPeriod().and_then([&] { return ended.verdict; }).and_then([&]() -> Status {
       std::set<std::string> unmet = recipe_.arrays;
       for (const Series& series : store_.catalog().series) unmet.erase(series.declared.name);
-      if (unmet.empty()) return {};
+      if (unmet.empty()) return feed_.ReleaseSpared();
       return Fail(Code::kNoSuchArray, "stream {} has ended, and no step of it had an array {}",
                   Quoted(recipe_.stream), Quoted(*unmet.begin()));
     });

@@ -71,7 +71,7 @@ def run_through_faults(cluster: LocalCluster, model: Model, archiver: Archiver) 
 
 def test_steps_survive_kills_and_rewinds(lab: Lab) -> None:
     cluster = lab.up("--nodes", 4, "--memory", "128MiB")
-    model = Model(cluster, SHAPES, queue_limit=4)
+    model = Model(cluster, SHAPES, queue_limit=4, consumers={})
     run_through_faults(cluster, model, Archiver(lab))
     model.check()
 

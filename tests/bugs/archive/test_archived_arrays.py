@@ -173,6 +173,30 @@ def test_archive_takes_what_is_asked(lab: Lab) -> None:
     assert cluster.steps() == []
 
 
+def test_archive_joins_a_running_stream(lab: Lab) -> None:
+    """It takes what others still hold, and its periods begin where the stream did."""
+    cluster = lab.up("--nodes", 3)
+    model = Model(cluster, consumers={"analysis": 1})
+    model.put(*range(7))
+    for step in range(5):
+        model.client.reader("s", "analysis").release(step)
+    archiver = Archiver(lab, *reducing(4))
+    model.put(*range(7, 13))
+    model.writer.close()
+    archiver.finish()
+    model.check_periods([[5, 6, 7], range(8, 12), [12]])
+
+
+def test_archive_waits_for_an_array_that_comes_later(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    archiver = Archiver(lab, "--arrays", "rare", "--every", 2)
+    model = Model(cluster, consumers={}, queue_limit=1)
+    model.put(*range(13))
+    model.writer.close()
+    archiver.finish()
+    assert (list(opened().rare[:, 0]), cluster.steps()) == ([4, 10], [])
+
+
 def test_archive_names_mistakes(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
     model = Model(cluster)
@@ -184,6 +208,7 @@ def test_archive_names_mistakes(lab: Lab) -> None:
     assert "the same N" in archive(cluster, "--mean", 2, "--max", 3).err
     assert "need --mean" in archive(cluster, "--period-start", 1).err
     assert "part 0/2 has not started" in archive(cluster, "--part", "1/2", "--wait", 1).err
+    assert "'tiem'" in archive(cluster, "--arrays", "tiem").err
     assert cluster.steps() == [0]
     mistyped = archive(cluster, "--arrays", "time,smal")
     assert mistyped.code == 1

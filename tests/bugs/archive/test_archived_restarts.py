@@ -31,7 +31,7 @@ def test_rewind_takes_back_released_steps(lab: Lab) -> None:
 
 
 def test_rewinds_while_no_archive_runs(lab: Lab) -> None:
-    model = Model(lab.up("--nodes", 3))
+    model = Model(lab.up("--nodes", 3), consumers={})
     model.put(*range(10))
     model.writer.close()
     Archiver(lab).finish()
