@@ -9,6 +9,7 @@
 #include "core/admission/awaited.h"
 #include "core/admission/quotas.h"
 #include "core/budget/metadata.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/disputes.h"
 #include "core/membership/lineage.h"
@@ -176,7 +177,10 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
     ExtendReign(state_);
   }
   if (applied.had_commands) TrimHistories(state_);
-  if (state_.changes->room) Admit(state_);
+  if (state_.changes->room) {
+    RecallCatalogs(state_);
+    Admit(state_);
+  }
   if (on_loan_ && state_.lent_bytes() > lent) on_loan_(state_.lent_bytes());
   if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);
   applied.changes = std::exchange(state_.changes.value, {});
@@ -329,7 +333,7 @@ Bytes Ledger::Snapshot() const {
   if (earlier_) return earlier_->Snapshot();
   Bytes snapshot{kLedgerFormat};
   // Growing would copy it, and touch twice the memory.
-  snapshot.reserve(state_.whole_bytes() / kSnapshotCopies);
+  snapshot.reserve(state_.replicated_bytes() / kSnapshotCopies);
   codec::Writer(snapshot).Write(state_.index);
   codec::Writer(snapshot).Write(state_);
   return snapshot;

@@ -49,6 +49,7 @@ struct Overview {
   std::uint64_t flash_spread = 0;        // How many those are, if any has flash, and otherwise 0.
   std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
   std::uint64_t loan_bytes = 0;          // For steps,
+  std::uint64_t backlog_loan_bytes = 0;  // for those whose catalogs are away,
   std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
 
   FoundingId founded_as = kUnnamedFounding;
@@ -69,8 +70,10 @@ struct Overview {
   std::optional<KeptFiles> kept_files;  // Until `sluice forget`.
   std::optional<WithheldSteps> withheld;
 
-  std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
-  std::uint64_t index_bytes = 0;     // The part of that for each store's index.
+  std::uint64_t metadata_bytes =
+      0;                          // A bound on the ledger's memory, without those last two loans.
+  std::uint64_t index_bytes = 0;  // The part of the whole for each store's index,
+  std::uint64_t page_bytes = 0;   // and for each node's pages of catalogs.
 
   // 0 on a node that has no ledger yet.
   [[nodiscard]] FoundingId founding() const { return index == 0 ? 0 : founded_as; }
@@ -85,9 +88,17 @@ struct Overview {
   }
   // For all that grows with the cluster, since ids may be far apart.
   [[nodiscard]] std::size_t NodeCount() const { return members != 0 ? members : nodes.size(); }
-  [[nodiscard]] std::uint64_t lent_bytes() const { return loan_bytes + dormant_loan_bytes; }
+  [[nodiscard]] std::uint64_t lent_bytes() const {
+    return loan_bytes + backlog_loan_bytes + dormant_loan_bytes;
+  }
   // A bound on the memory that the whole ledger takes.
-  [[nodiscard]] std::uint64_t whole_bytes() const { return metadata_bytes + dormant_loan_bytes; }
+  [[nodiscard]] std::uint64_t whole_bytes() const {
+    return metadata_bytes + backlog_loan_bytes + dormant_loan_bytes;
+  }
+  // The part of that which snapshots hold, and which so takes time to copy or to hash.
+  [[nodiscard]] std::uint64_t replicated_bytes() const {
+    return whole_bytes() - index_bytes - page_bytes;
+  }
   // Whether it is an earlier era, of which this ledger has all that was reported on disk.
   [[nodiscard]] bool Continues(Era earlier) const {
     return vouched_since <= earlier && earlier < era;

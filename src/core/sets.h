@@ -10,16 +10,22 @@
 namespace sluice::core {
 
 struct RankSet {
-  std::vector<bool> members;  // Sized for all ranks.
+  std::vector<bool> members;  // Sized for all ranks, until ShrinkIfFull.
   std::uint32_t count = 0;
 
-  [[nodiscard]] bool Has(Rank rank) const { return members[rank]; }
+  [[nodiscard]] bool Has(Rank rank) const { return members.empty() || members[rank]; }
   // It is one of the ranks, and not in the set.
   [[nodiscard]] bool Lacks(Rank rank) const { return rank < members.size() && !Has(rank); }
-  [[nodiscard]] std::uint32_t absent() const { return members.size() - count; }
+  [[nodiscard]] std::uint32_t absent() const {
+    return members.empty() ? 0 : members.size() - count;
+  }
   [[nodiscard]] bool full() const { return absent() == 0; }
   void Add(Rank rank);
   void AddAll();
+  // It then takes no memory, and nothing may be added.
+  void ShrinkIfFull() {
+    if (full()) members = std::vector<bool>();
+  }
   [[nodiscard]] std::vector<Rank> Members() const;
   // The first kMaxListedRanks that are not in the set.
   [[nodiscard]] std::vector<Rank> FirstAbsent() const;

@@ -11,6 +11,7 @@
 #include <boost/unordered/unordered_map.hpp>
 
 #include "base/codec.h"
+#include "core/catalogs/catalog_record.h"
 #include "core/overview.h"
 #include "core/steps/buffer.h"
 #include "core/streams/dormant_streams.h"
@@ -48,8 +49,9 @@ struct Changes {
   };
 
   std::set<std::string> streams;
-  std::set<Generation> buffers;  // Freed ones too.
-  std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
+  std::set<Generation> buffers;   // Freed ones too.
+  std::set<Generation> evicted;   // By admission, so none has been opened or freed since.
+  std::set<Generation> catalogs;  // Their CatalogRecords.
   std::vector<Uncommitted> uncommitted;
   bool nodes = false;
   bool on_disk = false;
@@ -66,6 +68,7 @@ struct Records {
   Pool<BoxList> box_lists;
   std::map<TilingId, SharedTiling> tilings;
   TilingId last_tiling = kNoTiling;
+  Catalogs catalogs;
   Generation last_generation{};
   Generation overdrawn_by{};  // The last buffer that was let past the metadata budget.
   std::uint64_t last_spill_order = 0;

@@ -65,6 +65,9 @@ struct Tags<core::State> {
     field(121, state.kept_files);
     field(180, state.quotas);
     field(181, state.quotas_changed_at);
+    field(240, state.catalogs);
+    field(241, state.backlog_loan_bytes);
+    field(242, state.page_bytes);
     field(280, state.disputed_since);
     field(350, state.withheld);
   }
@@ -211,6 +214,7 @@ struct Tags<core::Buffer> {
     field(170, buffer.flash.stage);
     field(171, buffer.flash.unwritten);
     field(172, buffer.flash.left_copies);
+    field(240, buffer.catalog);
     field(310, buffer.awaits_subscriber);
   }
 };

@@ -9,6 +9,7 @@
 #include "io/ownership.h"
 #include "launch/machine.h"
 #include "launch/mounts.h"
+#include "node/catalogs/page_file.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/standing_note.h"
 #include "wire/cluster_file.h"
@@ -421,7 +422,8 @@ Status NodeFolder::RemoveData() const {
 void NodeFolder::RemoveLedger() const {
   if (!io::IsOwn(ledger_folder())) return;
   for (const std::string_view prefix :
-       {std::string_view(io::kDraftPrefix), node::DiskCopy::kAsidePrefix}) {
+       {std::string_view(io::kDraftPrefix), node::DiskCopy::kAsidePrefix,
+        node::PageFileName::kPrefix}) {
     for (const fs::path& file : EntriesStartingWith(ledger_folder(), prefix))
       ::unlink(file.c_str());
   }

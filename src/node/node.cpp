@@ -9,6 +9,7 @@
 #include "core/steps/moves.h"
 #include "core/steps/views.h"
 #include "migration/migration.h"
+#include "node/catalogs/page_sender.h"
 #include "node/gateway/control_port.h"
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
@@ -53,7 +54,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .state_dir = config.state_dir},
           .cluster = config.cluster,
           .loop = *io.control,
-          .tree = config.tree};
+          .tree = config.tree,
+          .catalogs = config.catalogs};
 }
 
 class StagingNode final : public Node {
@@ -79,6 +81,8 @@ class StagingNode final : public Node {
         proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), *io_.repair.front(), *store_),
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
+        page_keeper_(self_, state(), proposer_,
+                     {*io_.log, config.disk_is_absent ? nullptr : io_.disk, *io_.disk_loop}),
         gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         lookout_(self_, state(), peers_, feed_),
@@ -147,6 +151,10 @@ class StagingNode final : public Node {
     // Room is given back before anyone hears that there is room.
     if (!replica_checker_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
+    if (!applied.changes.catalogs.empty()) {
+      page_keeper_.NoteChanges(applied.changes);
+      TendPages();
+    }
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
     if (applied.changes.on_disk) gateway_.OnDiskProgress();
     if (leader_) leader_->FlushSoon();
@@ -163,6 +171,7 @@ class StagingNode final : public Node {
     proposer_.OnSkipped();
     step_timer_.OnRestored(self_.loop.Now());
     keeper_.RecheckAll();
+    page_keeper_.RecheckAll();
     gateway_.WakeAll();
   }
 
@@ -305,7 +314,7 @@ class StagingNode final : public Node {
 
   wire::Report ReportFor(const wire::Probe& probe) {
     if (!replica_checker_.differs()) keeper_.Audit();
-    const bool sound = !replica_checker_.differs() && keeper_.Sound();
+    const bool sound = !replica_checker_.differs() && keeper_.Sound() && page_keeper_.Sound();
     // A voter that has yet to get its first log, or takes no entries, protects nothing.
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe,   self_.id(), self_.info.incarnation, seat, sound,
@@ -376,6 +385,12 @@ class StagingNode final : public Node {
     }
   }
 
+  void TendPages() {
+    if (replica_checker_.differs()) return;
+    page_keeper_.Tend();
+    page_sender_.Send();
+  }
+
   void TendFolders(Instant now) {
     if (const std::string trouble = io_.folder_trouble().cause; trouble.empty()) {
       folder_warnings_.Reset();
@@ -421,6 +436,7 @@ class StagingNode final : public Node {
     }
     replica_checker_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (!replica_checker_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
+    TendPages();
     TendFolders(now);
     true_folder_.Tick();
     enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage() &&
@@ -454,6 +470,8 @@ class StagingNode final : public Node {
       proposer_, disk_copy_, standing_note_, std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
+  PageKeeper page_keeper_;
+  PageSender page_sender_{self_, state(), proposer_, page_keeper_};
   std::optional<MissingFlash> missing_flash_;
   Gateway gateway_;
   Surveyor surveyor_;

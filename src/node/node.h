@@ -10,6 +10,7 @@
 #include "io/directory.h"
 #include "io/loop.h"
 #include "io/pages.h"
+#include "node/catalogs/catalog_limits.h"
 #include "node/descriptor_shares.h"
 #include "node/memory_shares.h"
 #include "node/replication/past.h"
@@ -48,6 +49,7 @@ struct NodeConfig {
   // See StoreOptions for these two.
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;
+  CatalogLimits catalogs{};
 };
 
 // Why a node's paths do not lead to its folders, so that it protects nothing.

@@ -3,6 +3,7 @@
 
 #include "core/overview.h"
 #include "io/loop.h"
+#include "node/catalogs/catalog_limits.h"
 #include "node/pacing.h"
 #include "node/replication/tree.h"
 #include "node/timeouts.h"
@@ -15,6 +16,7 @@ struct Self {
   wire::ClusterFile cluster;
   io::Loop& loop;  // The control loop, on which all parts but the repairer run.
   TreeShape tree{};
+  CatalogLimits catalogs{};
 
   [[nodiscard]] NodeId id() const { return info.id; }
   [[nodiscard]] Receipt receipt() const { return {info.id, info.incarnation}; }

@@ -4,13 +4,28 @@
 #include "core/admission/grants.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/steps/losses.h"
 #include "core/steps/views.h"
 
 namespace sluice::node {
 namespace {
 
-bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& present) {
+// Without its catalog, any of its holders may share a stripe, unless they share a domain.
+bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummary& summary,
+                           const std::vector<bool>& present) {
+  std::set<NodeId> lacking;
+  for (const auto& [node, part] : summary.parts) {
+    if (!present[node]) lacking.insert(summary.any_misplaced ? node : part.domain);
+  }
+  return lacking.size() > state.policy.parity;
+}
+
+bool LacksMoreThanParity(const core::State& state, const core::Buffer& buffer,
+                         const std::vector<bool>& present) {
+  if (!buffer.catalog.present()) {
+    return MayLackMoreThanParity(state, state.catalogs.Find(buffer.generation)->summary, present);
+  }
   for (const core::PlacementView placement : buffer.placements) {
     if (core::LacksMoreThanParity(placement, present)) return true;
   }
@@ -18,6 +33,18 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 }
 
 }  // namespace
+
+std::uint64_t Steps::MarksOn(const core::Buffer& buffer, NodeId node) const {
+  return state_.catalogs.Find(buffer.generation)->summary.PartOf(node).fragments;
+}
+
+bool Steps::MayNeedMoves(const core::Buffer& buffer) const {
+  return core::MayNeedMoves(state_, buffer);
+}
+
+bool Steps::CatalogIsLost(const core::Buffer& buffer) const {
+  return core::CatalogIsLost(state_, buffer);
+}
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
 
@@ -58,7 +85,16 @@ void Steps::NoteAbsences(ClusterStatus& status, const std::vector<bool>& present
     const std::size_t absent = step.absent_nodes.size();
     step.stranded = buffer.lost ? absent > 0
                                 : absent > std::min(state_.policy.parity, 1U) &&
-                                      LacksMoreThanParity(buffer, present);
+                                      LacksMoreThanParity(state_, buffer, present);
+    if (buffer.catalog.present()) continue;
+    const core::Edition& edition = *state_.catalogs.FindEdition(buffer.generation);
+    if (const core::Edition::Page* page = core::FindUnreachablePage(state_, edition)) {
+      std::set<NodeId> nodes(step.absent_nodes.begin(), step.absent_nodes.end());
+      nodes.insert(page->holders.begin(), page->holders.end());
+      step.absent_nodes.assign(nodes.begin(), nodes.end());
+      step.stranded = true;
+      step.durable = false;
+    }
   }
 }
 

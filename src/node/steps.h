@@ -13,7 +13,10 @@ class Steps {
  public:
   explicit Steps(const core::State& state) : state_(state) {}
 
-  [[nodiscard]] std::size_t size() const { return state_.buffers.size(); }
+  // About how many steps have theirs in the ledger.
+  [[nodiscard]] std::size_t CatalogsHere() const {
+    return state_.buffers.size() - state_.catalogs.records.size() + state_.catalogs.recalled.size();
+  }
   [[nodiscard]] auto Generations() const { return std::views::keys(state_.buffers); }
   // Null if the step has been freed, or this replica has yet to hear of it.
   [[nodiscard]] const core::Buffer* Find(Generation generation) const {
@@ -24,6 +27,11 @@ class Steps {
   }
   // The next of its stream, if there is one.
   [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
+  // These three are about a step whose catalog is not here. The first gives the sum of the
+  // FragmentMarks of what is placed on the node.
+  [[nodiscard]] std::uint64_t MarksOn(const core::Buffer& buffer, NodeId node) const;
+  [[nodiscard]] bool MayNeedMoves(const core::Buffer& buffer) const;
+  [[nodiscard]] bool CatalogIsLost(const core::Buffer& buffer) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
   // How much this node may be taking over at once, if that is `bytes` of another's share, and its

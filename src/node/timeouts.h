@@ -11,6 +11,9 @@ namespace sluice::node {
 // How long the leader heeds a watcher's complaint, unless it is repeated.
 inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
+// How often a repair says that it still wants a catalog.
+inline constexpr Duration kCatalogRenewalPeriod = 150ms;
+
 // How long a batch may take to reach every node over slow links. Small ones need nothing extra.
 constexpr Duration SlowLinkAllowance(std::size_t batch_bytes) {
   return batch_bytes < 256 * kKiB ? 0ms : 10ms * static_cast<Duration::rep>(batch_bytes / kKiB);
@@ -18,7 +21,7 @@ constexpr Duration SlowLinkAllowance(std::size_t batch_bytes) {
 
 struct Timeouts {
   explicit Timeouts(const core::Overview& state)
-      : slack(1ms * state.NodeCount() + 5ms * (state.whole_bytes() / kMiB)),
+      : slack(1ms * state.NodeCount() + 5ms * (state.replicated_bytes() / kMiB)),
         heartbeat_period(std::max<Duration>(100ms, 250us * state.NodeCount())) {}
 
   // How late a healthy node may be. A large ledger holds its control thread up, and a large
@@ -33,6 +36,8 @@ struct Timeouts {
   // or asks everyone itself for a survey that it had sent down the tree.
   Duration relayed_survey = upstream;
   Duration survey = relayed_survey + 750ms;
+  // Until a catalog that nobody has wanted again counts as idle.
+  Duration catalog_lease = 3 * kCatalogRenewalPeriod + slack;
   // Until a node stops feeding one that has not renewed its subscription.
   Duration subscription = 6 * kSubscriptionPeriod + slack;
 

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/striping.h"
+#include "protocol/catalog_commands.h"
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -32,6 +33,7 @@ struct Adopt {
   std::uint32_t fragment = 0;
   std::uint64_t map_version = 0;  // Once refused, the node drops its copy: no repeat may succeed.
   bool on_flash = false;          // The copy is synced.
+  LogIndex catalog_returned_at = 0;  // As for the map: it is refused while that is away.
 };
 // This attempt can no longer be committed, so its fragments may go.
 struct Fence {
@@ -87,7 +89,8 @@ struct NoneInMemory {
 struct BufferCommand {
   using Action =
       std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff,
-                   AskAfterPut, VouchForPut, Unspilled, Shed, Searched, NoneInMemory, CopyGone>;
+                   AskAfterPut, VouchForPut, Unspilled, Shed, Searched, NoneInMemory, CopyGone,
+                   CutCatalog, ReportPages, PutCatalogAway, WantCatalog, ReturnPage>;
   Generation generation{};
   Action action;
 };

@@ -243,9 +243,9 @@ void Checker::Advance(const core::State& state) {
     NoteRewinds(stream.name, core::Recall(state, stream.name));
   }
   const auto earlier = std::exchange(buffers_, {});
-  for (const auto& [generation, buffer] : state.buffers) {
-    const StepName name = NameOf(buffer);
-    buffers_.emplace(name, buffer);
+  for (const auto& [generation, recorded] : state.buffers) {
+    const StepName name = NameOf(recorded);
+    const core::Buffer& buffer = buffers_.emplace(name, WithCatalog(state, recorded)).first->second;
     if (buffer.flash.needs_left_copies()) rescued_.insert(generation);
     for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
     // A salvaged state follows from some copy on disk, and not from the one that was seen last.
@@ -263,6 +263,31 @@ void Checker::Advance(const core::State& state) {
   }
   index_ = state.index;
   disks_covered_ = core::DisksThatMayBeLost(state);
+}
+
+core::Buffer Checker::WithCatalog(const core::State& state, core::Buffer buffer) {
+  if (buffer.catalog.returned_at > index_) report_.Count("reached: catalog returns", buffer.Name());
+  if (buffer.moved_at > std::max(index_, buffer.catalog.returned_at) &&
+      buffer.catalog.returned_at > 0) {
+    report_.Count("reached: fragment moves in a returned catalog");
+  }
+  const core::Edition* edition = state.catalogs.FindEdition(buffer.generation);
+  if (edition == nullptr) return buffer;
+  const core::Buffer& whole =
+      editions_.try_emplace({buffer.generation, edition->cut_at}, buffer).first->second;
+  report_.Require(whole.catalog.present(), "the catalog of {} left unseen", buffer.Name());
+  if (buffer.catalog.present()) {
+    report_.Require(Encode(buffer.placements) == Encode(whole.placements),
+                    "the placements of {} are not those of its edition", buffer.Name());
+    return buffer;
+  }
+  if (state.catalogs.Find(buffer.generation)->left_at > index_)
+    report_.Count("reached: catalog put away", buffer.Name());
+  if (state.index == state.era_began_at) report_.Count("reached: catalog is away at a salvage");
+  buffer.puts = whole.puts;
+  buffer.placements = whole.placements;
+  buffer.lookups = whole.lookups;
+  return buffer;
 }
 
 void Checker::NoteRewinds(const std::string& name, const core::Stream& stream) {
@@ -476,7 +501,8 @@ void Checker::CheckRepairIsStarved() {
   for (const Machine& machine : cluster_.machines()) {
     if (!machine.node || !machine.node->Leading()) continue;
     const core::State& state = machine.node->ledger().state();
-    for (const auto& [generation, buffer] : state.buffers) {
+    for (const auto& [generation, recorded] : state.buffers) {
+      const core::Buffer buffer = WithCatalog(state, recorded);
       for (const core::PlacementView placement : buffer.placements)
         CheckStarved(state, buffer, placement);
     }

@@ -72,6 +72,8 @@ class Checker {
   void CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement);
   void NoteRewinds(const std::string& name, const core::Stream& stream);
+  // A copy, with its catalog as that was when its edition was cut.
+  core::Buffer WithCatalog(const core::State& state, core::Buffer buffer);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
   void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);
@@ -106,6 +108,7 @@ class Checker {
   LogIndex index_ = 0;
   std::size_t disks_covered_ = 1;
   std::map<StepName, core::Buffer> buffers_;
+  std::map<std::pair<Generation, LogIndex>, core::Buffer> editions_;
   std::set<Generation> rescued_;  // From a loss, at the price of two fragments on one host.
   std::set<Generation> evicted_;
   std::set<StepName> lost_;

@@ -120,7 +120,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .state_dir = machine.address + "/state",
       .disk_is_absent = machine.disk_is_absent || machine.paths.state == Leads::kToBareMountPoint,
       .flash_mark = plan_.mounts ? machine.starts : 0,
-      .some_flash_is_missing = machine.misses_flash};
+      .some_flash_is_missing = machine.misses_flash,
+      .catalogs = plan_.catalogs};
 }
 
 void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {

@@ -135,6 +135,9 @@ Plan Plan::Draw(Rng& rng) {
     plan.faults.insert(plan.faults.end(), {Fault::kUnmount, Fault::kBootBeforeMounts});
     if (aside.Percent(30)) plan.faults.push_back(Fault::kCoverFolders);
   }
+  if (aside.Percent(50)) {
+    plan.catalogs = {aside.OneOf({64U, 256U, 65536U}), DrawSpan(aside, {250ms, 250ms, 2s})};
+  }
   return plan;
 }
 
@@ -148,6 +151,10 @@ std::string Plan::Describe() const {
       nodes, nodes_per_host, tree.fan_out, policy.data, policy.parity, arena_bytes, ledger_bytes,
       flash_bytes, flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
       duration_cast<Timeout>(storm), call_timeout);
+  if (catalogs.longest_stay) {
+    text += fmt::format("; catalogs stay {}, in pages of {}",
+                        duration_cast<Timeout>(*catalogs.longest_stay), catalogs.page_bytes);
+  }
   for (const StreamPlan& stream : streams) {
     text += fmt::format(
         "\n{}: {} steps of {} bytes, {} ranks x {} puts, {} groups, fill timeout {}", stream.name,

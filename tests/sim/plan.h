@@ -7,6 +7,7 @@
 
 #include "base/striping.h"
 #include "consensus/host.h"
+#include "node/catalogs/catalog_limits.h"
 #include "node/replication/tree.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
@@ -85,6 +86,7 @@ struct Plan {
   // Now and then a producer opens its rank anew, and tries the fenced writer. That slows its
   // stream.
   bool reopens_writers = false;
+  node::CatalogLimits catalogs{};
   Link link;
   Duration post_jitter{};
 

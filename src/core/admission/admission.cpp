@@ -97,6 +97,7 @@ class Admission {
       return false;
     }
     const std::int64_t need = RoomToAdmit(state_, buffer);
+    LendForBacklogs(buffer, need);
     if (TryAdmit(buffer, need)) return true;
     // A step that readers need does without its margin for a host's loss, if that is all it lacks.
     if (due || FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
@@ -110,6 +111,21 @@ class Admission {
     }
     due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(buffer, need) == nullptr);
     return false;
+  }
+
+  // What is left of a backlog's records grows with its bytes, so it gets memory as they do.
+  void LendForBacklogs(const Buffer& buffer, std::int64_t need) {
+    const std::uint64_t before = state_.backlog_loan_bytes;
+    const std::uint64_t wanted = BacklogLoanWanted(state_);
+    if (wanted <= before) return;
+    const auto more = static_cast<std::int64_t>((wanted - before) * Members(state_));
+    Stream& stream = state_.streams.at(buffer.stream);
+    const auto granted = stream.room.granted_bytes;
+    if (!FindRoom(buffer, need + more, /*due=*/false)) return;
+    stream.room.granted_bytes = granted;
+    SetBacklogLoan(state_, wanted);
+    if (!LoanIsCovered(state_)) SetBacklogLoan(state_, before);
+    grants_.reset();
   }
 
   // A step's records and its fragments are admitted together, or neither is.

@@ -148,7 +148,7 @@ const Buffer* ModelFor(const State& state, const Buffer& buffer) {
 
 std::int64_t TakenByModel(const State& state, const Buffer& buffer) {
   const Buffer* model = ModelFor(state, buffer);
-  if (model == nullptr || model->puts.size() <= model->sealed.members.size()) return 0;
+  if (model == nullptr || model->put_count() <= model->declaration().participants) return 0;
   return static_cast<std::int64_t>(model->stored_bytes + model->promised_bytes);
 }
 

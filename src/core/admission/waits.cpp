@@ -70,7 +70,7 @@ std::string HoldersOfMemory(const State& state, const Grants& grants) {
 
 // With its part of a declaration that it shares.
 std::int64_t RecordsOf(const State& state, const Buffer& buffer) {
-  const Interned<Declaration>& declared = state.declarations.at(buffer.declared);
+  const Interned<Declaration>& declared = state.declarations.at(buffer.pooled_as());
   return static_cast<std::int64_t>(buffer.metadata_bytes + buffer.puts_metadata +
                                    buffer.promised_metadata +
                                    declared.metadata_bytes / declared.references);

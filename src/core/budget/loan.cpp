@@ -28,17 +28,24 @@ std::uint64_t Shortfall(const State& state, const Buffer& buffer) {
   const std::uint64_t layouts = std::max(tiled, LeastLayoutsMetadata(buffer.declaration()));
   const std::uint64_t whole = stream.metadata_bytes + buffer.whole_metadata + puts + layouts;
   const std::uint64_t total = state.metadata_bytes + puts + layouts - tiled;
-  // A backlog may not use the last eighth of the budget.
+  // Behind a gap, a smaller step gets its room when earlier steps' catalogs leave.
+  const std::uint64_t eighths =
+      puts > OwnBudget(state) / 16 ? BacklogEighths(stream, buffer.step) : 7;
   return std::max(
       Excess(whole, StepMetadataLimit(state) - state.loan_bytes),
-      Excess(IsDue(state, buffer) ? total : (total + state.promised_metadata) / 7 * 8 + 8,
+      Excess(IsDue(state, buffer) ? total : (total + state.promised_metadata) / eighths * 8 + 8,
              OwnBudget(state)));
 }
 
 }  // namespace
 
+std::uint64_t BacklogEighths(const Stream& stream, Step step) {
+  return HasGapBefore(stream, step) ? 4 : 7;
+}
+
 bool MayBorrow(const Stream& stream, Step step) {
-  return stream.live.size() < 2 || step <= std::next(stream.live.begin())->first;
+  const std::set<Step>& steps = stream.with_catalogs.value;
+  return steps.size() < 2 || step <= *std::next(steps.begin());
 }
 
 std::uint64_t MostLoan(const State& state, std::int64_t need) {
@@ -95,9 +102,10 @@ Status FitLedgerTo(State& state, const NodeInfo& joining) {
   }
   // A step may not have the last quarter of the ledger's own share.
   const std::uint64_t needed = Excess(records, OwnBudget(smaller) / 4 * 3);
-  const std::uint64_t most = Excess(smaller.lendable_bytes, state.dormant_loan_bytes);
+  const std::uint64_t other_loans = state.lent_bytes() - state.loan_bytes;
+  const std::uint64_t most = Excess(smaller.lendable_bytes, other_loans);
   const std::uint64_t before = state.loan_bytes;
-  if (needed <= most && state.dormant_loan_bytes <= smaller.lendable_bytes) {
+  if (needed <= most && other_loans <= smaller.lendable_bytes) {
     SetLoan(state, std::clamp(before, needed, most));
     if (state.loan_bytes <= before || IsAffordable(state)) return {};
     SetLoan(state, before);
@@ -106,7 +114,7 @@ Status FitLedgerTo(State& state, const NodeInfo& joining) {
               "node {} is smaller than the others, and cannot hold the {} of records that the "
               "ledger has or expects; give it their --memory and --ledger-memory, or start it once "
               "steps have been released",
-              joining.id, FormatSize(records + state.dormant_loan_bytes));
+              joining.id, FormatSize(records + other_loans));
 }
 
 std::uint64_t MostDormantLoan(const State& state) { return state.lendable_bytes / 6; }
@@ -116,6 +124,19 @@ void TrySetDormantLoan(State& state, std::uint64_t bytes) {
   TellNodes(state);
   if (bytes <= before || IsAffordable(state)) return;
   state.dormant_loan_bytes = before;
+  TellNodes(state);
+}
+
+std::uint64_t BacklogLoanWanted(const State& state) {
+  const std::uint64_t lent = state.backlog_loan_bytes;
+  if (state.catalogs.away_metadata - lent <= OwnBudget(state) / 8) return lent;
+  return std::min(state.catalogs.away_metadata,
+                  lent + Excess(state.lendable_bytes, state.lent_bytes()));
+}
+
+void SetBacklogLoan(State& state, std::uint64_t bytes) {
+  if (bytes == state.backlog_loan_bytes) return;
+  state.metadata_bytes += std::exchange(state.backlog_loan_bytes, bytes) - bytes;
   TellNodes(state);
 }
 

@@ -15,7 +15,10 @@ namespace sluice::core {
   return bytes - std::min(bytes, limit);
 }
 
-// Only two steps of a stream may: the one that is read next, and one to fill meanwhile.
+// How much of the budget a backlog may use: less if an earlier step may yet turn up.
+[[nodiscard]] std::uint64_t BacklogEighths(const Stream& stream, Step step);
+// Only two steps of a stream may: the one that is read next, and one to fill meanwhile. Those whose
+// catalogs are away do not count.
 [[nodiscard]] bool MayBorrow(const Stream& stream, Step step);
 // The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
 [[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);
@@ -37,5 +40,10 @@ void SetLoan(State& state, std::uint64_t bytes);
 [[nodiscard]] std::uint64_t MostDormantLoan(const State& state);
 // Does nothing if that is a rise, and so much is not free.
 void TrySetDormantLoan(State& state, std::uint64_t bytes);
+
+// Steps whose catalogs are away have a loan of their own too, and what that covers is no part of
+// `metadata_bytes`. It never exceeds what they cost.
+[[nodiscard]] std::uint64_t BacklogLoanWanted(const State& state);
+void SetBacklogLoan(State& state, std::uint64_t bytes);
 
 }  // namespace sluice::core

@@ -180,9 +180,9 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (buffer.awaits_subscriber) subscribed = AwaitedGroupMetadata();
-  return EmptyBufferMetadata(buffer.declaration()) + subscribed + NameCost(buffer.stream) +
-         NameCost(buffer.authors.run.name) + buffer.placements.moves.size() * kMovedPut +
-         buffer.placements.moved * kMove + CostOf(buffer.shared) +
+  return LeastBufferMetadata(buffer) + subscribed + NameCost(buffer.authors.run.name) +
+         buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
+         CostOf(buffer.shared) +
          (buffer.shares.size() + buffer.flash.owed.size() + buffer.shedding.size() +
           buffer.flash.copies_left_on.size()) *
              kShare +
@@ -241,6 +241,27 @@ std::uint64_t MetadataOf(const DormantStreams& dormant) {
   return dormant.streams * Cost(28, 20) + dormant.pages.size() * Cost(112, 5) +
          dormant.records.size() * Cost(112, 12) +
          Cost(dormant.encoded_bytes, dormant.encoded_bytes);
+}
+
+std::uint64_t MetadataOf(const CatalogRecord& record) {
+  // With what the leader and the node's keepers note about it.
+  std::uint64_t bytes = Cost(1024, 96) + record.summary.parts.size() * Cost(24, 16);
+  if (record.edition) {
+    bytes += record.edition->pages.size() * Cost(96, 11 + 2 * kPageCopies) +
+             record.edition->holders.size() * Cost(8, 3);
+  }
+  return bytes;
+}
+
+std::uint64_t PagesMetadata(const State& state, std::uint64_t bytes) {
+  // A file in memory takes whole blocks. A node may be drawn twice as often as is its due.
+  const std::uint64_t all = RoundUp(bytes, kBlockBytes);
+  return std::min(all, DivideUp(2 * kPageCopies * all, Members(state)));
+}
+
+std::uint64_t LeastBufferMetadata(const Buffer& buffer) {
+  return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
+         RanksCost(buffer.sealed.members.size()) - RanksCost(buffer.declaration().participants);
 }
 
 std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.size() * kPut; }

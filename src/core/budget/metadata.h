@@ -43,6 +43,12 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] std::uint64_t MetadataOf(const Stream& stream, const std::string& name);
 [[nodiscard]] std::uint64_t MetadataOf(const DormantStreams& dormant);
 
+// Without its pages,
+[[nodiscard]] std::uint64_t MetadataOf(const CatalogRecord& record);
+// of which a node holds about so much, if the catalog has `bytes`.
+[[nodiscard]] std::uint64_t PagesMetadata(const State& state, std::uint64_t bytes);
+// What MetadataOf gives at least, for as long as the buffer's catalog stays where it is.
+[[nodiscard]] std::uint64_t LeastBufferMetadata(const Buffer& buffer);
 // The puts of a buffer that has been freed.
 [[nodiscard]] std::uint64_t RememberedPutsMetadata(const Buffer& buffer);
 // What a step of this declaration adds to its stream's record.

@@ -233,7 +233,7 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
 bool NextStepAwaitsMetadata(const State& state, const std::string& name, const Stream& stream) {
   if (stream.closed() || MayBorrow(stream, stream.End())) return false;
   const Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
-  const Interned<Declaration>& declared = state.declarations.at(newest.declared);
+  const Interned<Declaration>& declared = state.declarations.at(newest.pooled_as());
   const std::uint64_t own = EmptyBufferMetadata(newest.declaration()) + EmptyTilingMetadata();
   const Growth growth{own + (declared.references > 1 ? 0 : declared.metadata_bytes),
                       own + declared.metadata_bytes};
@@ -246,8 +246,11 @@ bool NewStreamsAwaitMetadata(const State& state) {
 
 std::uint64_t MetadataToFill(const State& state, const Buffer& buffer) {
   const Buffer* model = ModelFor(state, buffer);
-  const std::uint64_t like_model =
-      model != nullptr ? model->puts_metadata + ForeseenRest(*model, model->puts_metadata) : 0;
+  std::uint64_t like_model = 0;
+  if (model != nullptr) {
+    const std::uint64_t so_far = model->puts_metadata + model->catalog.puts_metadata;
+    like_model = so_far + ForeseenRest(*model, so_far);
+  }
   // An eighth more, for uneven puts and for the readers that pin it meanwhile.
   return std::max(FillingMetadata(state, buffer), like_model) / 8 * 9;
 }
@@ -336,7 +339,7 @@ bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growt
     return ForgetSpare(state, stream) || borrow() || PruneTilings(state, stream);
   }
   const std::uint64_t total = TotalWith(state, state.FindLive(stream, step), growth.added);
-  const bool full = total > MetadataBudget(state) / 8 * 7;
+  const bool full = total > MetadataBudget(state) / 8 * BacklogEighths(stream, step);
   // A backlog can wait, so it forgets nothing in vain, and the last step that was freed stays.
   if (IsTooFarAhead(state, stream, step, growth)) return full && borrow();
   return ForgetUnawaited(state, 1) || (full && borrow());

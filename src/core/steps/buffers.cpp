@@ -10,6 +10,7 @@
 #include "core/admission/window.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/salvage.h"
 #include "core/steps/pools.h"
@@ -29,21 +30,23 @@ constexpr std::size_t kRememberedSteps = 3;
 
 void LetGoOfMetadata(State& state, Buffer& buffer) {
   LeaveTiling(state, buffer);
-  LetGoOfDeclaration(state, buffer.declared);
+  LetGoOfDeclaration(state, buffer.pooled_as());
   state.metadata_bytes -= buffer.metadata_bytes + buffer.puts_metadata;
 }
 
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
   state.changes->evicted.erase(buffer.generation);  // Admission may evict a step, and then skip it.
+  ForgetCatalog(state, buffer);
   buffer.reservation = 0;
   buffer.short_of.reset();
   state.DropShares(buffer);
   state.index_bytes -= std::exchange(buffer.index_bytes, 0);
   state.Reckon(buffer);
-  AbandonOvergrownTiling(state, buffer);
+  if (buffer.catalog.present()) AbandonOvergrownTiling(state, buffer);
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
+  stream.with_catalogs->erase(buffer.step);
   stream.unfinished.erase(buffer.step);
   NoteFreed(stream, buffer.step);
   NoteNotHeld(stream, buffer);
@@ -53,6 +56,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
 }
 
 void Remember(State& state, Buffer buffer) {
+  if (!buffer.catalog.present()) return LetGoOfMetadata(state, buffer);
   buffer.placements = {};
   const std::uint64_t before = std::exchange(buffer.puts_metadata, RememberedPutsMetadata(buffer));
   state.metadata_bytes -= before - buffer.puts_metadata;
@@ -128,6 +132,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   }
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
+  stream.with_catalogs->insert(step);
   stream.NoteDeclaration(buffer);
   NoteDeclaredWindow(stream, buffer.declaration());
   NoteGroups(stream, buffer.declaration());
@@ -242,10 +247,15 @@ void ForgetRemembered(State& state, Generation generation) {
 
 void RebuildLookups(State& state) {
   RebuildTilings(state);
-  for (const auto& [generation, buffer] : state.buffers) state.CountFlashDue(buffer);
+  for (const auto& [generation, buffer] : state.buffers) {
+    state.CountFlashDue(buffer);
+    if (buffer.catalog.present())
+      state.streams.at(buffer.stream).with_catalogs->insert(buffer.step);
+  }
   for (auto* buffers : {&state.buffers, &state.remembered}) {
     for (auto& [generation, buffer] : *buffers) {
-      buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
+      buffer.lookups->declaration = state.declarations.at(buffer.pooled_as()).value;
+      if (!buffer.catalog.present()) continue;
       buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
       for (std::size_t put = 0; put < buffer.puts.size(); ++put) buffer.IndexNextPut();
       buffer.placements.RebuildLookups();

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/admission/room.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/losses.h"
@@ -49,7 +50,9 @@ void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, st
 }
 
 // The most failure domains that one of its stripes with a fragment on the node needs.
-std::size_t WidestStripeOn(const Buffer& buffer, NodeId node) {
+std::size_t WidestStripeOn(const State& state, const Buffer& buffer, NodeId node) {
+  if (!buffer.catalog.present())
+    return state.catalogs.Find(buffer.generation)->summary.PartOf(node).widest;
   std::size_t widest = 0;
   for (const PlacementView placement : buffer.placements) {
     if (placement.striping.width() <= widest || !placement.MayUse(node)) continue;
@@ -64,7 +67,7 @@ std::size_t WidestStripeOn(const Buffer& buffer, NodeId node) {
 }
 
 // Adds up, by domain, the node's fragments that only one of the `domains` could take. It looks at
-// no more than `stripes_left`, so a long backlog's sum is too low.
+// no more than `stripes_left`, and at no catalog that is away, so a long backlog's sum is too low.
 void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
                       std::map<NodeId, FlashNeed>& domains, std::uint64_t& stripes_left) {
   for (const PlacementView placement : buffer.placements) {
@@ -218,6 +221,7 @@ bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder) 
 void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
   if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version ||
+      adopt.catalog_returned_at != buffer.catalog.returned_at ||
       adopt.fragment >= found->nodes.size()) {
     return;
   }
@@ -228,6 +232,7 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const NodeId from = placement.nodes[adopt.fragment];
   buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
   buffer.moved_at = state.index;
+  EndEdition(state, buffer);
   MoveShare(state, buffer, from, adopt, StoredBytes(placement.Length(adopt.fragment)));
   if (takes_back) NoteRegained(buffer);
   ReviewLoss(state, buffer);
@@ -263,7 +268,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
       if (!possible) return possible;
     }
     if (buffer.ShareOf(node).bytes == 0) continue;
-    const std::size_t width = WidestStripeOn(buffer, node);
+    const std::size_t width = WidestStripeOn(state, buffer, node);
     if (width > domains.size()) {
       if (!new_steps_fit) continue;
       return Fail(Code::kBackpressure,
@@ -294,7 +299,9 @@ Status CheckCanEmpty(const State& state, NodeId node) {
 }
 
 bool Drained(const State& state, const Node& node) {
-  const auto needs_it = [&](const Buffer& buffer) { return MayHaveOnlyCopy(buffer, node); };
+  const auto needs_it = [&](const Buffer& buffer) {
+    return MayHaveOnlyCopy(buffer, node) || KeepsPagesOf(state, buffer, node.info.id);
+  };
   return node.draining && node.stored_bytes == 0 &&
          std::ranges::none_of(std::views::values(state.buffers), needs_it);
 }

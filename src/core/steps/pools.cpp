@@ -82,6 +82,37 @@ std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling,
   return bytes;
 }
 
+std::vector<const Buffer*> TiledStepsNear(const State& state, const Buffer& buffer) {
+  constexpr int kLiveStepsEachWay = 4;
+  const Stream& stream = state.streams.at(buffer.stream);
+  std::vector<const Buffer*> near;
+  auto live = stream.live.find(buffer.step);
+  std::ranges::advance(live, -kLiveStepsEachWay, stream.live.begin());
+  for (; live != stream.live.end() && near.size() <= 2 * kLiveStepsEachWay; ++live) {
+    near.push_back(&state.buffers.at(live->second));
+  }
+  for (const Generation generation : std::views::values(stream.remembered)) {
+    near.push_back(&state.remembered.at(generation));
+  }
+  std::erase_if(near, [](const Buffer* other) { return other->tiling == kNoTiling; });
+  return near;
+}
+
+// One that has all these layouts, of those that the buffer's neighbours use.
+TilingId FindTilingWith(const State& state, const Buffer& buffer, std::span<const Digest> layouts) {
+  std::set<TilingId> candidates{state.declarations.at(buffer.declared).tiling};
+  for (const Buffer* other : TiledStepsNear(state, buffer)) {
+    if (other->declared == buffer.declared) candidates.insert(other->tiling);
+  }
+  candidates.erase(kNoTiling);
+  for (const TilingId id : candidates) {
+    const Tiling& tiling = *state.tilings.at(id).index.value;
+    const auto has = [&](const Digest& layout) { return tiling.Find(layout).has_value(); };
+    if (std::ranges::all_of(layouts, has)) return id;
+  }
+  return kNoTiling;
+}
+
 }  // namespace
 
 const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
@@ -157,24 +188,52 @@ std::optional<Boxes> OpenLayout(const State& state, PackedLayout body) {
 }
 
 std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer, const Digest& digest) {
-  constexpr int kLiveStepsEachWay = 4;
-  const Stream& stream = state.streams.at(buffer.stream);
-  std::vector<const Buffer*> near;
-  auto live = stream.live.find(buffer.step);
-  std::ranges::advance(live, -kLiveStepsEachWay, stream.live.begin());
-  for (; live != stream.live.end() && near.size() <= 2 * kLiveStepsEachWay; ++live) {
-    near.push_back(&state.buffers.at(live->second));
-  }
-  for (const Generation generation : std::views::values(stream.remembered)) {
-    near.push_back(&state.remembered.at(generation));
-  }
-  for (const Buffer* other : near) {
+  for (const Buffer* other : TiledStepsNear(state, buffer)) {
     if (const auto tile = other->tiles().Find(digest)) return other->tiles().BoxesAt(tile->slot);
   }
   return std::nullopt;
 }
 
 void LeaveTiling(State& state, Buffer& buffer) { Use(state, buffer, kNoTiling); }
+
+void LeaveTilingForLong(State& state, Buffer& buffer) {
+  LeaveTiling(state, buffer);
+  TilingId& newest = state.declarations.at(buffer.declared).tiling;
+  if (newest != kNoTiling && state.tilings.at(newest).references == 1)
+    Refer(state, newest, kNoTiling);
+}
+
+void ReturnToTiling(State& state, Buffer& buffer, std::vector<Put> puts,
+                    const std::vector<Bytes>& outlines, const std::map<Digest, Bytes>& lists) {
+  std::vector<Digest> layouts;
+  layouts.reserve(outlines.size());
+  for (const Bytes& outline : outlines) layouts.push_back(DigestOf(outline));
+  Use(state, buffer, FindTilingWith(state, buffer, layouts));
+  if (buffer.tiling == kNoTiling) {
+    // The steps that are being put may be cut otherwise by now, so their tiling stays the newest.
+    TilingId& newest = state.declarations.at(buffer.declared).tiling;
+    TilingId in_use = kNoTiling;
+    Refer(state, in_use, newest);
+    Retile(state, buffer);
+    if (in_use != kNoTiling) Refer(state, newest, in_use);
+    Refer(state, in_use, kNoTiling);
+
+    std::map<Digest, BoxListPtr> opened;
+    for (const auto& [name, packed] : lists) {
+      const auto held = state.box_lists.find(name);
+      opened[name] = held != state.box_lists.end() ? held->second.value : BoxList::Open(packed);
+    }
+    const auto find = [&](const Digest& list) { return opened.at(list); };
+    for (const Bytes& outline : outlines)
+      AddToTiling(state, buffer, Boxes::Open(outline, find).value());
+  }
+  buffer.puts = std::move(puts);
+  buffer.puts.shrink_to_fit();
+  for (Put& put : buffer.puts) {
+    put.slot = buffer.tiles().Find(layouts.at(put.slot)).value().slot;
+    buffer.IndexNextPut();
+  }
+}
 
 void AbandonOvergrownTiling(State& state, const Buffer& buffer) {
   TilingId& newest = state.declarations.at(buffer.declared).tiling;
@@ -188,6 +247,7 @@ bool PruneTilings(State& state, const Stream& stream) {
   std::map<TilingId, std::vector<Buffer*>> users;
   for (const Generation generation : std::views::values(stream.live)) {
     Buffer& buffer = state.buffers.at(generation);
+    if (!buffer.catalog.present()) continue;
     users[buffer.tiling].push_back(&buffer);
     users.try_emplace(state.declarations.at(buffer.declared).tiling);
   }

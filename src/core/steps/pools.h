@@ -25,6 +25,12 @@ Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes);
 [[nodiscard]] std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer,
                                               const Digest& digest);
 void LeaveTiling(State& state, Buffer& buffer);
+// When its catalog goes away. A tiling that no buffer uses is then not kept for later ones either.
+void LeaveTilingForLong(State& state, Buffer& buffer);
+// When that returns. Gives the buffer `puts`, whose layouts have these outlines and name these
+// lists, and a tiling that has those: another step's if it can.
+void ReturnToTiling(State& state, Buffer& buffer, std::vector<Put> puts,
+                    const std::vector<Bytes>& outlines, const std::map<Digest, Bytes>& lists);
 // A decomposition that wanders would grow the shared tiling without end. Later buffers start a new
 // one, if it has far more layouts than this finished buffer needed.
 void AbandonOvergrownTiling(State& state, const Buffer& buffer);

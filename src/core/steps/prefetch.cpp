@@ -8,7 +8,8 @@ void ForEachPut(const State& state, std::span<const Command> commands, const aut
     const auto* sent = std::get_if<StreamCommand>(&command);
     const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
     if (commit == nullptr || !commit->layout || !commit->placement) continue;
-    if (const Buffer* buffer = state.FindBuffer(commit->generation)) {
+    const Buffer* buffer = state.FindBuffer(commit->generation);
+    if (buffer != nullptr && buffer->catalog.present()) {
       visit(*buffer, commit->layout->digest, commit->placement->put);
     }
   }

@@ -8,6 +8,7 @@
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
@@ -374,6 +375,7 @@ Status Apply(StreamContext& context, Declare& declare) {
   const Buffer& buffer = **found;
   if (declare.declaration && declare.declaration->digest != buffer.declared) {
     if (buffer.origin) return Fail(WasImported(buffer));
+    if (Status here = NeedCatalog(state, buffer.generation); !here) return here;
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
     return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
@@ -386,6 +388,10 @@ Status Apply(StreamContext& context, Declare& declare) {
 
 // A fenced writer may lack the answer to a put that it made in time, so a repeat still succeeds.
 Status Apply(StreamContext& context, Commit& commit) {
+  const Stream& stream = context.stream;
+  if (stream.with_catalogs->size() < stream.live.size() && stream.live.contains(commit.step)) {
+    if (Status here = NeedCatalog(context.state, stream.live.at(commit.step)); !here) return here;
+  }
   const Status owns =
       CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
   Status committed = CommitPut(context, commit, owns);

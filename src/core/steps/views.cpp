@@ -6,6 +6,7 @@
 #include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/membership/membership.h"
 #include "core/membership/withheld_steps.h"
 #include "core/steps/moves.h"
@@ -27,13 +28,14 @@ bool Durable(const Overview& state, const Buffer& buffer) {
 
 BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, const Buffer& buffer,
                       bool explain_wait) {
-  BufferStatus status{.stream = buffer.stream,
-                      .step = buffer.step,
-                      .state = buffer.lost ? BufferState::kLost : buffer.state(),
-                      .written_bytes = buffer.written_bytes,
-                      .participants = buffer.declaration().participants,
-                      .missing_count = buffer.sealed.absent(),
-                      .attempt = AttemptOf(buffer.epoch)};
+  BufferStatus status{
+      .stream = buffer.stream,
+      .step = buffer.step,
+      .state = buffer.lost || CatalogIsLost(state, buffer) ? BufferState::kLost : buffer.state(),
+      .written_bytes = buffer.written_bytes,
+      .participants = buffer.declaration().participants,
+      .missing_count = buffer.sealed.absent(),
+      .attempt = AttemptOf(buffer.epoch)};
   for (const auto& [array, value] : buffer.shared) status.written_bytes += value.size();
   if (buffer.origin && buffer.complete()) {
     status.participants = buffer.origin->settings.participants;

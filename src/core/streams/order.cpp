@@ -46,9 +46,9 @@ bool IsDue(const State& state, const Buffer& buffer) {
   const auto released = [](const GroupProgress& group) { return group.released.count > 0; };
   const auto empty = [&](Generation other) {
     const Buffer& one = state.buffers.at(other);
-    return one.puts.empty() || HasOwnRoom(one);
+    return one.put_count() == 0 || HasOwnRoom(one);
   };
-  return !FollowsGap(stream, buffer.step) || !buffer.puts.empty() || !buffer.pins.empty() ||
+  return !FollowsGap(stream, buffer.step) || buffer.put_count() > 0 || !buffer.pins.empty() ||
          std::ranges::any_of(buffer.groups, released) ||
          std::ranges::all_of(std::views::values(stream.live), empty);
 }

@@ -117,6 +117,7 @@ struct StreamOrigin {
 struct Stream {
   std::map<Step, Generation> live;
   std::set<Step> unfinished;              // The live steps that are not complete.
+  Unsaved<std::set<Step>> with_catalogs;  // The live steps whose catalogs are in the ledger.
   std::map<Step, Generation> remembered;  // The last few that were freed.
   StepSet freed;                          // For whatever reason.
   std::set<Step> given_up;                // The newest of those freed before they were complete,

@@ -25,6 +25,8 @@ constexpr Duration kAdviseAfter = 5s;
 constexpr Duration kAwaitPeriod = 10s;
 // Even a call that will not wait for room is given the time for a sync.
 constexpr Duration kLeastDiskPatience = 400ms;
+// Nor is a complete step refused because its catalog takes a moment to return.
+constexpr Duration kLeastCatalogPatience = 1s;
 // In place of a stream's name, which is never empty.
 const std::string kDiskSleepers;
 // Nor does it have a NUL.
@@ -85,6 +87,7 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
       proposer_(proposer),
       feed_(feed),
       courier_(self, state, proposer, feed),
+      catalogs_(state, proposer),
       unsent_bytes_(std::move(unsent_bytes)) {}
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
@@ -158,6 +161,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     if (declaration) declaration->body.reset();
     room.reset();
   };
+  const Instant began = self_.loop.Now();
   Instant advise_at = Instant::max();
   for (bool asked_ledger = false, current = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
@@ -172,6 +176,11 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     }
     // A stale grant is harmless, because the commit goes through the log.
     const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
+    if (found && !(*found)->catalog.present()) {
+      auto returning = AwaitCatalog(**found, began, deadline);
+      if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
+      continue;
+    }
     if (!declaration && found && !MayDescribe(**found)) {
       auto later = NextTick();
       co_await later;
@@ -241,6 +250,11 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         core::Outcome outcome = co_await pinned;
         if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
         current = true;
+        continue;
+      }
+      if (!buffer.catalog.present()) {
+        auto returning = AwaitCatalog(**found, began, deadline);
+        if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
         continue;
       }
       if (buffer.complete()) {
@@ -319,8 +333,29 @@ io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& k
   }
   opened->declaration.body = lookups_.DeclarationOf(*opened);
   if (opened->declaration.body) co_return true;
-  answer = Error{Code::kUnavailable, "the step ended while it was being opened; try again"};
+  answer = Error{Code::kUnavailable,
+                 "the step ended or was put away while it was being opened; try again"};
   co_return false;
+}
+
+io::Coroutine<Status> Gateway::AwaitCatalog(const core::Buffer& buffer, Instant began,
+                                            Instant deadline) {
+  const Generation generation = buffer.generation;
+  const Instant give_up_at = std::max(deadline, began + kLeastCatalogPatience);
+  if (catalogs_.WhyAbsent(buffer).code == Code::kDataLost) {
+    // A holder may have found its pages since, or the step may be over.
+    auto synced = CatchUp();
+    co_await synced;
+    const core::Buffer* still = lookups_.FindLive(generation);
+    if (still == nullptr || still->catalog.present()) co_return Status();
+    Error why = catalogs_.WhyAbsent(*still);
+    co_return why.code == Code::kDataLost ? Fail(std::move(why)) : Status();
+  }
+  if (self_.loop.Now() >= give_up_at) co_return Fail(catalogs_.WhyAbsent(buffer));
+  catalogs_.Request(generation);
+  auto changed = Changed(buffer.stream, give_up_at);
+  co_await changed;
+  co_return Status();
 }
 
 bool Gateway::MayDescribe(const core::Buffer& buffer) const {
@@ -331,10 +366,16 @@ bool Gateway::MayDescribe(const core::Buffer& buffer) const {
 io::Signal<bool> Gateway::NextTick() { return Changed(TickSleepers(), self_.loop.Now()); }
 
 Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
+  const Instant began = self_.loop.Now();
   auto synced = CatchUp();
   co_await synced;
   for (;;) {
     const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
+    if (found && !(*found)->catalog.present()) {
+      auto returning = AwaitCatalog(**found, began, deadline);
+      if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
+      continue;
+    }
     if (found && (*found)->complete()) {
       wire::Opened opened = lookups_.OpenedOf(**found, observe.known_declaration);
       const auto declared = std::ssize((*found)->declaration().consumers);
@@ -381,19 +422,25 @@ Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
 }
 
 Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
+  const Instant began = self_.loop.Now();
   if (state_.index < locate.index) {
     auto synced = CatchUp();
     co_await synced;
   }
   Result<const core::Buffer*> found = lookups_.BufferFor(locate);
-  while (found && !locate.pin.consumer.observes() && !Holds(**found, locate.pin)) {
+  for (; found; found = lookups_.BufferFor(locate)) {
+    if (!(*found)->catalog.present()) {
+      auto returning = AwaitCatalog(**found, began, deadline);
+      if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
+      continue;
+    }
+    if (locate.pin.consumer.observes() || Holds(**found, locate.pin)) break;
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
     auto pinned = Submit(
         core::StreamCommand{locate.stream, locate.epoch, ForLedger(locate.pin), locate.life});
     core::Outcome outcome = co_await pinned;
     if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
-    found = lookups_.BufferFor(locate);
   }
   if (!found) {
     auto telling = TellReader(locate.stream, std::move(found.error()), deadline);
@@ -406,13 +453,18 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
                           {locate.from, PageSizeWith(unsent_bytes_())});
 }
 
-Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
+Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant deadline) {
+  const Instant began = self_.loop.Now();
   if (state_.index < inspect.index) {
     auto synced = CatchUp();
     co_await synced;
   }
   const wire::Begin begin{inspect.stream, inspect.epoch, {inspect.step}};
   Result<const core::Buffer*> found = lookups_.BufferFor(begin);
+  for (; found && !(*found)->catalog.present(); found = lookups_.BufferFor(begin)) {
+    auto returning = AwaitCatalog(**found, began, deadline);
+    if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
+  }
   if (!found) co_return std::move(found.error());
   if (lookups_.FindLive((*found)->generation) == nullptr) {
     co_return Error{Code::kUnavailable,

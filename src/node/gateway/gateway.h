@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "io/coroutine.h"
+#include "node/gateway/catalog_requests.h"
 #include "node/gateway/courier.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
@@ -71,6 +72,9 @@ class Gateway {
                                                            const Result<const core::Buffer*>& found,
                                                            TentativePin& pin, Instant deadline);
   Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room);
+  // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
+  // fails if the call is to give up. `buffer` need last only until this first waits.
+  io::Coroutine<Status> AwaitCatalog(const core::Buffer& buffer, Instant began, Instant deadline);
   // Adds its declaration to an Opened, unless that is `known`, and says whether it did. A step's
   // readers are all woken at once, so each copy is made only when it can be sent.
   io::Coroutine<bool> Describe(wire::Reply::What& answer, const Digest& known);
@@ -98,6 +102,7 @@ class Gateway {
   Proposer& proposer_;
   const Feed& feed_;
   Courier courier_;
+  CatalogRequests catalogs_;
   std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::vector<std::weak_ptr<Deferred>> deferred_;

@@ -205,12 +205,14 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
 
 bool Lookups::HasLongDeclaration(const core::Buffer& buffer) const {
   // The ledger counts several times its length.
-  return state_.declarations.at(buffer.declared).metadata_bytes > 16 * kKiB;
+  return state_.declarations.at(buffer.pooled_as()).metadata_bytes > 16 * kKiB;
 }
 
 std::optional<Declaration> Lookups::DeclarationOf(const wire::Opened& opened) const {
   const core::Buffer* buffer = FindLive(opened.generation);
-  if (buffer == nullptr || core::ShownDigest(*buffer) != opened.declaration.digest) return {};
+  if (buffer == nullptr || !buffer->catalog.present() ||
+      core::ShownDigest(*buffer) != opened.declaration.digest)
+    return {};
   return core::ShownDeclaration(*buffer);
 }
 

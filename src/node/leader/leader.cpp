@@ -39,6 +39,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       outreach_(outreach),
       term_(member.term()),
       warden_(state, feed.lifeline().spread),
+      catalogs_(state, self.catalogs),
       jury_(state, term_, feed.shunning(), self.loop.Now()),
       bodies_(state),
       flusher_(self.loop, [this] { Flush(); }),
@@ -161,6 +162,7 @@ void Leader::Review() {
     for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
       verdicts.emplace_back(core::DeclareDead{node});
     }
+    std::ranges::move(catalogs_.Review(self_.loop.Now()), std::back_inserter(verdicts));
     Log(std::move(verdicts));
   }
   if (const std::optional<wire::Clocks> clocks = warden_.TakeClocks()) {

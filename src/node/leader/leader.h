@@ -8,6 +8,7 @@
 
 #include "node/health/jury.h"
 #include "node/health/outreach.h"
+#include "node/leader/catalog_policy.h"
 #include "node/leader/logged_bodies.h"
 #include "node/leader/warden.h"
 #include "node/replication/proposer.h"
@@ -51,6 +52,7 @@ class Leader {
   Outreach& outreach_;
   std::uint64_t term_;
   Warden warden_;
+  CatalogPolicy catalogs_;
   Jury jury_;
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.

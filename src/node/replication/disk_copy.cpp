@@ -29,7 +29,7 @@ constexpr Duration kStepInLaterPerNode = 100ms;
 Duration RefreshDelay(const core::Overview& state, std::size_t place) {
   constexpr Duration kTurn = 100ms;
   constexpr Duration kTurnPerMiB = 250ms;
-  return kWritePeriod + place * (kTurn + kTurnPerMiB * (state.whole_bytes() / kMiB));
+  return kWritePeriod + place * (kTurn + kTurnPerMiB * (state.replicated_bytes() / kMiB));
 }
 
 Bytes BegunRecord() {

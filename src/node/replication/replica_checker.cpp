@@ -15,7 +15,7 @@ constexpr Duration kPeriodPerMiB = 100ms;
 constexpr Duration kRequestPeriod = 500ms;
 
 Duration PeriodOf(const core::Overview& state) {
-  return kLeastPeriod + kPeriodPerMiB * (state.whole_bytes() / kMiB);
+  return kLeastPeriod + kPeriodPerMiB * (state.replicated_bytes() / kMiB);
 }
 
 }  // namespace

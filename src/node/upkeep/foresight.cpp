@@ -25,7 +25,7 @@ void Foresight::Look(const core::Buffer& buffer) {
 
 void Foresight::Tell(const core::Buffer& buffer) {
   if (!buffer.flash.sent() || !buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
-      !told_.insert(buffer.generation).second) {
+      !buffer.catalog.present() || !told_.insert(buffer.generation).second) {
     return;
   }
   std::vector<FragmentId> data;

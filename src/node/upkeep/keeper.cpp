@@ -39,7 +39,8 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store,
       write_offs_(self, state, proposer, Rechecker()),
       rebuilds_(self, state, repairer, room_, mover_, write_offs_,
                 std::bind_front(&Keeper::OnRebuildEnded, this)),
-      planner_(self, state, room_, write_offs_, rebuilds_) {}
+      planner_(self, state, room_, write_offs_, rebuilds_),
+      catalogs_(self, state, proposer) {}
 
 std::function<void(Generation)> Keeper::Rechecker() {
   return [this](Generation generation) { Recheck(generation); };
@@ -121,6 +122,7 @@ void Keeper::Audit() {
   spills_.Order();
   planner_.Queue();
   planner_.StartRebuilds();
+  catalogs_.Ask();
   room_.Report({spills_.UncountedBytes(), Lacks() || (room_.Full() && planner_.Seeks())});
 }
 
@@ -170,11 +172,41 @@ void Keeper::ForgetWork(Generation generation) {
   foresight_.Forget(generation);
   mover_.Forget(generation);
   strays_.Forget(generation);
+  catalogs_.SetNeeded(generation, false);
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   // Asked first, so that the end of a scan is never seen without what it found.
   const bool scanning = !flash_.hung && store_.Scanning(buffer.generation);
+  const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
+  const bool has_catalog = buffer.catalog.present();
+  const std::optional<Stock> found =
+      has_catalog ? AuditPlacements(buffer, work, scanning) : AuditSummary(buffer, work, scanning);
+  if (!found) return true;
+  const Stock& held = *found;
+  const Mover::Pending& moves = work.moves;
+  const bool may_take_back = has_catalog ? moves.taking_back || moves.in_reserve : moves.any;
+  if (flash_.unread_through < buffer.generation && !may_take_back) mover_.ReportSearched(buffer);
+
+  const std::uint64_t on_flash = held.on_flash_bytes();
+  work.taking_back = moves.taking_back || (scanning && !buffer.flash.owed.empty());
+  work.misrecorded = !scanning && on_flash < share_bytes &&
+                     buffer.flash.PartOf(self_.id()) == core::PartOnFlash::kSynced;
+  work.sound = work.sound && !work.taking_back && !work.misrecorded &&
+               on_flash >= core::OnFlash(buffer, self_.id());
+  if (!scanning) shedder_.Review(buffer, {on_flash, work.lacking, work.misrecorded});
+  const bool reporting_spill = spills_.Review(buffer, held, moves.unspilled_bytes);
+  const std::size_t moving =
+      has_catalog ? planner_.CountMisplaced(buffer.generation) * steps_.CatalogsHere() : 0;
+  work.repairs_until =
+      self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
+  if (!work.sound || reporting_spill) return true;
+  if (has_catalog) work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
+  return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id()) ||
+         buffer.flash.copies_left_on.contains(self_.id());
+}
+
+Stock Keeper::AuditPlacements(const core::Buffer& buffer, Work& work, bool scanning) {
   const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
   // Only a search for what is missing needs a list, which takes as long again.
   const bool list = work.lacking || write_offs_.MayRegain(buffer);
@@ -184,28 +216,37 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   }
   std::erase_if(held.foreign, [this](const auto& copy) { return rebuilds_.UnderWay(copy.id); });
   strays_.Review(buffer, held.uncommitted, room_.refused_at());
-  const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
-  if (flash_.unread_through < buffer.generation && !moves.taking_back && !moves.in_reserve) {
-    mover_.ReportSearched(buffer);
-  }
+  work.moves = mover_.Settle(buffer, held.foreign);
+  work.foreign.clear();
+  for (const store::HeldFragment& copy : held.foreign) work.foreign.push_back(copy.id);
   write_offs_.NoteHeld(buffer, held.bytes);
-  const bool in_place = planner_.Review(buffer, held, scanning);
-  const std::uint64_t on_flash = held.on_flash_bytes();
+  work.sound = planner_.Review(buffer, held, scanning);
   work.lacking = held.bytes < share_bytes;
-  work.taking_back = moves.taking_back || (scanning && !buffer.flash.owed.empty());
-  work.misrecorded = !scanning && on_flash < share_bytes &&
-                     buffer.flash.PartOf(self_.id()) == core::PartOnFlash::kSynced;
-  work.sound = in_place && !work.taking_back && !work.misrecorded &&
-               on_flash >= core::OnFlash(buffer, self_.id());
-  if (!scanning) shedder_.Review(buffer, {on_flash, work.lacking, work.misrecorded});
-  const bool reporting_spill = spills_.Review(buffer, held, moves.unspilled_bytes);
-  const std::size_t moving = planner_.CountMisplaced(buffer.generation) * steps_.size();
-  work.repairs_until =
-      self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
-  if (!work.sound || reporting_spill) return true;
-  work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
-  return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id()) ||
-         buffer.flash.copies_left_on.contains(self_.id());
+  catalogs_.SetNeeded(buffer.generation, !work.sound || work.moves.any);
+  return held;
+}
+
+std::optional<Stock> Keeper::AuditSummary(const core::Buffer& buffer, Work& work, bool scanning) {
+  std::ranges::sort(work.foreign);
+  BlindStock held = TakeBlindStock(store_, buffer.generation, flash_.hung, work.foreign);
+  const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
+  const bool rest_is_lost = buffer.lost && !write_offs_.MayRegain(buffer);
+  const bool as_placed = held.bytes == share_bytes &&
+                         (rest_is_lost || held.marks == steps_.MarksOn(buffer, self_.id()));
+  // An old disk may have as many bytes as it should, and yet not the right ones.
+  const bool may_lack = work.lacking || held.bytes + held.foreign_bytes < share_bytes ||
+                        state_.nodes[self_.id()].recovering;
+  const bool may_move = steps_.MayNeedMoves(buffer);
+  may_move ? planner_.CheckPlacements(buffer.generation) : planner_.Forget(buffer.generation);
+
+  work.lacking = !as_placed && may_lack && !steps_.CatalogIsLost(buffer);
+  work.sound = as_placed && !may_move;
+  catalogs_.SetNeeded(buffer.generation, may_move || work.moves.any || (!as_placed && !scanning));
+  // A whole backlog may wait for its catalogs, so its steps share one step's time for audits.
+  const auto rest = kRestPerFragment * (held.fragments + 1) * work_.size();
+  work.rests_until =
+      self_.loop.Now() + std::min<Duration>(rest, scanning ? 200ms : kLongestRepairRest);
+  return as_placed ? std::optional<Stock>(std::move(held)) : std::nullopt;
 }
 
 void Keeper::Evict(const core::Buffer& buffer) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "node/upkeep/catalog_asker.h"
 #include "node/upkeep/foresight.h"
 #include "node/upkeep/repair_planner.h"
 #include "node/upkeep/shedder.h"
@@ -44,6 +45,9 @@ class Keeper {
     bool sound = true;
     Instant repairs_until;  // The last audit has found it enough to do.
     Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
+    // As of the last audit that had the catalog.
+    std::vector<FragmentId> foreign;
+    Mover::Pending moves;
   };
   // As the store last said.
   struct Flash {
@@ -62,6 +66,10 @@ class Keeper {
   void ForgetWork(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
+  // Its first half, which sets `lacking`, `sound` and `moves`. Without the catalog, it gives
+  // nothing unless the store has just what it should.
+  Stock AuditPlacements(const core::Buffer& buffer, Work& work, bool scanning);
+  std::optional<Stock> AuditSummary(const core::Buffer& buffer, Work& work, bool scanning);
   void Evict(const core::Buffer& buffer);
   void OnRebuildEnded(Generation generation, bool rebuilt);
 
@@ -81,6 +89,7 @@ class Keeper {
   WriteOffs write_offs_;
   Rebuilds rebuilds_;
   RepairPlanner planner_;
+  CatalogAsker catalogs_;
 
   std::map<Generation, Work> work_;
   bool audited_ = false;

@@ -33,7 +33,7 @@ void Mover::TakeOver(const core::Buffer& buffer, const FragmentId& id) {
   if (core::MovesOnFlash(state_, buffer, placement.nodes[id.index])) {
     AwaitFlash(id, StoredBytes(placement.Length(id.index)));
   } else {
-    Propose(id, false);
+    Propose(buffer, id, false);
   }
 }
 
@@ -62,7 +62,7 @@ bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment
       !core::CanTake(state_, buffer, placement, id.index, self_.id())) {
     return false;
   }
-  fragment.on_flash ? Propose(id, true) : TakeOver(buffer, id);
+  fragment.on_flash ? Propose(buffer, id, true) : TakeOver(buffer, id);
   return true;
 }
 
@@ -78,11 +78,12 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
   pending.any = true;
   pending.in_reserve |=
       unreadable || core::IsCrowdedOut(state_, buffer, placement, id.index, self_.id());
-  const std::pair occasion(state_.map_version, buffer.flash.needs_left_copies());
+  const std::tuple occasion(state_.map_version, buffer.catalog.returned_at,
+                            buffer.flash.needs_left_copies());
   if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], occasion) != occasion) {
     pending.taking_back = true;
-    Propose(id, true);
+    Propose(buffer, id, true);
   } else if (copy.in_memory) {
     store_.Trim(id);  // The ledger counts this room as free.
   }
@@ -119,9 +120,10 @@ std::set<FragmentId> Mover::StopAwaitingFlash(Generation generation) {
   return awaited;
 }
 
-void Mover::Propose(const FragmentId& id, bool on_flash) {
+void Mover::Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash) {
   proposed_.insert(id);
-  const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version, on_flash};
+  const core::Adopt adopt{self_.receipt(),    id.put,   id.index,
+                          state_.map_version, on_flash, buffer.catalog.returned_at};
   proposer_.Propose(core::BufferCommand{id.generation, adopt}, [this, id](const core::Outcome&) {
     proposed_.erase(id);
     on_settled_(id.generation);

@@ -52,7 +52,7 @@ class Mover {
   void AwaitFlash(const FragmentId& id, std::uint64_t bytes);
   // Returns the fragments.
   std::set<FragmentId> StopAwaitingFlash(Generation generation);
-  void Propose(const FragmentId& id, bool on_flash);
+  void Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash);
 
   const Self& self_;
   const core::Overview& state_;
@@ -64,9 +64,10 @@ class Mover {
   std::uint64_t awaiting_bytes_ = 0;
   std::set<FragmentId> proposed_;
   std::set<Generation> reporting_;
-  // With the map's version, and whether the step could not do without it, since the ledger may have
-  // refused until then. Once is enough, and two nodes might otherwise take turns for ever.
-  std::map<FragmentId, std::pair<std::uint64_t, bool>> taken_back_;
+  // With the map's version, the catalog's return, and whether the step could not do without it,
+  // since the ledger may have refused until then. Once is enough, and two nodes might otherwise
+  // take turns for ever.
+  std::map<FragmentId, std::tuple<std::uint64_t, LogIndex, bool>> taken_back_;
 };
 
 }  // namespace sluice::node

@@ -26,4 +26,12 @@ struct Stock {
 [[nodiscard]] Stock TakeStock(store::Store& store, NodeId self, const core::Buffer& buffer,
                               bool flash_hung, bool list);
 
+// For a step whose catalog is away. All but the sorted `foreign` count as placed here.
+struct BlindStock : Stock {
+  std::uint64_t marks = 0;  // The sum of their FragmentMarks, which shows whether they are.
+  std::uint64_t foreign_bytes = 0;
+};
+[[nodiscard]] BlindStock TakeBlindStock(const store::Store& store, Generation generation,
+                                        bool flash_hung, std::span<const FragmentId> foreign);
+
 }  // namespace sluice::node

@@ -26,6 +26,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     plan.flash_bytes = 8 * kMiB;
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
+    plan.catalogs = catalogs_;
     user_.reset();
     users_.emplace(GetParam(), std::move(plan), 0s);
     for (const NodeId node : hung) cluster().Start(machine(node));
@@ -185,6 +186,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   User::WriterPtr writer_;
   std::vector<ConsumerGroup> groups_{{"g", 1}};
   std::uint32_t parity_ = 1;
+  node::CatalogLimits catalogs_;
   std::uint32_t data_fragments_ = 8;  // At most.
   std::uint64_t values_ = 0;
   std::uint64_t attempt_ = 0;

@@ -1,0 +1,112 @@
+#include "core/catalogs/contents.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/ledger.h"
+#include "core/membership/membership.h"
+#include "core/steps/pools.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+
+// The stored format. It has a name outside this file only because the codec needs one.
+struct EncodedCatalog {
+  std::byte format = kLedgerFormat;
+  Declaration declaration;
+  std::vector<Put> puts;  // Each one's slot is its own place, which is its outline's too.
+  Placements placements;
+  std::vector<Bytes> outlines{};
+  std::map<Digest, Bytes> box_lists{};
+};
+
+namespace {
+
+Declaration WithoutAttributes(Declaration declaration) {
+  declaration.attributes = std::vector<Attribute>();
+  for (ArraySpec& array : declaration.arrays) array.attributes = std::vector<Attribute>();
+  return declaration;
+}
+
+void ReplaceDeclaration(State& state, Buffer& buffer, const Digest& digest, Declaration value) {
+  buffer.lookups->declaration =
+      HoldDeclaration(state, digest, std::make_shared<const Declaration>(std::move(value))).value;
+  LetGoOfDeclaration(state, buffer.pooled_as());
+}
+
+}  // namespace
+
+Bytes EncodeCatalog(const Buffer& buffer) {
+  EncodedCatalog catalog{
+      .declaration = buffer.declaration(), .puts = buffer.puts, .placements = buffer.placements};
+  for (Put& put : catalog.puts) {
+    Boxes boxes = buffer.tiles().BoxesAt(std::exchange(put.slot, catalog.outlines.size()));
+    for (const Cutting& cutting : boxes.cuttings) {
+      if (cutting.part.list)
+        catalog.box_lists.try_emplace(*cutting.part.list, cutting.list->packed);
+    }
+    catalog.outlines.push_back(std::move(boxes.outline));
+  }
+  return Encode(catalog);
+}
+
+PlacementSummary SummarisePlacements(const Overview& state, const Buffer& buffer) {
+  PlacementSummary summary;
+  std::vector<PlacementSummary::Part> parts(state.nodes.size());
+  for (const PlacementView placement : buffer.placements) {
+    summary.any_misplaced = summary.any_misplaced || !FindMisplaced(state, placement).empty();
+    for (std::uint32_t first = 0; first < placement.nodes.size();) {
+      const Stripe stripe = placement.StripeAt(first / placement.striping.width());
+      const std::uint8_t width = stripe.size() - std::ranges::count(stripe, kNoNode);
+      for (const NodeId node : stripe) {
+        const std::uint32_t fragment = first++;
+        if (node == kNoNode) continue;
+        parts[node].fragments += FragmentMark(placement.put, fragment);
+        parts[node].widest = std::max(parts[node].widest, width);
+      }
+    }
+  }
+  for (std::size_t node = 0; node < parts.size(); ++node) {
+    parts[node].domain = state.nodes[node].domain;
+    if (parts[node].widest > 0) summary.parts.emplace(node, parts[node]);
+  }
+  summary.parts.shrink_to_fit();
+  return summary;
+}
+
+void DropCatalog(State& state, Buffer& buffer) {
+  CatalogPlace& place = buffer.catalog;
+  LeaveTilingForLong(state, buffer);
+  Declaration bare = WithoutAttributes(buffer.declaration());
+  place.bare = DigestOfDeclaration(bare);
+  ReplaceDeclaration(state, buffer, place.bare, std::move(bare));
+
+  place.stage = CatalogStage::kAway;
+  place.puts = std::exchange(buffer.puts, {}).size();
+  buffer.placements = {};
+  buffer.lookups->by_slot = {};
+  buffer.sealed.ShrinkIfFull();
+  place.puts_metadata = buffer.puts_metadata - buffer.index_bytes;
+  buffer.puts_metadata -= place.puts_metadata;
+  state.metadata_bytes -= place.puts_metadata;
+  state.streams.at(buffer.stream).with_catalogs->erase(buffer.step);
+  state.Reckon(buffer);
+}
+
+void RestoreCatalog(State& state, Buffer& buffer, ByteView encoded) {
+  Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(encoded);
+  Check(catalog && catalog->format == kLedgerFormat, "the ledger itself encoded the catalog");
+  ReplaceDeclaration(state, buffer, buffer.declared, std::move(catalog->declaration));
+
+  const CatalogPlace place = std::exchange(buffer.catalog, {.returned_at = state.index});
+  Check(catalog->puts.size() == place.puts, "a catalog returns with all its puts");
+  buffer.placements = std::move(catalog->placements);
+  buffer.placements.RebuildLookups();
+  ReturnToTiling(state, buffer, std::move(catalog->puts), catalog->outlines, catalog->box_lists);
+  buffer.puts_metadata += place.puts_metadata;
+  state.metadata_bytes += place.puts_metadata;
+  state.streams.at(buffer.stream).with_catalogs->insert(buffer.step);
+  state.Reckon(buffer);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,16 @@
+// Taking a step's catalog out of its Buffer, and putting it back.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// The same bytes on every replica, whichever tiling the step uses, until a fragment moves.
+[[nodiscard]] Bytes EncodeCatalog(const Buffer& buffer);
+[[nodiscard]] PlacementSummary SummarisePlacements(const Overview& state, const Buffer& buffer);
+
+// These two keep the ledger's pools and its count of memory in step.
+void DropCatalog(State& state, Buffer& buffer);
+void RestoreCatalog(State& state, Buffer& buffer, ByteView encoded);
+
+}  // namespace sluice::core

@@ -1,0 +1,111 @@
+#include "core/catalogs/edition.h"
+
+#include <algorithm>
+
+#include <boost/container/flat_set.hpp>
+
+#include "core/membership/disk_copies.h"
+
+namespace sluice::core {
+namespace {
+
+constexpr std::uint64_t kMostPages = 16384;
+
+std::vector<NodeId> PossibleHolders(const Overview& state, std::span<const NodeId> spared) {
+  std::vector<NodeId> nodes;
+  for (const Node& node : state.nodes) {
+    if (TakesPuts(node.state()) && std::ranges::count(spared, node.info.id) == 0) {
+      nodes.push_back(node.info.id);
+    }
+  }
+  return nodes;
+}
+
+std::size_t DomainsAmong(const Overview& state, std::span<const NodeId> nodes) {
+  boost::container::flat_set<NodeId> domains;
+  for (const NodeId node : nodes) domains.insert(state.nodes[node].domain);
+  return domains.size();
+}
+
+// A page outlasts one more loss than the data does, wherever there are domains enough.
+std::size_t LeastPageCopies(const Overview& state) {
+  const std::size_t covered = DisksThatMayBeLost(state);
+  return std::clamp(DomainsAmong(state, PossibleHolders(state, {})), covered + 1, covered + 2);
+}
+
+std::vector<NodeId> DrawHolders(const Overview& state, std::vector<NodeId> nodes,
+                                std::uint64_t seed) {
+  std::vector<NodeId> holders;
+  while (holders.size() < kPageCopies && !nodes.empty()) {
+    const NodeId drawn = holders.emplace_back(nodes[HashOf(seed, holders.size()) % nodes.size()]);
+    std::erase_if(
+        nodes, [&](NodeId node) { return state.nodes[node].domain == state.nodes[drawn].domain; });
+  }
+  holders.shrink_to_fit();
+  return holders;
+}
+
+const Edition::Page* FindPageWithNo(const Edition& edition, const auto& such_a_holder) {
+  const auto found = std::ranges::find_if(edition.pages, [&](const Edition::Page& page) {
+    return std::ranges::none_of(page.holders, such_a_holder);
+  });
+  return found != edition.pages.end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+bool CanHoldEdition(const Overview& state, std::span<const NodeId> spared) {
+  return DomainsAmong(state, PossibleHolders(state, spared)) >= LeastPageCopies(state);
+}
+
+Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_bytes,
+                   std::span<const NodeId> spared) {
+  Edition edition{state.index, ChecksumOf(catalog), catalog.size(),
+                  std::max<std::uint32_t>(page_bytes, DivideUp(catalog.size(), kMostPages))};
+  const std::vector<NodeId> nodes = PossibleHolders(state, spared);
+  edition.pages.resize(DivideUp(edition.bytes, edition.page_bytes));
+  for (std::size_t page = 0; page < edition.pages.size(); ++page) {
+    edition.pages[page] = {
+        ChecksumOf(catalog.subspan(edition.OffsetOf(page), edition.LengthOf(page))),
+        DrawHolders(state, nodes, HashOf(edition.checksum, page))};
+    for (const NodeId node : edition.pages[page].holders) edition.holders.try_emplace(node);
+  }
+  return edition;
+}
+
+bool IsWellPlaced(const Overview& state, const Edition& edition) {
+  const auto stays = [&](const auto& holder) {
+    return holder.second != PagesOnNode::kGone && TakesPuts(state.nodes[holder.first].state());
+  };
+  const auto has_enough = [&](const Edition::Page& page) {
+    const std::size_t copies = DomainsAmong(state, page.holders);
+    return copies == kPageCopies || copies >= LeastPageCopies(state);
+  };
+  return std::ranges::all_of(edition.holders, stays) &&
+         std::ranges::all_of(edition.pages, has_enough);
+}
+
+std::vector<NodeId> AwaitedHolders(const Edition& edition) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, pages] : edition.holders) {
+    if (pages == PagesOnNode::kAwaited) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+bool CanReturnPages(const Overview& state, const Edition& edition, NodeId holder) {
+  const Node& node = state.nodes[holder];
+  return !node.dead && !node.removed && edition.holders.at(holder) == PagesOnNode::kHeld;
+}
+
+const Edition::Page* FindUnreachablePage(const Overview& state, const Edition& edition) {
+  return FindPageWithNo(edition, [&](NodeId node) { return CanReturnPages(state, edition, node); });
+}
+
+const Edition::Page* FindLostPage(const Overview& state, const Edition& edition) {
+  return FindPageWithNo(edition, [&](NodeId node) {
+    return !state.nodes[node].removed && edition.holders.at(node) != PagesOnNode::kGone;
+  });
+}
+
+}  // namespace sluice::core

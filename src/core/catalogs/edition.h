@@ -1,0 +1,61 @@
+// One cutting of a catalog into pages, and the nodes that hold those.
+//
+// An edition never changes, and is never repaired. If a fragment moves, or a holder is lost, the
+// catalog comes back and a new edition takes the old one's place.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <boost/container/flat_map.hpp>
+
+#include "base/checksum.h"
+#include "core/overview.h"
+
+namespace sluice::core {
+
+// Each in another failure domain. That is as many as the ledger has voters, and three more than
+// any parity, for a few hundred bytes a put.
+inline constexpr std::size_t kPageCopies = 5;
+
+enum class PagesOnNode : std::uint8_t { kAwaited, kHeld, kGone };
+
+struct Edition {
+  struct Page {
+    Checksum checksum = 0;
+    std::vector<NodeId> holders{};  // In the order in which they return it.
+  };
+
+  LogIndex cut_at = 0;  // Names it among its step's.
+  Checksum checksum = 0;
+  std::uint64_t bytes = 0;
+  std::uint32_t page_bytes = 0;
+  std::vector<Page> pages{};
+  boost::container::flat_map<NodeId, PagesOnNode> holders{};
+
+  [[nodiscard]] std::uint64_t OffsetOf(std::size_t page) const { return page * page_bytes; }
+  [[nodiscard]] std::size_t LengthOf(std::size_t page) const {
+    return std::min<std::uint64_t>(page_bytes, bytes - OffsetOf(page));
+  }
+};
+
+// Whether enough failure domains could take pages, without the `spared` nodes.
+[[nodiscard]] bool CanHoldEdition(const Overview& state, std::span<const NodeId> spared);
+// Enough can.
+[[nodiscard]] Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_bytes,
+                                 std::span<const NodeId> spared);
+
+// Each of its holders is staying and has lost nothing, and they are enough. Some may be awaited.
+[[nodiscard]] bool IsWellPlaced(const Overview& state, const Edition& edition);
+[[nodiscard]] std::vector<NodeId> AwaitedHolders(const Edition& edition);
+
+// Whether the ledger counts on this holder to return its pages now.
+[[nodiscard]] bool CanReturnPages(const Overview& state, const Edition& edition, NodeId holder);
+// A page that none of its holders can return now, if there is one,
+[[nodiscard]] const Edition::Page* FindUnreachablePage(const Overview& state,
+                                                       const Edition& edition);
+// and one of which each holder is removed, or has said that it is gone.
+[[nodiscard]] const Edition::Page* FindLostPage(const Overview& state, const Edition& edition);
+
+}  // namespace sluice::core

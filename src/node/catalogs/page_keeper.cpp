@@ -1,0 +1,192 @@
+#include "node/catalogs/page_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/catalogs/contents.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kPageRetry = 500ms;
+
+Result<std::vector<PageFileName>> ListPageFiles(const PageFolders& folders) {
+  std::vector<PageFileName> names;
+  for (io::Directory* folder : {&folders.memory, folders.disk}) {
+    if (folder == nullptr) continue;
+    const auto files = folder->List();
+    if (!files) return Fail(files.error());
+    for (const io::Directory::File& file : *files) {
+      if (const auto name = PageFileName::Parse(file.name)) names.push_back(*name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+template <class Job, class Done>
+void PageKeeper::OnDiskLoop(Job job, Done done) {
+  busy_ = true;
+  auto then = lifetime_.Guard([this, done = std::move(done)](const auto& result) {
+    busy_ = false;
+    done(result);
+  });
+  folders_.disk_loop.Post([&loop = self_.loop, job = std::move(job), then]() mutable {
+    loop.Post([then = std::move(then), result = job()]() mutable { then(result); });
+  });
+}
+
+void PageKeeper::NoteChanges(const core::Changes& changes) {
+  due_.insert(changes.catalogs.begin(), changes.catalogs.end());
+}
+
+void PageKeeper::RecheckAll() {
+  for (const PageFileName& name : std::views::keys(files_)) due_.insert(name.generation);
+  for (const Generation step : std::views::keys(state_.catalogs.records)) due_.insert(step);
+  // A salvage may have gone back to before an edition's end.
+  for (const auto& [name, entry] : std::exchange(ended_, {})) {
+    files_.try_emplace(name);
+    due_.insert(name.generation);
+  }
+}
+
+void PageKeeper::Tend() {
+  if (!Enrolled()) return;
+  if (!listed_ && !busy_ && listings_.Due(self_.loop.Now(), kPageRetry)) ListFiles();
+  RemoveEnded();
+  Work();
+}
+
+const core::Edition* PageKeeper::OwnEdition(Generation generation) const {
+  const core::Edition* edition = state_.catalogs.FindEdition(generation);
+  return edition != nullptr && edition->holders.contains(self_.id()) ? edition : nullptr;
+}
+
+void PageKeeper::ListFiles() {
+  RecheckAll();
+  OnDiskLoop(std::bind_front(ListPageFiles, folders_),
+             [this](const Result<std::vector<PageFileName>>& names) {
+               if (!names) return;
+               listed_ = true;
+               for (const PageFileName& name : *names) files_.try_emplace(name);
+               RecheckAll();
+             });
+}
+
+// After a reboot every file must be read from disk, and a reader waits for only one of them.
+void PageKeeper::Work() {
+  if (!Enrolled()) return;
+  for (const Generation generation : state_.catalogs.recalled) {
+    if (due_.contains(generation)) Review(generation);
+  }
+  for (auto next = due_.begin(); next != due_.end() && !busy_;) {
+    next = Review(*next) ? due_.erase(next) : std::next(next);
+  }
+}
+
+bool PageKeeper::Review(Generation generation) {
+  if (busy_) return false;
+  const core::Edition* edition = OwnEdition(generation);
+  for (auto next = files_.lower_bound({generation});
+       next != files_.end() && next->first.generation == generation;) {
+    const PageFileName name = (next++)->first;
+    if (edition != nullptr && edition->cut_at == name.edition) continue;
+    std::ignore = folders_.memory.Remove(name.Text());  // The ledger counts its room as free.
+    files_.erase(name);
+    ended_[name] = state_.disk_due;
+  }
+  if (edition == nullptr) return true;
+
+  const PageFileName name{generation, edition->cut_at};
+  File& file = files_[name];
+  if (file.edition != edition->checksum) file = {edition->checksum};
+  if (file.finding == Finding::kUnchecked) {
+    if (self_.loop.Now() >= file.retry_at) Mend(name, *edition);
+    return false;
+  }
+  const bool held = file.finding == Finding::kHeld;
+  if (edition->holders.at(self_.id()) ==
+      (held ? core::PagesOnNode::kHeld : core::PagesOnNode::kGone))
+    return true;
+  Report(name, *edition, file);
+  return false;
+}
+
+void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
+  PageFile file(name.generation, edition, self_.id());
+  const core::Buffer& buffer = *state_.FindBuffer(name.generation);
+  std::optional<Bytes> contents;
+  if (buffer.catalog.present()) contents = file.ContentsFrom(core::EncodeCatalog(buffer));
+  OnDiskLoop(
+      [file = std::move(file), folders = folders_, contents = std::move(contents)]() mutable {
+        return file.Mend(folders.memory, folders.disk, std::move(contents));
+      },
+      std::bind_front(&PageKeeper::OnMended, this, name));
+}
+
+void PageKeeper::OnMended(const PageFileName& name, const Status& mended) {
+  const Instant now = self_.loop.Now();
+  File& file = files_.at(name);
+  if (mended || mended.error().code == Code::kDataLost) {
+    file.finding = mended ? Finding::kHeld : Finding::kGone;
+  }
+  file.retry_at = now + kPageRetry;
+  if (!mended && warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("this node cannot keep its part of a backlog's records: {}",
+                 mended.error().message);
+  }
+  Review(name.generation);
+  Work();
+}
+
+void PageKeeper::Report(const PageFileName& name, const core::Edition& edition, File& file) {
+  if (std::exchange(file.reporting, true)) return;
+  const core::ReportPages report{self_.receipt(), edition.cut_at, edition.checksum,
+                                 file.finding == Finding::kHeld};
+  proposer_.Propose(core::BufferCommand{name.generation, report}, [this, name](const auto&) {
+    if (const auto found = files_.find(name); found != files_.end())
+      found->second.reporting = false;
+  });
+}
+
+// Like fragments, pages stay if they are of a loss that nobody has looked at, or of a step that
+// this ledger has never had.
+void PageKeeper::RemoveEnded() {
+  std::vector<std::string> names;
+  std::erase_if(ended_, [&](const auto& ended) {
+    const auto& [name, entry] = ended;
+    const bool stays = entry > state_.on_disk || name.generation > state_.last_generation ||
+                       (state_.kept_files && name.generation <= state_.kept_files->through);
+    if (!stays) names.push_back(name.Text());
+    return !stays;
+  });
+  if (names.empty() || folders_.disk == nullptr) return;
+  folders_.disk_loop.Post([&disk = *folders_.disk, names = std::move(names)] {
+    // One that cannot be removed is found again at the next start.
+    for (const std::string& name : names) std::ignore = disk.Remove(name);
+  });
+}
+
+Result<Bytes> PageKeeper::ReadPage(Generation generation, std::uint32_t page) {
+  const core::Edition& edition = *OwnEdition(generation);
+  Result<Bytes> bytes = PageFile(generation, edition, self_.id()).ReadPage(folders_.memory, page);
+  if (!bytes) {
+    files_[{generation, edition.cut_at}].finding = Finding::kUnchecked;
+    due_.insert(generation);
+  }
+  return bytes;
+}
+
+bool PageKeeper::Sound() const {
+  return std::ranges::none_of(due_, [this](Generation generation) {
+    const core::Edition* edition = OwnEdition(generation);
+    if (edition == nullptr || state_.FindBuffer(generation)->catalog.present()) return false;
+    const auto file = files_.find({generation, edition->cut_at});
+    return file == files_.end() || file->second.finding != Finding::kHeld;
+  });
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,158 @@
+#include "node/leader/catalog_policy.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/budget/metadata.h"
+#include "core/budget/metadata_room.h"
+#include "core/catalogs/catalog_rules.h"
+#include "node/timeouts.h"
+
+namespace sluice::node {
+namespace {
+
+// About sixty puts.
+constexpr std::uint64_t kLeastCatalogGain = 16 * kKiB;
+// A repair may be stuck, so one that is in use gives way after this long to others that wait.
+constexpr Duration kCatalogTurn = 3s;
+// For a holder to write its pages. Then it is given none for a while.
+constexpr Duration kPagePatience = 2s;
+constexpr Duration kSparedFor = 30s;
+
+// Whether the ledger would pass so many eighths of its budget, with `more`.
+bool Exceeds(const core::State& state, std::uint64_t more, std::uint64_t eighths) {
+  return state.metadata_bytes + state.promised_metadata + more >
+         core::MetadataBudget(state) / 8 * eighths;
+}
+
+bool AStepAwaitsTheLedger(const core::State& state) {
+  const auto waits = [&](Generation generation) {
+    return !core::HasMetadataRoomToFill(state, state.buffers.at(generation));
+  };
+  return !state.short_of_metadata.empty() || std::ranges::any_of(state.line.value, waits);
+}
+
+}  // namespace
+
+Duration CatalogPolicy::Age::Of(LogIndex present, Instant now) {
+  if (std::exchange(entry, present) != present) since = now;
+  return present == 0 ? Duration::max() : now - since;
+}
+
+std::vector<core::Command> CatalogPolicy::Review(Instant now) {
+  Round round{now, AStepAwaitsTheLedger(state_)};
+  // A backlog whose steps are not numbered in ones must stop at half of the budget.
+  round.tight = round.starved || Exceeds(state_, 0, /*eighths=*/3);
+  if (!round.tight && !limits_.longest_stay && state_.catalogs.records.empty() &&
+      state_.metadata_bytes <= core::CatalogAllowance(state_)) {
+    return {};
+  }
+  std::erase_if(ages_, [this](const auto& one) { return !state_.buffers.contains(one.first); });
+  std::erase_if(spared_until_, [now](const auto& one) { return one.second <= now; });
+  for (const Generation generation : state_.catalogs.wanted) {
+    const core::CatalogRecord& record = *state_.catalogs.Find(generation);
+    if (!core::FindUnreachablePage(state_, record.edition.value()))
+      round.waiting.insert(record.use);
+  }
+  for (const auto& [name, stream] : state_.streams) Review(name, stream, round);
+  return std::move(round.commands);
+}
+
+// In the order of reading, so it is the steps that will be read last which leave.
+void CatalogPolicy::Review(const std::string& name, const core::Stream& stream, Round& round) {
+  const bool starved =
+      round.starved || (round.tight && core::NextStepAwaitsMetadata(state_, name, stream));
+  Demand demand = Demand::kNone;
+  for (const auto& [step, generation] : stream.live) {
+    const core::Buffer& buffer = state_.buffers.at(generation);
+    const bool is_next = demand == Demand::kNow;
+    const bool is_newest = step == stream.live.rbegin()->first;
+    if (!buffer.pins.empty() || step == stream.live.begin()->first) {
+      demand = Demand::kNow;
+    } else {
+      demand = is_next || is_newest ? Demand::kSoon : Demand::kNone;
+    }
+    // A declaration may free a step that is kept for observers, which must then be remembered.
+    if (!buffer.complete() || (is_newest && buffer.declaration().keep_newest)) continue;
+    if (buffer.catalog.present()) {
+      if (ShouldLeave(buffer, demand, starved, round)) SendAway(buffer, round);
+    } else if (is_next || demand == Demand::kNow) {
+      FetchAhead(buffer, round);
+    }
+  }
+}
+
+bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
+                                Round& round) {
+  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
+  const std::uint64_t gain = GainFrom(buffer);
+  if (gain == 0 && record == nullptr && !limits_.longest_stay) return false;
+
+  Ages& ages = ages_[buffer.generation];
+  const LogIndex returned_at = buffer.catalog.returned_at;
+  const Duration here = ages.returned.Of(returned_at, round.now);
+  const Duration unused = ages.used.Of(
+      std::max({buffer.moved_at, returned_at, record != nullptr ? record->wanted_at : 0}),
+      round.now);
+  const bool idle = unused > limits_.longest_stay.value_or(Timeouts(state_).catalog_lease);
+  if (record != nullptr && round.waiting.contains(record->use)) return idle || here > kCatalogTurn;
+  if (!idle || limits_.longest_stay) return idle;
+  if (demand != Demand::kNone) return demand == Demand::kSoon && starved;
+  if (round.tight || round.idle_bytes + gain > core::CatalogAllowance(state_)) return true;
+  round.idle_bytes += gain;
+  return false;
+}
+
+std::uint64_t CatalogPolicy::GainFrom(const core::Buffer& buffer) const {
+  if (buffer.whole_metadata < kLeastCatalogGain) return 0;
+  const auto& declaration = state_.declarations.at(buffer.declared);
+  const core::SharedTiling& tiling = state_.tilings.at(buffer.tiling);
+  const std::uint64_t users = tiling.references - (declaration.tiling == buffer.tiling ? 1 : 0);
+  const std::uint64_t gain = buffer.puts_metadata - buffer.index_bytes +
+                             tiling.metadata_bytes / users +
+                             declaration.metadata_bytes / declaration.references;
+  // Its pages hold what it shares with other steps too.
+  const std::uint64_t most_bytes =
+      (buffer.whole_metadata - buffer.index_bytes) / (core::kSnapshotCopies + 1);
+  return gain >= kLeastCatalogGain + core::PagesMetadata(state_, most_bytes) ? gain : 0;
+}
+
+void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
+  // Each of these commands takes every node a walk over the step.
+  if (round.leaving_bytes > core::CatalogAllowance(state_)) return;
+  round.leaving_bytes += buffer.whole_metadata;
+
+  const core::Edition* edition = state_.catalogs.FindEdition(buffer.generation);
+  const bool well_placed = edition != nullptr && core::IsWellPlaced(state_, *edition);
+  if (well_placed) {
+    const std::vector<NodeId> awaited = core::AwaitedHolders(*edition);
+    if (awaited.empty()) {
+      round.commands.emplace_back(
+          core::BufferCommand{buffer.generation, core::PutCatalogAway{state_.index}});
+      return;
+    }
+    const Duration waited = ages_[buffer.generation].cut.Of(edition->cut_at, round.now);
+    if (waited < kPagePatience + Timeouts(state_).slack) return;
+    for (const NodeId node : awaited) spared_until_[node] = round.now + kSparedFor;
+  }
+  const auto spared = std::views::keys(spared_until_);
+  core::CutCatalog cut{state_.index, limits_.page_bytes, {spared.begin(), spared.end()}};
+  if (!core::CanHoldEdition(state_, cut.spared)) {
+    if (well_placed || !core::CanHoldEdition(state_, {})) return;
+    cut.spared.clear();
+  }
+  round.commands.emplace_back(core::BufferCommand{buffer.generation, std::move(cut)});
+}
+
+// Not if that would make a step wait, which could send it away again.
+void CatalogPolicy::FetchAhead(const core::Buffer& buffer, Round& round) const {
+  if (state_.catalogs.Find(buffer.generation)->use != core::CatalogUse::kNone ||
+      !round.waiting.empty() || limits_.longest_stay || round.starved ||
+      Exceeds(state_, buffer.whole_metadata, /*eighths=*/6)) {
+    return;
+  }
+  round.commands.emplace_back(
+      core::BufferCommand{buffer.generation, core::WantCatalog{core::CatalogUse::kCall}});
+}
+
+}  // namespace sluice::node

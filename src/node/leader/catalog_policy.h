@@ -1,0 +1,68 @@
+// Chooses the catalogs that leave the ledger, and fetches those that readers will want next.
+//
+// It decides only what is quick: the ledger's rules are safe whatever it asks for. Steps that are
+// read at once, and small ones, are left alone.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/state.h"
+#include "node/catalogs/catalog_limits.h"
+#include "protocol/commands.h"
+
+namespace sluice::node {
+
+class CatalogPolicy {
+ public:
+  CatalogPolicy(const core::State& state, const CatalogLimits& limits)
+      : state_(state), limits_(limits) {}
+
+  // The commands of the last review have been applied.
+  [[nodiscard]] std::vector<core::Command> Review(Instant now);
+
+ private:
+  // How soon calls are likely to need a step's catalog.
+  enum class Demand : std::uint8_t {
+    kNone,
+    kSoon,  // It is the stream's newest, or follows a step that is needed now.
+    kNow,   // It is open, or the stream's oldest.
+  };
+
+  // Since when an entry's number has been what it is.
+  struct Age {
+    LogIndex entry = 0;
+    Instant since{};
+
+    Duration Of(LogIndex present, Instant now);
+  };
+  struct Ages {
+    Age used, returned, cut;
+  };
+
+  // What one review has found, and decided so far.
+  struct Round {
+    Instant now;
+    bool starved = false;             // A step waits for room in the ledger,
+    bool tight = false;               // or may soon.
+    std::uint64_t idle_bytes = 0;     // Of the catalogs that stay, though they could go.
+    std::uint64_t leaving_bytes = 0;  // Of those that are being written.
+    std::set<core::CatalogUse> waiting{};
+    std::vector<core::Command> commands{};
+  };
+
+  void Review(const std::string& name, const core::Stream& stream, Round& round);
+  [[nodiscard]] bool ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
+                                 Round& round);
+  // What the ledger would save, or 0 if that is not worth some writes to disk.
+  [[nodiscard]] std::uint64_t GainFrom(const core::Buffer& buffer) const;
+  void SendAway(const core::Buffer& buffer, Round& round);
+  void FetchAhead(const core::Buffer& buffer, Round& round) const;
+
+  const core::State& state_;
+  CatalogLimits limits_;
+  std::map<Generation, Ages> ages_;
+  std::map<NodeId, Instant> spared_until_;
+};
+
+}  // namespace sluice::node

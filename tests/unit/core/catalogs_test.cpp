@@ -1,0 +1,224 @@
+// Catalogs leave the ledger and return as they were, and the ledger's sums follow them.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/budget/metadata.h"
+#include "core/catalogs/catalog_rules.h"
+#include "core/catalogs/contents.h"
+#include "core/steps/moves.h"
+#include "node/leader/catalog_policy.h"
+#include "node/timeouts.h"
+#include "support/results.h"
+#include "unit/core/churn.h"
+
+namespace sluice::test {
+namespace {
+
+// Plays the leader's policy and the holders of pages.
+class CatalogNodes {
+ public:
+  explicit CatalogNodes(Rig& rig, const node::CatalogLimits& limits = {})
+      : rig_(rig), state_(rig.state()), policy_(state_, limits) {}
+
+  std::vector<core::Command> Commands() {
+    std::vector<core::Command> commands = policy_.Review(now_ += 200ms);
+    for (const auto& [generation, record] : state_.catalogs.records) {
+      if (!record.edition) continue;
+      const core::Edition& edition = *record.edition;
+      const core::Buffer& buffer = *state_.FindBuffer(generation);
+      Bytes& whole = written_[{generation, edition.cut_at}];
+      if (whole.empty()) whole = core::EncodeCatalog(buffer);
+      for (const NodeId node : core::AwaitedHolders(edition)) {
+        const core::ReportPages report{rig_.ReceiptOf(node), edition.cut_at, edition.checksum,
+                                       true};
+        commands.emplace_back(core::BufferCommand{generation, report});
+      }
+      if (buffer.catalog.stage != core::CatalogStage::kReturning) continue;
+      for (std::uint32_t page = 0; page < edition.pages.size(); ++page) {
+        const auto bytes = ByteView(whole).subspan(edition.OffsetOf(page), edition.LengthOf(page));
+        commands.emplace_back(
+            core::BufferCommand{generation, core::ReturnPage{page, {bytes.begin(), bytes.end()}}});
+      }
+    }
+    return commands;
+  }
+  void Settle() {
+    for (int round = 0; round < 8; ++round) {
+      if (auto commands = Commands(); !commands.empty()) rig_.Apply(std::move(commands));
+    }
+  }
+
+ private:
+  Rig& rig_;
+  const core::State& state_;
+  node::CatalogPolicy policy_;
+  Instant now_{1s};
+  std::map<std::pair<Generation, LogIndex>, Bytes> written_;
+};
+
+// Puts steps that nobody reads, until one gets no room. Returns how many it has put.
+Step PileUp(Rig& rig, CatalogNodes& nodes, Step most, Rank ranks, std::uint64_t bytes_a_rank,
+            Step stride = 1) {
+  for (Step count = 0; count < most; ++count) {
+    const Step step = count * stride;
+    if (rig.Apply("s", DeclareOf(step, StepOf(ranks * bytes_a_rank, ranks))).error) return count;
+    nodes.Settle();
+    if (!rig.Find("s", step)->has_room()) return count;
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      const Slice slice{step, rank, rank * bytes_a_rank, (rank + 1) * bytes_a_rank};
+      if (rig.Apply("s", rig.Store("s", slice)).error) return count;
+    }
+  }
+  nodes.Settle();
+  return most;
+}
+
+core::Command WantOf(const Rig& rig, Step step, core::CatalogUse use) {
+  return core::BufferCommand{rig.Find("s", step)->generation, core::WantCatalog{use}};
+}
+
+TEST(Catalogs, ReturnAsTheyLeftHoweverCommandsAreRepeatedOrDelayed) {
+  std::size_t returns = 0;
+  for (std::uint64_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Churn churn(seed);
+    Rig& rig = churn.rig();
+    const core::State& state = rig.state();
+    core::Ledger twin;
+    Must(twin.Replace(rig.ledger().Snapshot()));
+    rig.on_applied = [&](const auto&, ByteView entry, const auto&) {
+      twin.ApplyEntry(entry, {});
+      const Bytes snapshot = rig.ledger().Snapshot();
+      ASSERT_TRUE(twin.Snapshot() == snapshot);
+      Must(twin.Replace(snapshot));
+      for (const auto& [generation, buffer] : state.buffers) {
+        returns += buffer.catalog.returned_at == state.index ? 1 : 0;
+        const core::Edition* edition = state.catalogs.FindEdition(generation);
+        if (edition == nullptr || !buffer.catalog.present()) continue;
+        ASSERT_EQ(ChecksumOf(core::EncodeCatalog(buffer)), edition->checksum);
+      }
+    };
+    sim::Rng rng(seed);
+    CatalogNodes nodes(rig, {.page_bytes = 64, .longest_stay = 300ms});
+    std::vector<core::Command> sent{core::Barrier{}};
+    for (int round = 0; round < 200; ++round) {
+      churn.Run(3);
+      std::vector<core::Command> entry = nodes.Commands();
+      for (const Generation generation : std::views::keys(state.buffers)) {
+        const auto use = rng.OneOf({core::CatalogUse::kRepair, core::CatalogUse::kCall});
+        if (rng.Percent(10))
+          entry.emplace_back(core::BufferCommand{generation, core::WantCatalog{use}});
+      }
+      sent.insert(sent.end(), entry.begin(), entry.end());
+      std::erase_if(entry, [&](const auto&) { return rng.Percent(10); });
+      entry.push_back(rng.Pick(sent));
+      rig.Apply(std::move(entry));
+    }
+    for (const char* stream : {"ocean", "ice"}) rig.Apply(stream, core::Rewind{0, Token{~seed}});
+    EXPECT_TRUE(state.declarations.empty() && state.tilings.empty());
+    EXPECT_TRUE(state.catalogs.records.empty());
+    EXPECT_EQ(state.whole_bytes(), state.stream_metadata_bytes);
+  }
+  EXPECT_GT(returns, 100);
+}
+
+TEST(Catalogs, OfSmallStepsAndOfShortBacklogsStay) {
+  for (const auto& [steps, ranks] : {std::pair{1000, 4}, {4, 2000}}) {
+    Rig rig({.memory_bytes = kGiB, .ledger_bytes = 16 * kMiB});
+    CatalogNodes nodes(rig);
+    ASSERT_EQ(PileUp(rig, nodes, steps, ranks, 4096), steps);
+    EXPECT_TRUE(rig.state().catalogs.records.empty());
+  }
+}
+
+TEST(Catalogs, LetABacklogGoOnUntilMemoryIsFull) {
+  for (const Step stride : {1, 10}) {
+    Rig rig({.nodes = 12, .memory_bytes = 128 * kMiB, .ledger_bytes = 6 * kMiB, .lends = true});
+    CatalogNodes nodes(rig);
+    PileUp(rig, nodes, 1000, 1000, 4096, stride);
+    const core::Node& node = rig.state().nodes[0];
+    EXPECT_GT(node.resident_bytes, node.info.memory_bytes / 4 * 3) << stride;
+    EXPECT_LE(node.memory_used(), node.info.memory_bytes);
+    EXPECT_GT(rig.state().backlog_loan_bytes, 0);
+    rig.Apply("s", core::Rewind{0, Token{1}});
+    EXPECT_EQ(rig.state().backlog_loan_bytes, 0);
+  }
+}
+
+TEST(Catalogs, LetABacklogGoOnWhoseEveryStepOutgrowsTheLedgersShare) {
+  for (const Step stride : {1, 10}) {
+    Rig rig({.nodes = 12, .memory_bytes = kGiB, .ledger_bytes = kMiB, .lends = true});
+    CatalogNodes nodes(rig);
+    EXPECT_EQ(PileUp(rig, nodes, 12, 4000, 4096, stride), 12);
+  }
+}
+
+TEST(Catalogs, CostANodeLessThanAThirdOnEightTimesAsManyNodes) {
+  const auto cost_of_a_step = [](NodeId count) {
+    Rig rig({.nodes = count, .memory_bytes = kGiB, .ledger_bytes = 32 * kMiB, .lends = true});
+    CatalogNodes nodes(rig);
+    EXPECT_EQ(PileUp(rig, nodes, 6, 16384, 4096), 6);
+    EXPECT_LT(node::Timeouts(rig.state()).dead, 6s);
+    const core::Catalogs& catalogs = rig.state().catalogs;
+    return catalogs.away_metadata / std::max<std::size_t>(catalogs.records.size(), 1);
+  };
+  const std::uint64_t on_few = cost_of_a_step(16);
+  const std::uint64_t on_many = cost_of_a_step(128);
+  EXPECT_GT(on_few, 3 * on_many);
+  RecordProperty("bytes", fmt::format("{} {}", on_few, on_many));
+}
+
+TEST(Catalogs, ThatAreAllWantedAtOnceTakeTurnsWithinTheBudget) {
+  for (const auto use : {core::CatalogUse::kRepair, core::CatalogUse::kCall}) {
+    constexpr Step kSteps = 40;
+    Rig rig({.nodes = 12, .memory_bytes = kGiB, .ledger_bytes = 2 * kMiB, .lends = true});
+    const core::State& state = rig.state();
+    CatalogNodes nodes(rig);
+    ASSERT_EQ(PileUp(rig, nodes, kSteps, 500, 4096), kSteps);
+    std::vector<Generation> away;
+    for (const auto& [generation, buffer] : state.buffers) {
+      if (!buffer.catalog.present()) away.push_back(generation);
+    }
+    rig.on_applied = [&](const auto&...) {
+      ASSERT_LE(state.metadata_bytes,
+                core::MetadataBudget(state) + rig.Find("s", 0)->whole_metadata);
+    };
+    std::vector<core::Command> wants;
+    for (Step step = 0; step < kSteps; ++step) wants.push_back(WantOf(rig, step, use));
+    for (int round = 0; round < 1000; ++round) {
+      rig.Apply(wants);
+      if (auto commands = nodes.Commands(); !commands.empty()) rig.Apply(std::move(commands));
+    }
+    EXPECT_GT(away.size(), kSteps / 2);
+    for (const Generation generation : away) {
+      EXPECT_GT(state.FindBuffer(generation)->catalog.returned_at, 0);
+    }
+  }
+}
+
+// Its sender has dropped the copy since.
+TEST(Catalogs, AnAdoptionThatWasRefusedWhileOneWasAwayStaysRefused) {
+  Rig rig;
+  CatalogNodes nodes(rig, {.longest_stay = 10s});
+  PileUp(rig, nodes, 1, 1, 4096);
+  const core::Buffer& buffer = *rig.Find("s", 0);
+  ASSERT_FALSE(buffer.catalog.present());
+  rig.Apply(WantOf(rig, 0, core::CatalogUse::kRepair));
+  nodes.Settle();
+  const NodeId dead = buffer.placements[0].nodes[0];
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(dead)});
+  const NodeId adopter = core::AdopterOf(rig.state(), buffer, buffer.placements[0], 0, 0, false);
+  core::Adopt adopt{rig.ReceiptOf(adopter), buffer.placements[0].put, 0, rig.state().map_version};
+  rig.Apply(core::BufferCommand{buffer.generation, adopt});
+  EXPECT_EQ(buffer.placements[0].nodes[0], dead);
+
+  adopt.catalog_returned_at = buffer.catalog.returned_at;
+  rig.Apply(core::BufferCommand{buffer.generation, adopt});
+  EXPECT_EQ(buffer.placements[0].nodes[0], adopter);
+  EXPECT_EQ(rig.state().catalogs.FindEdition(buffer.generation), nullptr);
+}
+
+}  // namespace
+}  // namespace sluice::test
