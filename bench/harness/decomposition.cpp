@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "packing/unaligned.h"
+
 namespace sluice::bench {
 namespace {
 
@@ -258,12 +260,15 @@ Declaration Decomposition::Declare(Step step) const {
     Bytes fill(has_holes ? SizeOf(array.dtype) : 0);
     if (has_holes) {
       Generate({.data = fill.data(), .element_bytes = fill.size()}, {},
-               Pattern::OfHoles(workload_.seed, index));
+               Pattern::OfHoles(workload_.seed, index).For(array));
+      if (array.as_float32)
+        fill = FillValue(static_cast<float>(packing::Load<double>(fill.data())));
     }
     declaration.arrays.push_back({.name = array.name,
-                                  .dtype = array.dtype,
+                                  .dtype = array.stored(),
                                   .shape = array.shape,
                                   .fill = std::move(fill),
+                                  .convertible = array.as_float32,
                                   .keep_bits = array.keep_bits});
   }
   return declaration;

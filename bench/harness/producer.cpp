@@ -149,7 +149,8 @@ class Producer {
       for (const auto& [index, view] : slot.memory.tiles()) {
         const Array& array = workload_.arrays[index];
         if (!array.WrittenAt(step)) continue;
-        Generate(view, array.shape, Pattern::OfData(workload_.values, workload_.seed, step, index));
+        Generate(view, array.shape,
+                 Pattern::OfData(workload_.values, workload_.seed, step, index).For(array));
       }
     }
   }

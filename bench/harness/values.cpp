@@ -273,9 +273,16 @@ Pattern Pattern::OfHoles(std::uint64_t seed, std::size_t array) {
 
 Pattern Pattern::For(const Array& array) const {
   Pattern pattern = *this;
-  if (slope != 0 && array.keep_bits > 0) {
-    pattern.tolerance = std::uint64_t{1} << (MantissaBits(array.dtype) - array.keep_bits) >> 1U;
+  if (slope == 0) {
+    if (array.as_float32)
+      pattern.offset = std::bit_cast<std::uint64_t>(-1. - double(offset % 65536));
+    return pattern;
   }
+  if (array.as_float32 && kind != ValueKind::kLand) pattern.kind = ValueKind::kSea;
+  const std::uint32_t kept = array.keep_bits > 0 ? array.keep_bits : MantissaBits(array.stored());
+  pattern.tolerance = std::uint64_t{1} << (MantissaBits(array.dtype) - kept) >> 1U;
+  // Then it is rounded twice.
+  if (array.as_float32 && array.keep_bits > 0) pattern.tolerance += std::uint64_t{1} << 28U;
   return pattern;
 }
 

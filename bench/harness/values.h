@@ -27,7 +27,7 @@ struct Pattern {
 
   static Pattern OfData(ValueKind kind, std::uint64_t seed, Step step, std::size_t array);
   static Pattern OfHoles(std::uint64_t seed, std::size_t array);
-  // With the error that the array's precision allows.
+  // With values that the array can hold, and the error that its precision allows.
   [[nodiscard]] Pattern For(const Array& array) const;
 };
 

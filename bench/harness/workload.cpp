@@ -105,9 +105,13 @@ class Parser {
     field.Require(Product(array.shape) <= kMaxElements,
                   fmt::format("has more than {} elements", kMaxElements));
     if (auto every = field.OptionalMember("every")) array.every = every->Whole(1, kMaxSteps);
+    if (auto narrow = field.OptionalMember("as_float32")) {
+      array.as_float32 = narrow->Flag();
+      narrow->Require(array.dtype == DType::kFloat64, "is only for float64");
+    }
     if (auto bits = field.OptionalMember("keep_bits")) {
       bits->Require(MantissaBits(array.dtype) > 0, "is only for floats");
-      array.keep_bits = bits->Whole(1, std::max(MantissaBits(array.dtype), 1U));
+      array.keep_bits = bits->Whole(1, std::max(MantissaBits(array.stored()), 1U));
     }
     if (auto copies = field.OptionalMember("copies")) {
       const std::string stem = array.name;

@@ -50,7 +50,9 @@ struct Array {
   Extents shape;
   std::uint32_t every = 1;
   std::uint32_t keep_bits = 0;
+  bool as_float32 = false;  // It is stored so, and ranks have it as float64.
 
+  [[nodiscard]] DType stored() const { return as_float32 ? DType::kFloat32 : dtype; }
   [[nodiscard]] bool WrittenAt(Step step) const { return step % every == 0; }
 };
 

@@ -18,8 +18,8 @@ add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
 
 add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp internals.cpp job.cpp
-                                 runs.cpp settings.cpp stack_search.cpp step_finder.cpp
-                                 step_reader.cpp step_writer.cpp)
+                                 precision.cpp runs.cpp settings.cpp stack_search.cpp
+                                 step_finder.cpp step_reader.cpp step_writer.cpp)
 sluice_unity(sluice_adios2)
 target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
 target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL)

@@ -27,6 +27,28 @@ bool SwitchOf(const std::string& name, const std::string& text, std::string_view
   Refuse("the parameter {} is {}, and must be {}", name, Quoted(text), choices);
 }
 
+// Variables' names may hold spaces.
+std::vector<std::string> ItemsOf(const std::string& list) {
+  std::vector<std::string> items;
+  boost::split(items, list, boost::is_any_of(",;"));
+  for (std::string& item : items) boost::trim(item);
+  std::erase(items, "");
+  return items;
+}
+
+// As in "12, salt:16".
+std::map<std::string, std::uint32_t> BitsByVariable(const std::string& name,
+                                                    const std::string& list) {
+  std::map<std::string, std::uint32_t> bits;
+  for (const std::string& item : ItemsOf(list)) {
+    const std::size_t colon = item.rfind(':');
+    const bool named = colon != std::string::npos;
+    bits[named ? boost::trim_copy(item.substr(0, colon)) : ""] =
+        NumberOf<std::uint32_t>(name, named ? boost::trim_copy(item.substr(colon + 1)) : item);
+  }
+  return bits;
+}
+
 }  // namespace
 
 Settings::Settings(const adios2::Params& parameters) {
@@ -56,6 +78,10 @@ Settings::Settings(const adios2::Params& parameters) {
       queue_limit = NumberOf<std::uint32_t>(name, value);
     } else if (is("OpenSteps")) {
       open_steps = NumberOf<std::uint32_t>(name, value);
+    } else if (is("KeepBits")) {
+      keep_bits = BitsByVariable(name, value);
+    } else if (is("Float32")) {
+      float32 = ItemsOf(value);
     } else if (is("FirstStep")) {
       first_step = NumberOf<Step>(name, value);
     } else if (is("OpenTimeoutSecs")) {

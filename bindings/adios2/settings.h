@@ -3,6 +3,7 @@
 
 #include <adios2.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ struct Settings {
   bool unsubscribes = false;  // In a reader's Close.
   std::uint32_t queue_limit = 0;
   std::uint32_t open_steps = 0;
+  std::map<std::string, std::uint32_t> keep_bits;  // By variable, and under "" for all others.
+  std::vector<std::string> float32;  // Arrays of doubles that are stored so. A star is all.
   std::optional<Step> first_step;
   Timeout open_timeout = kDefaultTimeout;
   bool extremes = true;

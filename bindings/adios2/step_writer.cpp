@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "extremes.h"
 #include "geometry/strided.h"
+#include "precision.h"
 #include "protocol/declaration.h"
 
 namespace sluice::adios {
@@ -188,10 +189,10 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
 
   for (std::size_t index = 0; const Variable& variable : header.catalog.variables) {
     const DType dtype = DTypeFor(variable.type);
-    declaration.arrays.push_back({variable.name, dtype,
-                                  variable.IsLocal() ? Dims{all[index]} : variable.shape,
-                                  FillBytes(SizeOf(dtype))});
-    *declaration.expected_bytes += all[index] * SizeOf(dtype);
+    ArraySpec& array =
+        declaration.arrays.emplace_back(ArrayFor(variable, header.catalog, settings_));
+    array.shape = variable.IsLocal() ? Dims{all[index]} : variable.shape;
+    *declaration.expected_bytes += all[index] * SizeOf(array.dtype);
     for (const Held& block : BlocksOf(variable)) {
       const std::uint64_t count = ElementsIn(block.box.count);
       if (count == 0 || !block.sent) continue;
@@ -253,12 +254,14 @@ std::vector<Extremes> StepWriter::Survey(const Catalog& catalog) {
   for (const Variable& variable : catalog.variables) {
     long double owner = kInfinity;
     Range range(kInfinity, kInfinity);
+    const ArraySpec array = ArrayFor(variable, catalog, settings_);
     for (Held& block : BlocksOf(variable)) {
       if (IsWhole(variable, block.box)) owner = ranks_.rank();
       if ((variable.IsArray() && !settings_.extremes) || ElementsIn(block.box.count) == 0) continue;
-      const Range own = RangeOf(
+      const Range given = RangeOf(
           variable.type, block.data,
           geometry::Strided::Of(block.box.count, block.strides, SizeOf(DTypeFor(variable.type))));
+      const Range own = AsStored(given, variable, array);
       block.extremes = ExtremesOf(variable.type, own);
       Widen(range, own);
     }

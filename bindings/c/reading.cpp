@@ -152,6 +152,15 @@ sluice_code sluice_step_keep_bits(const sluice_step* step, const char* array, ui
   });
 }
 
+sluice_code sluice_step_convertible(const sluice_step* step, const char* array, bool* convertible) {
+  return Guard([&] {
+    return IndexOf(step, array).map([&](std::size_t index) {
+      *Required(convertible, "place for the answer") =
+          step->step.declaration().arrays[index].convertible;
+    });
+  });
+}
+
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count) {
   return Guard([&] {

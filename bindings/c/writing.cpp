@@ -75,6 +75,7 @@ sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
     } else {
       spec.attributes = std::move(edited.arrays[index].attributes);
       spec.shared = edited.arrays[index].shared;
+      spec.convertible = edited.arrays[index].convertible;
       spec.keep_bits = edited.arrays[index].keep_bits;
       edited.arrays[index] = std::move(spec);
     }
@@ -117,6 +118,12 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared) {
   return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).shared = shared; });
+}
+
+sluice_code sluice_declaration_set_convertible(sluice_declaration* declaration, const char* array,
+                                               bool convertible) {
+  return Edit(declaration,
+              [&](Declaration&) { ArrayNamed(*declaration, array).convertible = convertible; });
 }
 
 sluice_code sluice_declaration_set_keep_bits(sluice_declaration* declaration, const char* array,

@@ -325,6 +325,18 @@ module sluice_c_api
       type(c_ptr), value :: step, array
       integer(c_int32_t), intent(out) :: bits
     end function
+    integer(c_int) function c_set_convertible(declaration, array, convertible) &
+        bind(c, name="sluice_declaration_set_convertible")
+      import
+      type(c_ptr), value :: declaration, array
+      logical(c_bool), value :: convertible
+    end function
+    integer(c_int) function c_convertible(step, array, convertible) &
+        bind(c, name="sluice_step_convertible")
+      import
+      type(c_ptr), value :: step, array
+      logical(c_bool), intent(out) :: convertible
+    end function
     integer(c_int) function c_set_attribute(declaration, array, attribute) &
         bind(c, name="sluice_declaration_set_attribute")
       import

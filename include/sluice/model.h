@@ -64,6 +64,8 @@ struct ArraySpec {
   std::vector<Attribute> attributes{};
   // Any number of ranks may put it, each of them whole and with the same bytes, as for the time.
   bool shared = false;
+  // Puts and gets may use float32 or float64, whichever of the two the array holds.
+  bool convertible = false;
   // Puts round float32 or float64 values to so many bits of mantissa, so that they pack smaller.
   // Each then errs by at most 2^-(keep_bits + 1) of itself. 0: they stay as they are.
   std::uint32_t keep_bits = 0;
@@ -124,7 +126,7 @@ template <class Pointer>
 struct Piece {
   std::string array;
   Box box;
-  DType dtype = DType::kUint8;  // Must be the declared type: nothing is converted.
+  DType dtype = DType::kUint8;  // The declared type, unless the array is convertible.
   Pointer data = nullptr;       // The box's first element. May be null if the box is empty.
   // Bytes between neighbours along each axis, of any sign. Empty: packed in C order.
   std::vector<std::int64_t> strides{};

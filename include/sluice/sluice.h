@@ -105,7 +105,7 @@ typedef struct sluice_attribute {
 // A box of an array, and the memory that it is put from.
 typedef struct sluice_source {
   const char* array;
-  sluice_dtype dtype;  // Must be the declared type: nothing is converted.
+  sluice_dtype dtype;  // The declared type, unless the array is convertible.
   int axes;
   const uint64_t* start;  // NULL: all zero.
   const uint64_t* count;
@@ -170,6 +170,9 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared);
+// Puts and gets may then use float32 or float64, whichever of the two the array holds.
+sluice_code sluice_declaration_set_convertible(sluice_declaration* declaration, const char* array,
+                                               bool convertible);
 // Puts then round the array's floats to so many bits of mantissa. 0: they stay as they are.
 sluice_code sluice_declaration_set_keep_bits(sluice_declaration* declaration, const char* array,
                                              uint32_t bits);
@@ -288,6 +291,7 @@ sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_arra
 sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sluice_array* array);
 // The bits of mantissa that the array was rounded to, or 0 if it was not.
 sluice_code sluice_step_keep_bits(const sluice_step* step, const char* array, uint32_t* bits);
+sluice_code sluice_step_convertible(const sluice_step* step, const char* array, bool* convertible);
 // The attributes of an array, or with NULL of the step. They live as long as `step`.
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count);

@@ -71,6 +71,7 @@ Json ArrayJson(const ArraySpec& array) {
           {"units", TextJson(array.units)},
           {"attributes", Each(array.attributes, AttributeJson)},
           {"shared", array.shared},
+          {"convertible", array.convertible},
           {"keep_bits", array.keep_bits}};
 }
 
@@ -83,6 +84,7 @@ ArraySpec ArrayFrom(const Json& json) {
           .units = TextFrom(json.at("units")),
           .attributes = Each(json.at("attributes"), AttributeFrom),
           .shared = json.at("shared"),
+          .convertible = json.value("convertible", false),
           .keep_bits = json.value("keep_bits", 0U)};
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/converted_get.h"
 #include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
@@ -15,6 +16,18 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
   tries.Concern(step->reader->stream, step->pin.step);
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
+  for (ConvertedGet converted(*step->schema, *boxes); !converted.done();) {
+    auto getting = Get(tries, step, converted.NextBatch());
+    const Status got = co_await getting;
+    if (!got) co_return got;
+    const auto deliver = [&] {
+      converted.Deliver();
+      return Status();
+    };
+    auto delivering = sideline_.Run(deliver, converted.UnitsToDeliver());
+    const Status delivered = co_await delivering;
+    if (!delivered) co_return delivered;
+  }
   const bool wants_any = !boxes->empty();
   Status shared = GetShared(*step->schema, step->shared, *boxes);
   if (shared && wants_any && boxes->empty()) shared = co_await CheckNotDiscarded(tries, *step);

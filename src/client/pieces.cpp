@@ -32,8 +32,10 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   const auto fail = [&](const std::string& why) {
     return Fail(Code::kInvalidArgument, "array {}: {}", Quoted(array.name), why);
   };
-  if (piece.dtype != array.dtype) {
-    return fail(fmt::format("it holds {}, not {}", DTypeName(array.dtype), DTypeName(piece.dtype)));
+  const bool floats = MantissaBits(piece.dtype) > 0 && MantissaBits(array.dtype) > 0;
+  if (piece.dtype != array.dtype && !(floats && array.convertible)) {
+    return fail(fmt::format("it holds {}, not {}{}", DTypeName(array.dtype), DTypeName(piece.dtype),
+                            floats ? ", and is not declared convertible" : ""));
   }
   if (Misnamed(piece.dims, array.dims)) {
     return fail(fmt::format("its axes are {}, but those of the data are {}: transpose them",
@@ -223,7 +225,8 @@ transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array,
                                   geometry::Strided pattern) {
   transfer::PutJob::Part part{static_cast<const std::byte*>(piece.data), std::move(pattern),
                               piece.may_change};
-  if (std::optional<packing::Conversion> conversion = packing::Conversion::ToStore(array)) {
+  if (std::optional<packing::Conversion> conversion =
+          packing::Conversion::ToStore(array, piece.dtype)) {
     part.converted = std::make_shared<const transfer::Converted>(
         transfer::Converted{std::move(part.pattern), std::move(*conversion)});
     part.pattern = {.run_bytes = part.converted->bytes()};

@@ -1,5 +1,8 @@
 #include "packing/conversion.h"
 
+#include <array>
+#include <charconv>
+
 #include "packing/float_bits.h"
 #include "packing/unaligned.h"
 
@@ -42,44 +45,105 @@ std::vector<std::uint64_t> DeclaredMarks(const ArraySpec& array) {
   return marks;
 }
 
-template <class Bits>
-void RoundAll(ByteView values, unsigned dropped_bits, std::span<const std::uint64_t> marks,
-              std::byte* __restrict out) {
-  const std::byte* __restrict const in = values.data();
-  const std::size_t count = values.size() / sizeof(Bits);
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::size_t at = index * sizeof(Bits);
-    Store(out + at, Rounded(Load<Bits>(in + at), dropped_bits));
+// What a program that has this float32 for a mark would have as a float64: the same digits, or
+// likewise the largest number.
+std::uint64_t AsWrittenInFloat64(std::uint32_t mark) {
+  if ((mark & ~Float32::kSign) == Float32::kInfinity - 1) {
+    return (Widened(mark) & Float64::kSign) | (Float64::kInfinity - 1);
   }
-  for (const auto mark : marks) {
-    if (static_cast<Bits>(mark << 1U) == 0) continue;  // Nothing rounds to zero, or from it.
-    for (std::size_t index = 0; index < count; ++index) {
-      const std::size_t at = index * sizeof(Bits);
-      const auto value = Load<Bits>(in + at);
-      const auto rounded = Load<Bits>(out + at);
-      Store(out + at, value == Bits(mark) || rounded == Bits(mark) ? value : rounded);
-    }
-  }
+  const std::string digits = fmt::format("{}", std::bit_cast<float>(mark));
+  double wide = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), wide);
+  return std::bit_cast<std::uint64_t>(wide);
 }
 
 }  // namespace
 
-std::optional<Conversion> Conversion::ToStore(const ArraySpec& array) {
-  if (array.keep_bits == 0 || array.keep_bits == MantissaBits(array.dtype)) return std::nullopt;
-  return Conversion(array, array.dtype, array.dtype, array.keep_bits);
+std::optional<Conversion> Conversion::ToStore(const ArraySpec& array, DType given) {
+  const bool rounds = array.keep_bits > 0 && array.keep_bits < MantissaBits(array.dtype);
+  if (given == array.dtype && !rounds) return std::nullopt;
+  return Conversion(array, given, array.dtype, array.keep_bits);
+}
+
+Conversion Conversion::ToRead(const ArraySpec& array, DType wanted) {
+  return {array, array.dtype, wanted, 0};
 }
 
 Conversion::Conversion(const ArraySpec& array, DType from, DType to, std::uint32_t keep_bits)
     : from_(from), to_(to), dropped_bits_(keep_bits > 0 ? MantissaBits(to) - keep_bits : 0) {
   for (const std::uint64_t mark : DeclaredMarks(array)) {
-    marks_.push_back(to == DType::kFloat32 ? Narrowed(mark) : mark);
+    if ((mark & ~Float64::kSign) >= Float64::kInfinity) continue;  // Nothing else becomes that.
+    const std::uint32_t narrow = Narrowed(mark);
+    marks_.push_back({mark, narrow});
+    if (from == DType::kFloat64 && array.dtype == DType::kFloat32) {
+      marks_.push_back({AsWrittenInFloat64(narrow), narrow});
+    }
+  }
+}
+
+inline std::uint32_t Conversion::Resized(std::uint64_t value) const {
+  const std::uint32_t nearest = Narrowed(value);
+  bool taken = false;
+  for (const auto& [wide, narrow] : marks_) {
+    if (value == wide) return narrow;
+    taken = taken || nearest == narrow || (nearest | narrow) == Float32::kSign;
+  }
+  if (!taken || value << 1U == 0) return nearest;
+  const bool is_largest = (nearest & ~Float32::kSign) == Float32::kInfinity - 1;
+  return value < Widened(nearest) || is_largest ? nearest - 1 : nearest + 1;
+}
+
+inline std::uint64_t Conversion::Resized(std::uint32_t value) const {
+  const auto mark = std::ranges::find(marks_, value, &Mark::narrow);
+  return mark != marks_.end() ? mark->wide : Widened(value);
+}
+
+template <class Bits>
+void Conversion::Resize(ByteView in, std::byte* __restrict out) const {
+  for (std::size_t at = 0; at < in.size(); at += sizeof(Bits)) {
+    const auto resized = Resized(Load<Bits>(&in[at]));
+    Store(out, resized);
+    out += sizeof resized;
+  }
+}
+
+template <class Bits>
+void Conversion::Round(ByteView values, std::byte* __restrict out) const {
+  const std::byte* __restrict const in = values.data();
+  const std::size_t count = values.size() / sizeof(Bits);
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t at = index * sizeof(Bits);
+    Store(out + at, Rounded(Load<Bits>(in + at), dropped_bits_));
+  }
+  for (const auto& [wide, narrow] : marks_) {
+    const auto mark = static_cast<Bits>(sizeof(Bits) == sizeof wide ? wide : narrow);
+    if (mark << 1U == 0) continue;  // Nothing rounds to zero, or from it.
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::size_t at = index * sizeof(Bits);
+      const auto value = Load<Bits>(in + at);
+      const auto rounded = Load<Bits>(out + at);
+      Store(out + at, value == mark || rounded == mark ? value : rounded);
+    }
+  }
+}
+
+template <class Other, class Bits>
+void Conversion::ApplyAs(ByteView in, ByteSpan out) const {
+  if (from_ == to_) return Round<Bits>(in, out.data());
+  if (dropped_bits_ == 0) return Resize<Other>(in, out.data());
+  std::array<std::byte, 4 * kKiB> resized;  // NOLINT: written before it is read
+  for (std::size_t at = 0; at < out.size(); at += resized.size()) {
+    const std::size_t count = std::min(resized.size(), out.size() - at) / sizeof(Bits);
+    Resize<Other>(in.subspan(at / sizeof(Bits) * sizeof(Other), count * sizeof(Other)),
+                  resized.data());
+    Round<Bits>(ByteView(resized).first(count * sizeof(Bits)), &out[at]);
   }
 }
 
 void Conversion::Apply(ByteView in, ByteSpan out) const {
   Check(in.size() * out_bytes() == out.size() * in_bytes(), "a conversion keeps every element");
-  if (to_ == DType::kFloat32) return RoundAll<std::uint32_t>(in, dropped_bits_, marks_, out.data());
-  RoundAll<std::uint64_t>(in, dropped_bits_, marks_, out.data());
+  if (to_ == DType::kFloat32) return ApplyAs<std::uint64_t, std::uint32_t>(in, out);
+  ApplyAs<std::uint32_t, std::uint64_t>(in, out);
 }
 
 }  // namespace sluice::packing

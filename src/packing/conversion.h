@@ -14,7 +14,9 @@ namespace sluice::packing {
 class Conversion {
  public:
   // From a producer's memory to what is stored. Nothing if those are the same bytes.
-  [[nodiscard]] static std::optional<Conversion> ToStore(const ArraySpec& array);
+  [[nodiscard]] static std::optional<Conversion> ToStore(const ArraySpec& array, DType given);
+  // From what is stored to the other kind of float.
+  [[nodiscard]] static Conversion ToRead(const ArraySpec& array, DType wanted);
 
   // Of one element.
   [[nodiscard]] std::size_t in_bytes() const { return SizeOf(from_); }
@@ -26,10 +28,25 @@ class Conversion {
  private:
   Conversion(const ArraySpec& array, DType from, DType to, std::uint32_t keep_bits);
 
+  // The bits of a value that stands for a missing one.
+  struct Mark {
+    std::uint64_t wide = 0;
+    std::uint32_t narrow = 0;
+  };
+
+  [[nodiscard]] std::uint32_t Resized(std::uint64_t value) const;
+  [[nodiscard]] std::uint64_t Resized(std::uint32_t value) const;
+  template <class Bits>
+  void Resize(ByteView in, std::byte* out) const;
+  template <class Bits>
+  void Round(ByteView values, std::byte* out) const;
+  template <class Other, class Bits>
+  void ApplyAs(ByteView in, ByteSpan out) const;
+
   DType from_;
   DType to_;
   std::uint32_t dropped_bits_;
-  std::vector<std::uint64_t> marks_;  // The bits of the values that stand for missing ones.
+  std::vector<Mark> marks_;
 };
 
 }  // namespace sluice::packing

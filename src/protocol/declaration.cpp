@@ -111,6 +111,11 @@ Status CheckArray(const ArraySpec& array) {
                           : fmt::format("has keep_bits of {}, and the mantissa of {} has only {}",
                                         array.keep_bits, DTypeName(array.dtype), most));
   }
+  if (array.convertible && MantissaBits(array.dtype) == 0) {
+    return fail(Code::kInvalidArgument,
+                fmt::format("holds {}, and only float32 and float64 are convertible",
+                            DTypeName(array.dtype)));
+  }
   if (!array.dims.empty() && array.dims.size() != array.shape.size()) {
     return fail(Code::kInvalidArgument, "must name all its axes or none");
   }
@@ -230,6 +235,9 @@ std::string Difference(const Declaration& first, const Declaration& second) {
     }
     if (was->shared != now->shared)
       return differ(Quoted(was->name) + " shared:", was->shared, now->shared);
+    if (was->convertible != now->convertible) {
+      return differ(Quoted(was->name) + " convertible:", was->convertible, now->convertible);
+    }
     if (was->keep_bits != now->keep_bits) {
       return differ(Quoted(was->name) + " keep_bits:", was->keep_bits, now->keep_bits);
     }

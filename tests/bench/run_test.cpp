@@ -59,7 +59,8 @@ TEST_F(OwnCluster, VerifiesArraysOfLessPrecision) {
   for (const char* values : {"land", "noise"}) {
     const json report = Verified(Bench(R"({
       "arrays": [{"name": "a", "dtype": "float32", "shape": [3, 50, 70], "keep_bits": 9},
-                 {"name": "b", "dtype": "float64", "shape": [50, 70], "keep_bits": 30}],
+                 {"name": "b", "dtype": "float64", "shape": [50, 70], "keep_bits": 30},
+                 {"name": "c", "dtype": "float64", "shape": [50, 70], "as_float32": true}],
       "producers": {"grid": [3, 4], "masked": 0.3}})",
                                        {"--values", values}));
     EXPECT_EQ(report["steps_completed"], 8);

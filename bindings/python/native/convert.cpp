@@ -77,6 +77,7 @@ ArraySpec ToArraySpec(py::handle array) {
   spec.units = ToText(array.attr("units"), "units");
   spec.attributes = ToAttributes(array.attr("_attributes"));
   spec.shared = array.attr("shared").cast<bool>();
+  spec.convertible = array.attr("convertible").cast<bool>();
   if (const py::object bits = array.attr("keep_bits"); !bits.is_none()) {
     spec.keep_bits = ToUint32(bits, "keep_bits");
   }
@@ -190,14 +191,14 @@ py::object FromDeclaration(const Declaration& declaration, const py::object& dec
                            const py::object& make) {
   py::list arrays;
   for (const ArraySpec& spec : declaration.arrays) {
-    arrays.append(
-        Call(decode_array,
-             py::make_tuple(FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype),
-                            spec.shape),
-             py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
-                      "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared,
-                      "keep_bits"_a =
-                          spec.keep_bits > 0 ? std::optional(spec.keep_bits) : std::nullopt)));
+    arrays.append(Call(decode_array,
+                       py::make_tuple(FromBytes(spec.fill), FromText(spec.name),
+                                      DTypeName(spec.dtype), spec.shape),
+                       py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
+                                "attrs"_a = FromAttributes(spec.attributes),
+                                "shared"_a = spec.shared, "convertible"_a = spec.convertible,
+                                "keep_bits"_a = spec.keep_bits > 0 ? std::optional(spec.keep_bits)
+                                                                   : std::nullopt)));
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;

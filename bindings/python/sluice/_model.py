@@ -67,6 +67,8 @@ class Array:
     units: str
     shared: bool
     """Any number of ranks may put it, each of them whole and with the same bytes."""
+    convertible: bool
+    """Puts and reads may use float32 or float64, whichever of the two it holds."""
     keep_bits: int | None
     """Puts round to so many bits of mantissa. A value errs by at most 2**-(keep_bits + 1) of it."""
     _attributes: tuple[Encoded, ...] = field(repr=False)
@@ -84,6 +86,7 @@ class Array:
         attrs: Mapping[str, object] | None = None,
         shared: bool = False,
         keep_bits: int | None = None,
+        convertible: bool = False,
     ) -> None:
         if isinstance(keep_bits, bool) or keep_bits == 0:
             raise InvalidArgumentError(
@@ -97,6 +100,7 @@ class Array:
             units=units,
             shared=bool(shared),
             keep_bits=keep_bits,
+            convertible=bool(convertible),
             _attributes=encode_all(attrs),
         )
         vars(self)["_fill"] = b"" if fill is None else self._encode(fill)

@@ -57,7 +57,7 @@ class Selection:
             )
         if out is None:
             out = np.empty(shape, array.dtype)
-        elif out.shape != tuple(shape) or out.dtype != array.dtype:
+        elif out.shape != tuple(shape) or (out.dtype != array.dtype and not array.convertible):
             raise InvalidArgumentError(
                 f"array '{array.name}': the selection is {array.dtype} of shape {tuple(shape)}, "
                 f"but `out` is {out.dtype} of shape {out.shape}"

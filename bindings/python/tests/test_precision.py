@@ -120,3 +120,79 @@ def test_bits_that_make_no_sense_are_refused(
 ) -> None:
     with pytest.raises(InvalidArgumentError, match=words):
         client.declare(stream, 0, declared(sluice.Array("t", dtype, 4, keep_bits=bits)))
+
+
+@pytest.mark.parametrize("shape", [(), (3, 5), (3, 1501, 1507)])
+@pytest.mark.parametrize("bits", [None, 12])
+@pytest.mark.parametrize(("stored", "other"), [("f4", "f8"), ("f8", "f4")])
+def test_a_convertible_array_is_put_and_read_as_the_other_float(
+    client: sluice.Client,
+    stream: str,
+    shape: tuple[int, ...],
+    bits: int | None,
+    stored: str,
+    other: str,
+) -> None:
+    values = field(shape, other)
+    array = sluice.Array("t", stored, shape, convertible=True, keep_bits=bits)
+    data = {"odd": np.ones(3, "u1"), "t": values}
+    for _ in range(2):
+        client.writer(stream).put(0, data, declared(sluice.Array("odd", "u1", 3), array))
+    step = client.reader(stream, "g").next()
+    expected = rounded(values.astype(stored), bits or 23)
+    assert step.declaration.arrays[1] == array
+    assert step["t"].read().tobytes() == expected.tobytes()
+    for out in (np.empty(shape, other), np.empty(shape, other, order="F")):
+        np.testing.assert_array_equal(step["t"].read(out=out), expected)
+    step.release()
+
+
+def test_lists_holes_and_shared_arrays_are_converted(client: sluice.Client, stream: str) -> None:
+    values = field((3, 4), "f8")
+    declaration = declared(
+        sluice.Array("t", "f4", (3, 6), fill=-1, convertible=True),
+        sluice.Array("plain", "f4", (3, 6)),
+        sluice.Array("time", "f4", 3, shared=True, convertible=True),
+    )
+    start = (0, sluice.IndexList([4, 0, 1, 3]))
+    with_the_same_strides = np.ones((3, 8), "f4")[:, ::2]
+    pieces = [
+        sluice.Piece("t", values, start),
+        sluice.Piece("plain", with_the_same_strides, start),
+        sluice.Piece("time", values[:, 0]),
+    ]
+    client.writer(stream).put(0, pieces, declaration)
+    step = client.reader(stream, "g").next()
+    got, time, narrow = np.full((3, 5), 7.0), np.empty(3), values.astype("f4")
+    wanted = (0, sluice.IndexList([3, -1, 5, 4, 3]))
+    step.read_into([sluice.Piece("t", got, wanted), sluice.Piece("time", time)])
+    columns = [narrow[:, 3], [7] * 3, [-1] * 3, narrow[:, 0], narrow[:, 3]]
+    np.testing.assert_array_equal(got.T, np.array(columns))
+    np.testing.assert_array_equal(time, narrow[:, 0])
+    assert (step["plain"][:, :2] == 1).all()
+    step.release()
+
+
+@pytest.mark.parametrize("stored", ["f4", "f8"])
+def test_only_a_mark_becomes_a_mark_and_only_infinity_becomes_infinity(
+    client: sluice.Client, stream: str, stored: str
+) -> None:
+    fill, most = np.float32(1e20), np.finfo("f4").max
+    values = np.array([1e20, 1e20 - 1e5, -1e300, np.inf, np.nan, -0.0, 1e-300])
+    beside = np.nextafter(fill, np.float32(0))
+    expected = np.array([fill, beside, -most, np.inf, np.nan, -0.0, 1.4e-45], "f4")
+    array = sluice.Array("t", stored, 7, fill=1e20, attrs={"missing_value": 0}, convertible=True)
+    client.writer(stream).put(0, {"t": values}, declared(array))
+    step = client.reader(stream, "g").next()
+    assert step["t"].read(out=np.empty(7, "f4")).tobytes() == expected.tobytes()
+    step.release()
+
+
+def test_nothing_else_is_converted(client: sluice.Client, stream: str) -> None:
+    writer = client.writer(stream)
+    with pytest.raises(InvalidArgumentError, match=r"holds float32, not float64.*convertible"):
+        writer.put(0, {"t": np.ones(2)}, declared(sluice.Array("t", "f4", 2)))
+    with pytest.raises(InvalidArgumentError, match="holds float32, not int64"):
+        writer.put(0, {"t": np.arange(2)}, declared(sluice.Array("t", "f4", 2, convertible=True)))
+    with pytest.raises(InvalidArgumentError, match="only float32 and float64"):
+        client.declare(stream, 0, declared(sluice.Array("t", "i4", 2, convertible=True)))

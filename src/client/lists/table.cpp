@@ -18,6 +18,7 @@ void AddArrays(std::span<const Numbered<Source>> group, std::span<const ArraySpe
   for (const auto& [number, piece] : group) {
     const ArraySpec& array = arrays[number];
     const bool as_last = last != nullptr && last->strides == piece->strides &&
+                         last->dtype == piece->dtype &&
                          &last->list.sorted() == &piece->list.sorted();
     if (!as_last) {
       pattern = PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(piece->dtype));

@@ -184,6 +184,17 @@ class Program {
          const std::string name = Word();
          io_.DefineAttribute(name, Word(), "", "/", true);
        }},
+      {"mark",
+       [this] {
+         const std::string name = Word();
+         io_.DefineAttribute(name, Word<double>());
+       }},
+      {"extremes",
+       [this] {
+         const auto [least, most] = Variable().MinMax();
+         Say(least);
+         Say(most);
+       }},
       {"get", [this] { Print(Variable()); }},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"try", [this] { Try(); }},

@@ -31,7 +31,8 @@ void ExpectBoundedRounding() {
   for (std::uint32_t bits = 1; bits < MantissaBits(DTypeOf<T>()); ++bits) {
     const T fill = 2;
     const Conversion round =
-        Conversion::ToStore({.dtype = DTypeOf<T>(), .fill = FillValue(fill), .keep_bits = bits})
+        Conversion::ToStore({.dtype = DTypeOf<T>(), .fill = FillValue(fill), .keep_bits = bits},
+                            DTypeOf<T>())
             .value();
     for (int turn = 0; turn < 20'000; ++turn) {
       const auto given = AwkwardBits<Bits>(random);

@@ -1,0 +1,17 @@
+// The precision that the engine's parameters give each variable. See docs/precision.md.
+#pragma once
+
+#include "catalog.h"
+#include "extremes.h"
+#include "settings.h"
+
+namespace sluice::adios {
+
+// The array that holds the variable, as yet with no shape.
+[[nodiscard]] ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog,
+                                 const Settings& settings);
+
+// Of the values that readers will get, if those that were put have this range.
+[[nodiscard]] Range AsStored(const Range& range, const Variable& variable, const ArraySpec& array);
+
+}  // namespace sluice::adios

@@ -1,0 +1,24 @@
+"""The engine's parameters for less precision."""
+
+from lab import Lab
+from lab.adios import adios, throws
+
+
+def test_keep_bits_rounds_arrays_and_their_extremes(lab: Lab) -> None:
+    lab.up()
+    puts = "mark a/_FillValue -999; put a 2 0 -999 19.5; put b 1 0 1.1; put c 1 0 1.1; value v 1.1"
+    assert adios(f"write s; begin; {puts}; end; close", KeepBits="3, b:1, c : 0") == []
+    gets = "get a; extremes a; get b; get c; get v"
+    said = adios(f"read s; begin; {gets}; end; close")
+    assert said == ["-999 20", "-999", "20", "1", "1.1", "1.1"]
+    assert throws(adios("write other", KeepBits="a=12"), "KeepBits")
+
+
+def test_doubles_that_are_stored_as_float32_are_still_read_as_doubles(lab: Lab) -> None:
+    client = lab.up().connect()
+    puts = "put a 2 0 1e300 19.5; put b 1 0 1e300"
+    assert adios(f"write s; begin; {puts}; end; close", Float32="a", KeepBits="a:3") == []
+    step = client.observer("s").next()
+    assert (step["a"].dtype.name, step["b"].dtype.name) == ("float32", "float64")
+    said = adios("read s; begin; get a; extremes a; get b; end; close")
+    assert said == ["3.40282e+38 20", "20", "3.40282e+38", "1e+300"]
