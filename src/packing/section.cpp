@@ -80,7 +80,7 @@ std::byte* WriteScales(Section& section, std::size_t groups, std::byte* out) {
   steps[0] = 2 * section.scales[0];
   for (std::size_t group = 1; group < groups; ++group) {
     const int step = section.scales[group] - section.scales[group - 1];
-    steps[group] = step < 0 ? -2 * step - 1 : 2 * step;
+    steps[group] = 2 * step ^ (step < 0 ? -1 : 0);
   }
   return section.kernels->write_unary(steps.data(), groups, out);
 }

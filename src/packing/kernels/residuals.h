@@ -17,16 +17,6 @@ unsigned SumOf(GroupBytes bytes) {
   return ((pairs + (pairs >> 8U)) & kEvenBytes) * 0x0001000100010001 >> 48U;
 }
 
-// The number of low bits that every residual of the group is given.
-unsigned BitsFor(GroupBytes widths, unsigned sum) {
-  const auto mean = static_cast<std::uint8_t>(sum / kGroup);
-  // A bit more costs each narrow residual one, and saves each wide one as much.
-  const unsigned votes =
-      SumOf(1 + GroupBytes(widths <= mean) - GroupBytes(widths > std::uint8_t(mean + 1)));
-  const unsigned bits = mean + (votes > kGroup ? 1 : 0);
-  return bits < 31 ? bits : 31;
-}
-
 template <unsigned kOrder>
 Group DifferenceAt(const std::uint32_t* heads) {
   if constexpr (kOrder == 0) {
@@ -59,7 +49,7 @@ void MakeResiduals(std::uint32_t* heads, std::size_t groups, std::uint8_t* width
   for (std::size_t group = 0; group < groups; ++group) {
     const auto widths = Read<GroupBytes>(excesses, group);
     const unsigned sum = SumOf(widths);
-    const auto bits = static_cast<std::uint8_t>(BitsFor(widths, sum));
+    const auto bits = static_cast<std::uint8_t>(sum < 32 * kGroup ? sum / kGroup : 31);
     scales[group] = sum == 0 ? 0 : bits + 1;
     Write(excesses, (widths - bits) & GroupBytes(widths > bits), told_groups);
     told_groups += sum == 0 ? 0 : 1;
@@ -80,7 +70,6 @@ void MakeResiduals(std::uint32_t* heads, std::size_t groups, std::uint8_t* width
   const std::uint8_t* scale = told.scales;
   const std::uint8_t* excesses = told.excesses;
   Puller in(reader);
-  Part sums[kColumnOrders - 1]{};
   for (std::size_t at = 0; at < count; at += kGroup, ++scale) {
     Group values{};
     if (*scale != 0) {
@@ -90,12 +79,16 @@ void MakeResiduals(std::uint32_t* heads, std::size_t groups, std::uint8_t* width
       const Group lengths = (All(*scale - 1U) + excess - top_bit) & All(31);
       values = Unzigzag(in.Pull(lengths) | top_bit << lengths);
     }
-    if (order > 0) values = RunningSums(values, sums[0]);
-    if (order > 1) values = RunningSums(values, sums[1]);
-    if (order > 2) values = RunningSums(values, sums[2]);
     StoreGroup(heads + at, values);
   }
   in.SaveTo(reader);
+  // In one pass, the chain of operations would be too long for the processor to overlap groups.
+  for (; order > 0; --order) {
+    Part sum{};
+    for (std::size_t at = 0; at < count; at += kGroup) {
+      StoreGroup(heads + at, RunningSums(LoadGroup(heads + at), sum));
+    }
+  }
 }
 
 [[gnu::flatten]] std::byte* WriteUnary(const std::uint8_t* numbers, std::size_t count,

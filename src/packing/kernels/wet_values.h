@@ -34,13 +34,12 @@ namespace {
   Group most{};
   Group least = All(~0U);
   for (std::size_t group = 0; group < groups; ++group) {
-    const Group mask = Choose(wet[group], All(~0U));
-    const Group or_zeros = LoadGroup(high + group * kGroup) & mask;
-    const Group or_ones = or_zeros | (mask ^ All(~0U));
-    any_high = any_high | or_zeros;
-    most = Max(most, or_zeros << 1);
-    least = Min(least, or_ones << 1);
-    if (low != nullptr) any_low = any_low | (LoadGroup(low + group * kGroup) & mask);
+    const unsigned chosen = wet[group];
+    const Group value = Choose(chosen, LoadGroup(high + group * kGroup));
+    any_high = any_high | value;
+    most = Max(most, value << 1);
+    least = Min(least, Choose(chosen, value << 1, All(~0U)));
+    if (low != nullptr) any_low = any_low | Choose(chosen, LoadGroup(low + group * kGroup));
   }
   const auto either = [](auto a, auto b) { return a | b; };
   return {Reduce(any_high, either), Reduce(any_low, either),
