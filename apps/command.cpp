@@ -80,8 +80,8 @@ CLI::Validator NotEmpty() {
 
 CLI::Option* AddDuration(CLI::App& app, const std::string& flag, Timeout& value,
                          const std::string& help) {
-  return AddTime(app, flag, value, help)
-      ->default_str(fmt::format("{:g}s", std::chrono::duration<double>(value).count()));
+  const std::chrono::duration<double> shown = value == kDefaultTimeout ? 1min : value;
+  return AddTime(app, flag, value, help)->default_str(fmt::format("{:g}s", shown.count()));
 }
 
 CLI::Option* AddDuration(CLI::App& app, const std::string& flag, std::optional<Timeout>& value,

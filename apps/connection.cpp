@@ -68,6 +68,7 @@ ClientOptions Connection::Start() {
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {
+  if (bytes > 0 && wait_ == kDefaultTimeout) return wait_;
   constexpr std::uint64_t kSlowBytesPerMillisecond = 100'000;
   const auto elapsed = duration_cast<Timeout>(AwakeNow() - start_);
   return std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);

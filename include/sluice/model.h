@@ -25,7 +25,10 @@ using Step = std::uint64_t;
 using Rank = std::uint32_t;
 using Timeout = std::chrono::milliseconds;
 
-inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(60);
+// A minute in which nothing moves: it spares a put or a get whose bytes are on their way, or wait
+// behind the host's others. Any other timeout bounds the whole call. The odd millisecond tells this
+// one from a caller's own minute.
+inline constexpr Timeout kDefaultTimeout{60'001};
 inline constexpr Timeout kForever = Timeout::max();
 
 inline constexpr std::size_t kMaxAxes = 8;

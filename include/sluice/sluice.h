@@ -63,7 +63,9 @@ const char* sluice_version(void);
 
 #define SLUICE_MAX_AXES 8
 // Timeouts are in milliseconds.
-#define SLUICE_DEFAULT_TIMEOUT INT64_C(60000)
+/* A minute in which nothing moves: it spares a put or a get whose bytes are on their way, or wait
+ * behind the host's others. Any other timeout bounds the whole call. */
+#define SLUICE_DEFAULT_TIMEOUT INT64_C(60001)
 #define SLUICE_FOREVER INT64_MAX
 
 typedef int sluice_dtype;

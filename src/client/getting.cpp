@@ -148,7 +148,9 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
   // afterwards, still places them where they were sought, and knows of no other copy.
   std::optional<std::pair<Bytes, std::uint64_t>> missed;
-  for (;;) {
+  const auto errand = std::make_shared<transfer::Errand>(stream);
+  tries.Follow(errand);
+  for (std::optional<Instant> redo_until;;) {
     auto prepared = prepare();
     Result<transfer::GetJob> job = co_await prepared;
     if (!job) co_return Fail(job.error());
@@ -156,6 +158,7 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
 
     const wire::CheckLoss check{job->generation};
+    job->errand = errand;
     auto running = RunGet(tries, std::move(*job), index);
     outcome = co_await running;
     if (outcome) co_return outcome;
@@ -174,7 +177,7 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     }
     // The next `prepare` fails, and says how it ended.
     if (outcome.error().code == Code::kAlreadyFreed) outcome.error().code = Code::kUnavailable;
-    const bool again = co_await tries.Retry(outcome.error());
+    const bool again = co_await tries.Redo(outcome.error(), redo_until);
     if (!again) co_return outcome;
   }
 }

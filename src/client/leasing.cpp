@@ -111,6 +111,7 @@ void Session::UndoOpen(WriterState& unseen) {
 
 Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachment state) {
   tries.Concern(writer->stream);
+  tries.Follow(writer->errand);
   Turn turn(loop_, *writer);
   co_await turn.reached;
   auto submitted = Submit(tries, SetWriter(*writer, state));

@@ -50,6 +50,8 @@ struct WriterState {
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
   PastPut past_put{};
+  // Its calls run in order, so each is spared while one of them moves.
+  std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
 
   [[nodiscard]] core::Author author() const { return {tenure, tenure == 0 ? terms.run.name : ""}; }
 };

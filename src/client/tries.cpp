@@ -17,12 +17,27 @@ Tries::Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
       suspensions_(suspensions),
       suspended_before_(suspensions.Total(loop.Now())),
       began_(loop.Now()),
-      first_deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
+      timeout_(timeout),
+      start_{began_} {}
+
+void Tries::Follow(std::shared_ptr<const transfer::Errand> errand) {
+  if (timeout_ != kDefaultTimeout) return;
+  CatchUpWithErrand();
+  errand_ = std::move(errand);
+}
+
+// A suspension since the last look may have come after the move, so it still counts.
+void Tries::CatchUpWithErrand() const {
+  const Duration suspended = std::exchange(suspended_at_last_look_, Suspended());
+  if (errand_ && errand_->moved_at() > start_.at) start_ = {errand_->moved_at(), suspended};
+}
 
 Duration Tries::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }
 
 Instant Tries::deadline() const {
-  return first_deadline_ + std::min(Suspended(), Instant::max() - first_deadline_);
+  if (errand_) CatchUpWithErrand();
+  const Instant plain = io::DeadlineAfter(start_.at, timeout_);
+  return plain + std::min(Suspended() - start_.suspended, Instant::max() - plain);
 }
 
 Timeout Tries::Left() const {
@@ -44,6 +59,13 @@ io::Coroutine<bool> Tries::Retry(const Error& error) {
   const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
   auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline() - now));
   co_return co_await woken;
+}
+
+io::Coroutine<bool> Tries::Redo(const Error& error, std::optional<Instant>& until) {
+  const Instant due = deadline() - Suspended();
+  if (!until && start_.at > began_) until = due;
+  if (until && loop_.Now() - Suspended() >= *until) co_return false;
+  co_return co_await Retry(error);
 }
 
 void Tries::Concern(const std::string& stream, std::optional<Step> step) {

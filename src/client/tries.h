@@ -1,11 +1,13 @@
 // How long a call goes on trying.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "io/coroutine.h"
 #include "sluice/model.h"
+#include "transfer/errand.h"
 
 namespace sluice::client {
 
@@ -34,12 +36,18 @@ class Tries {
  public:
   Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout);
 
+  // The default timeout then begins anew whenever the errand moves. A caller's own does not.
+  void Follow(std::shared_ptr<const transfer::Errand> errand);
+
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] Duration Suspended() const;
   [[nodiscard]] Timeout Left() const;
   [[nodiscard]] Timeout Spent() const;
   // Whether to try again after `error`. If so, it has paused for a while first.
   io::Coroutine<bool> Retry(const Error& error);
+  // The same where a retry moves the same bytes again, which must not put the end off for ever.
+  // `until` is empty at the first failure.
+  io::Coroutine<bool> Redo(const Error& error, std::optional<Instant>& until);
   // No error is retried from now on.
   void GiveUp() { given_up_ = true; }
   // What to tell the caller if the call is cut short.
@@ -50,11 +58,22 @@ class Tries {
   [[nodiscard]] Error Explain(Error error) const;
 
  private:
+  // When the timeout last began, and for how long the call had been suspended by then.
+  struct Start {
+    Instant at;
+    Duration suspended{};
+  };
+
+  void CatchUpWithErrand() const;
+
   io::Loop& loop_;
   const Suspensions& suspensions_;
   Duration suspended_before_;
   Instant began_;
-  Instant first_deadline_;
+  Timeout timeout_;
+  std::shared_ptr<const transfer::Errand> errand_;
+  mutable Start start_;
+  mutable Duration suspended_at_last_look_{};
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
   bool given_up_ = false;

@@ -96,6 +96,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   tries.Concern(writer->stream, call.step);
   if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
   if (!call.valid) co_return call.valid;
+  tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
   co_await turn.reached;
   Attendance::Call attending(attendance_, writer->token, call.step);
@@ -114,11 +115,12 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   if (!call.seal) writer->unconfirmed.insert(std::move(unconfirmed));
 
   Status stored;
+  std::optional<Instant> redo_until;
   for (bool again = true; again;) {
     stored = co_await Store(tries, *writer, call);
     if (stored) break;
     if (stored.error().code == Code::kBackpressure) attending.NoteRefused();
-    again = co_await tries.Retry(stored.error());
+    again = co_await tries.Redo(stored.error(), redo_until);
   }
   if (!stored && stored.error().code == Code::kFenced) {
     auto told = TellAlive(tries, *writer);
@@ -201,6 +203,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     const double home =
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
+    job.errand = writer.errand;
     job.encoded = std::move(encoded);
     auto sending =
         (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));

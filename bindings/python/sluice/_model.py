@@ -17,7 +17,8 @@ from ._attributes import Encoded, decode_all, encode_all
 from ._lists import Start
 from .errors import InvalidArgumentError
 
-DEFAULT_TIMEOUT = 60.0
+# A minute in which nothing moves. The odd millisecond tells it from a caller's own minute.
+DEFAULT_TIMEOUT = 60.001
 
 
 class Piece(NamedTuple):
