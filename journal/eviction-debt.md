@@ -114,3 +114,19 @@ reached flash for 5 s.
 A trace of `lagging-analysis` showed a related waste. One step was evicted on the nodes that had finished copying it, and then a
 newer one wholly, so both had to be fetched. A read waits for its slowest node, so the first had its whole debt and a third of the
 gain. The rest of such a step now goes before any other.
+
+## Finding the step to evict
+
+A step cost more the deeper the backlog was. At 12,000 steps, a profile put over 70% of a follower's control thread in the search for a victim, which walked every step at each admission that evicted.
+The ledger now keeps the steps that could be evicted in an ordered set, which each change of a node's share updates. The order of victims is the same.
+
+Five nodes of 512 MiB with flash took steps of 128 KiB that nobody read. Each cell is CPU time of the control thread for a step, in ms, on the leader and on a follower. They are single runs of an -O1 build on a busy machine,
+and [catalogs](../docs/deep-backlogs.md) came in between the two.
+
+| Steps in the backlog | Searching | The ordered set |
+|---|---|---|
+| 1,000 to 2,000 | 0.79, 0.60 | 0.82, 0.34 |
+| 4,000 to 8,000 | 2.15, 1.77 | 0.61, 0.40 |
+| 10,000 to 12,000 | 3.88, 3.16 | 0.74, 0.32 |
+
+The leader's reviews still walk all steps, but by the clock and not for each step.

@@ -155,6 +155,7 @@ void State::GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes) {
 
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {
   const Share held = buffer.ShareOf(node);
+  evictable->Note(buffer.generation, held, share);
   nodes[node].stored_bytes += share.bytes - held.bytes;
   nodes[node].resident_bytes += share.resident() - held.resident();
   if (buffer.flash.sent()) nodes[node].flash_bytes_due.value += share.bytes - held.bytes;
@@ -168,6 +169,7 @@ void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {
 
 void State::DropShares(Buffer& buffer) {
   for (const auto& [node, share] : std::exchange(buffer.shares, {})) {
+    evictable->Note(buffer.generation, share, {});
     nodes[node].stored_bytes -= share.bytes;
     nodes[node].resident_bytes -= share.resident();
     if (buffer.flash.sent()) nodes[node].flash_bytes_due.value -= share.bytes;

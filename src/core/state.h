@@ -14,6 +14,7 @@
 #include "core/catalogs/catalog_record.h"
 #include "core/overview.h"
 #include "core/steps/buffer.h"
+#include "core/steps/evictable_steps.h"
 #include "core/streams/dormant_streams.h"
 #include "core/streams/stream.h"
 #include "protocol/commands.h"
@@ -84,6 +85,7 @@ struct Records {
   std::set<std::pair<LogIndex, std::string>> finished_streams;
   Unsaved<std::set<Generation>> line;  // See admission/line.h.
   Unsaved<Load> windows;               // See admission/window.h.
+  Unsaved<EvictableSteps> evictable;
 
   Unsaved<Changes> changes;
 };

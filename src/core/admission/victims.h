@@ -1,8 +1,8 @@
 // The order in which buffers that are on flash leave memory.
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <set>
+#include <string>
 
 #include "core/state.h"
 
@@ -12,7 +12,7 @@ namespace sluice::core {
 // flash.
 enum class Need : std::uint8_t { kBacklog, kVital };
 
-// Searches the ledger once, however many it evicts. It lasts while no buffer is freed or pinned.
+// It remembers where it has found none, so it lasts only while no buffer is freed or pinned.
 class Victims {
  public:
   Victims(State& state, Need need) : state_(state), need_(need) {}
@@ -22,9 +22,11 @@ class Victims {
   bool EvictOne(std::string_view streams = "*");
 
  private:
+  [[nodiscard]] Buffer* Find(std::string_view streams) const;
+
   State& state_;
   Need need_;
-  std::optional<std::vector<Buffer*>> found_;  // The first to go is the last.
+  std::set<std::string, std::less<>> exhausted_;
 };
 
 }  // namespace sluice::core

@@ -247,8 +247,10 @@ void ForgetRemembered(State& state, Generation generation) {
 
 void RebuildLookups(State& state) {
   RebuildTilings(state);
+  state.evictable.value = {};
   for (const auto& [generation, buffer] : state.buffers) {
     state.CountFlashDue(buffer);
+    for (const auto& [node, share] : buffer.shares) state.evictable->Note(generation, {}, share);
     if (buffer.catalog.present())
       state.streams.at(buffer.stream).with_catalogs->insert(buffer.step);
   }

@@ -17,6 +17,7 @@ namespace {
 
 void ExpectSumsAgree(const core::State& state) {
   std::set<Generation> line;
+  core::EvictableSteps evictable;
   std::uint64_t promised = 0;
   std::uint64_t promised_metadata = 0;
   std::map<NodeId, std::uint64_t> placed;
@@ -35,7 +36,10 @@ void ExpectSumsAgree(const core::State& state) {
       EXPECT_GE(buffer.stored_bytes + buffer.promised_bytes, *buffer.reservation);
     }
     if (!buffer.complete()) promised_metadata += buffer.promised_metadata;
-    for (const auto& [node, share] : buffer.shares) resident[node] += share.resident();
+    for (const auto& [node, share] : buffer.shares) {
+      resident[node] += share.resident();
+      evictable.Note(generation, {}, share);
+    }
     for (const core::PlacementView placement : buffer.placements) {
       for (std::size_t index = 0; index < placement.nodes.size(); ++index) {
         placed[placement.nodes[index]] += StoredBytes(placement.Length(index));
@@ -43,6 +47,7 @@ void ExpectSumsAgree(const core::State& state) {
     }
   }
   EXPECT_EQ(state.line.value, line);
+  EXPECT_TRUE(state.evictable.value == evictable);
   core::State afresh;
   for (core::Stream stream : std::views::values(state.streams)) {
     stream.room.counted = {};
