@@ -27,7 +27,8 @@ sluice_layer(io sluice_base Threads::Threads)
 sluice_layer(wire sluice_io sluice_protocol deps::sodium nlohmann_json::nlohmann_json)
 set_property(SOURCE wire/spoken_protocol.cpp PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
 sluice_layer(transfer sluice_wire sluice_packing deps::isal)
-sluice_layer(client sluice_transfer)
+sluice_layer(directory sluice_transfer)
+sluice_layer(client sluice_directory)
 
 if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(core sluice_protocol sluice_node_fmt)
@@ -35,7 +36,7 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(consensus sluice_io deps::raft sluice_node_fmt)
   sluice_layer(store sluice_wire sluice_node_fmt)
   sluice_layer(port sluice_store)
-  sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_transfer deps::spdlog
+  sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_directory deps::spdlog
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
   sluice_layer(archive sluice_launch deps::blosc)

@@ -37,7 +37,7 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
     co_return co_await GetBoxes(tries, step, *boxes);
   }
 
-  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
+  const Result<std::shared_ptr<KnownCut>> known = co_await CutFor(tries, *step, *boxes);
   if (!known) co_return Fail(known.error());
   const std::vector<Numbered<Target>> listed = TakeOut(
       *boxes, [&](const Numbered<Target>& each) { return ListedGet::Takes(**known, each); });
@@ -229,7 +229,10 @@ Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::st
     if (!there) co_return Fail(there.error());
     co_return Covering{*index, {geometry::Whole(spec.shape)}};
   }
-  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
+  const Target target{.box = region};
+  const std::array pieces{Numbered<Target>{*index, &target}};
+  auto finding = within ? CutFor(tries, *step, pieces) : CutOf(tries, *step);
+  const Result<CutPtr> known = co_await finding;
   if (!known) co_return Fail(known.error());
   core::Layout wanted;
   core::Append(wanted, *index, SizeOf(spec.dtype), region);

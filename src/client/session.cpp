@@ -285,6 +285,8 @@ Session::Steps<wire::Outcome> Session::Sync(Tries& tries, const std::string& str
 void Session::OnMap(const ClusterMap& map) {
   if (!data_) data_ = make_path_(loop_, gateway_.credentials());
   data_->SetMap(map);
+  nodes_ = map.nodes.size() -
+           std::ranges::count(map.nodes, NodeState::kRemoved, &ClusterMap::Node::state);
   max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);
 }
 

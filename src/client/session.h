@@ -20,6 +20,10 @@
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
 
+namespace sluice::directory {
+class Enquiry;
+}
+
 namespace sluice::client {
 
 class ListedGet;
@@ -57,6 +61,10 @@ class Session {
   [[nodiscard]] const std::string& cluster_id() const { return gateway_.credentials().cluster_id; }
   // For a loop in real time.
   void UseThreadForLongWork() { sideline_.UseThread(); }
+  // For tests, whose steps are too small to be worth it.
+  void AlwaysAskDirectory() { always_asks_directory_ = true; }
+  // How many tables of index lists it has had to read itself.
+  [[nodiscard]] std::uint64_t tables_read() const { return tables_read_; }
 
   // writing.cpp
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
@@ -103,7 +111,7 @@ class Session {
 
   // getting.cpp
   Steps<void> Get(Tries& tries, StepPtr step, std::vector<Target> pieces);
-  // With `within`, it has only the boxes that meet that.
+  // With `within`, it may have only the boxes and cells that meet that.
   Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array,
                              std::optional<Box> within = std::nullopt);
   Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array) {
@@ -254,7 +262,9 @@ class Session {
     std::function<Steps<core::Plan>(core::Layout wanted, std::vector<Digest> layouts)> locate;
   };
   struct Table;
-  Steps<std::shared_ptr<KnownCut>> CutOf(Tries& tries, StepState& step);
+  using CutPtr = std::shared_ptr<KnownCut>;
+  Lookup LookupOf(Tries& tries, StepState& step);
+  Steps<CutPtr> CutOf(Tries& tries, StepState& step);
   // Checks that no index list of the step, with this put in it, overlaps anything else. Lost lists
   // are left out, since nobody can read what was put against them either.
   Steps<void> CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
@@ -269,7 +279,23 @@ class Session {
   Steps<void> FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
                           std::optional<Error>& lost);
   static Steps<transfer::GetJob> PrepareTables(const Lookup& lookup, std::span<Table> tables);
-  static Steps<std::vector<core::Patch>> BoxesAmongLists(const Lookup& lookup, const Cut& cut);
+  static Steps<std::vector<core::Patch>> BoxesAmong(const Lookup& lookup, const Schema& schema,
+                                                    std::vector<std::uint32_t> arrays);
+
+  // excerpts.cpp
+  // 0 if the tables are to be read instead.
+  [[nodiscard]] std::uint32_t DirectoryPartsFor(const Declaration& declaration) const;
+  // As much of the step's cut as these pieces need.
+  Steps<CutPtr> CutFor(Tries& tries, StepState& step, Targets pieces);
+  // It has the step's numberings, and says which arrays have boxes too.
+  Steps<CutPtr> OutlineOfLists(Tries& tries, StepState& step, const directory::Enquiry& bands);
+  // Null if the pieces touch most cells.
+  Steps<CutPtr> ExcerptFor(Tries& tries, StepState& step, const directory::Enquiry& bands,
+                           Targets pieces);
+  // As CheckLists. False if the directory cannot tell.
+  Steps<bool> CheckByDirectory(const Lookup& lookup, const PutCall& call,
+                               directory::Subject subject, const wire::Commit& commit,
+                               const PutContents& contents);
 
   void OnMap(const ClusterMap& map);
   void AskAbout(NodeId gateway);
@@ -288,6 +314,9 @@ class Session {
   std::unique_ptr<transfer::DataPath> data_;
   std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;
+  std::uint32_t nodes_ = 0;  // That are not removed.
+  bool always_asks_directory_ = false;
+  std::uint64_t tables_read_ = 0;
   KnownCuts known_cuts_;
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;

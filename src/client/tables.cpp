@@ -1,10 +1,11 @@
 // Reading the tables of a step's index lists: for a consumer to plan its gets, and for the producer
-// that completes the step to check them.
+// that completes the step to check them. In a step of many ranks, excerpts.cpp spares them that.
 #include <algorithm>
 
 #include "client/lists/coverage.h"
 #include "client/plan_pages.h"
 #include "client/session.h"
+#include "geometry/box.h"
 
 namespace sluice::client {
 namespace {
@@ -20,30 +21,30 @@ struct Session::Table {
   Digest place{};  // Of its put.
 };
 
-Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Tries& tries, StepState& step) {
-  if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
-  if (std::shared_ptr<KnownCut> known = known_cuts_.Find(*step.listed_cut)) co_return known;
-
+Session::Lookup Session::LookupOf(Tries& tries, StepState& step) {
   const auto locate = [](Session& session, Tries& tries, StepState& step, core::Layout wanted,
                          std::vector<Digest> layouts) -> Steps<core::Plan> {
     co_return co_await session.Locate(tries, step, wanted, std::move(layouts));
   };
-  const Lookup lookup{step.reader->stream, step.index,
-                      std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
+  return {step.reader->stream, step.index,
+          std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
+}
+
+Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
+  if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
+  if (CutPtr known = known_cuts_.Find(*step.listed_cut)) co_return known;
+
+  const Lookup lookup = LookupOf(tries, step);
   auto known = std::make_shared<KnownCut>(step.schema);
   Result<std::vector<Table>> tables = co_await ReadTables(tries, lookup, known->lost);
   if (!tables) co_return Fail(tables.error());
   auto joining = JoinTables(*tables, known->cut);
   const Status joined = co_await joining;
   if (!joined) co_return Fail(joined.error());
-  const Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, known->cut);
+  auto located = BoxesAmong(lookup, *step.schema, known->cut.ListedArrays());
+  const Result<std::vector<core::Patch>> boxes = co_await located;
   if (!boxes) co_return Fail(boxes.error());
-  std::vector<bool>& with_boxes = known->with_boxes;
-  with_boxes.resize(step.schema->declaration().arrays.size());
-  for (const core::Patch& patch : *boxes) {
-    std::fill_n(with_boxes.begin() + patch.first_array,
-                std::min<std::size_t>(patch.arrays, with_boxes.size() - patch.first_array), true);
-  }
+  known->NoteBoxes(*boxes);
   if (!known->lost) known_cuts_.Keep(*step.listed_cut, known);
   co_return known;
 }
@@ -57,6 +58,17 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
         return Inspect(tries, {writer.stream, writer.epoch, call.step, index, std::move(wanted)},
                        commit.generation);
       }};
+  const directory::Subject subject{writer.stream, call.step, index, asked.to_check.value(),
+                                   DirectoryPartsFor(call.schema->declaration())};
+  if (subject.parts > 0) {
+    const Result<bool> apart = co_await CheckByDirectory(lookup, call, subject, commit, contents);
+    if (!apart) co_return Fail(apart.error());
+    if (*apart) {
+      call.checked_cut = asked.to_check;
+      call.lists_lost = false;
+      co_return Status();
+    }
+  }
   KnownCut known(call.schema);
   Cut& cut = known.cut;
   Result<std::vector<Table>> tables = co_await ReadTables(tries, lookup, known.lost);
@@ -69,7 +81,8 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
   auto joining = JoinTables(*tables, cut);
   const Status joined = co_await joining;
   if (!joined) co_return joined;
-  Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, cut);
+  auto located = BoxesAmong(lookup, *call.schema, cut.ListedArrays());
+  Result<std::vector<core::Patch>> boxes = co_await located;
   if (!boxes) co_return Fail(boxes.error());
   boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
   auto checking = sideline_.Run([&] { return CheckDisjoint(cut, *boxes); });
@@ -115,6 +128,7 @@ Session::Steps<std::vector<Session::Table>> Session::ReadTables(Tries& tries, co
     tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes),
                       DigestOf(Encode(std::pair(plan->generation, plan->puts[put])))});
   }
+  tables_read_ += tables.size();
   // To find the lost ones takes a few round trips for each, so a repeated call goes on from there.
   if (std::exchange(lost_tables_in_, gateway_.map_version()) != gateway_.map_version())
     lost_tables_.clear();
@@ -187,25 +201,25 @@ Session::Steps<transfer::GetJob> Session::PrepareTables(const Lookup& lookup,
   for (auto& [layout, listing, bytes, place] : tables) {
     const auto put = puts.find(layout);
     if (put == puts.end() || put->second >= plan->puts.size()) co_return Nonsense();
-    const auto offset = static_cast<std::int64_t>(listing.end() - bytes.size());
-    job.parts.push_back({static_cast<std::uint32_t>(job.puts.size()),
-                         {offset, bytes.size()},
-                         bytes.data(),
-                         {0, bytes.size()}});
-    job.puts.push_back(plan->puts[put->second]);
+    directory::WantTable(job, plan->puts[put->second], listing, bytes);
   }
   co_return job;
 }
 
-Session::Steps<std::vector<core::Patch>> Session::BoxesAmongLists(const Lookup& lookup,
-                                                                  const Cut& cut) {
+Session::Steps<std::vector<core::Patch>> Session::BoxesAmong(const Lookup& lookup,
+                                                             const Schema& schema,
+                                                             std::vector<std::uint32_t> arrays) {
   std::vector<core::Patch> boxes;
-  const core::Layout wanted = cut.ListedArrays();
+  core::Layout wanted;
+  for (const std::uint32_t array : arrays) {
+    const ArraySpec& spec = schema.declaration().arrays[array];
+    core::Append(wanted, array, SizeOf(spec.dtype), geometry::Whole(spec.shape));
+  }
   if (wanted.empty()) co_return boxes;
   auto located = lookup.locate(wanted, {});
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
-  if (Status sound = CheckPlan(cut.schema(), wanted, *plan, plan->matches); !sound) {
+  if (Status sound = CheckPlan(schema, wanted, *plan, plan->matches); !sound) {
     co_return Fail(sound.error());
   }
   for (core::Plan::Match& match : plan->matches) boxes.push_back(std::move(match.stored));

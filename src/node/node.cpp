@@ -11,6 +11,7 @@
 #include "migration/migration.h"
 #include "node/catalogs/page_sender.h"
 #include "node/gateway/control_port.h"
+#include "node/gateway/directory_desk.h"
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
 #include "node/leader/leader.h"
@@ -431,6 +432,7 @@ class StagingNode final : public Node {
     disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();
+    directory_desk_.Tick();
     if (std::exchange(stand_in_map_version_, state().map_version) != state().map_version) {
       stand_in_.SetMap(core::MapOf(state()));
     }
@@ -457,6 +459,7 @@ class StagingNode final : public Node {
       *io_.repair.front(), self_.cluster.credentials,
       std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};
   std::uint64_t stand_in_map_version_ = 0;
+  DirectoryDesk directory_desk_{self_, state(), *io_.repair.back(), store_->served()};
   Peers peers_;
   Impasse impasse_{self_, state(), peers_};
   DiskCopy disk_copy_;

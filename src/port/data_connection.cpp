@@ -73,7 +73,8 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
     Close();
   } else if (store != nullptr) {
     return BeginStore(request->id, *store);
-  } else if (store::FragmentToRead(*request) != nullptr) {
+  } else if (store::FragmentToRead(*request) != nullptr ||
+             std::holds_alternative<wire::AskDirectory>(request->what)) {
     BeginRead(*request, head);
   } else if (std::holds_alternative<wire::ReadNotice>(request->what) && server_.notice) {
     Reply(request->id, DataOutcome::kDone, {.body = {*server_.notice}, .owner = server_.notice});
@@ -127,6 +128,9 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     Close();
     return;
   }
+  if (const auto* what = std::get_if<wire::AskDirectory>(&request.what)) {
+    return AskDirectory(request.id, *what);
+  }
   if (request.routing.holder != kNoNode) return StandIn(request);
   if (const std::optional<std::uint8_t> stand_in = StandInFor(request)) {
     EndRead(0, 0);
@@ -155,8 +159,18 @@ std::optional<std::uint8_t> DataConnection::StandInFor(const wire::DataRequest& 
 
 void DataConnection::StandIn(const wire::DataRequest& request) {
   if (!server_.served.stand_in) return Answer(request.id, {DataOutcome::kFailed}, 0);
+  server_.served.stand_in(request, AnswerLater(request.id));
+}
+
+void DataConnection::AskDirectory(std::uint64_t request, const wire::AskDirectory& what) {
+  if (!server_.served.directory) return Answer(request, {DataOutcome::kInvalid}, 0);
+  if (scratch_share_ >= kScratchShareBytes) return Answer(request, {DataOutcome::kFailed}, 0);
+  server_.served.directory(what.question, AnswerLater(request));
+}
+
+store::Served::OnBody DataConnection::AnswerLater(std::uint64_t request) {
   io::Loop& loop = server_.loop;
-  const auto answer = [weak = weak_from_this(), id = request.id,
+  const auto answer = [weak = weak_from_this(), id = request,
                        asked_at = loop.Now()](const io::ScratchPool::Lease& body) {
     const auto self = weak.lock();
     if (!self) return;
@@ -166,9 +180,9 @@ void DataConnection::StandIn(const wire::DataRequest& request) {
     self->Answer(id, {.body = {*body}, .scratch = body}, share,
                  self->server_.loop.Now() - asked_at);
   };
-  server_.served.stand_in(request, [&loop, answer](io::ScratchPool::Lease body) {
+  return [&loop, answer](io::ScratchPool::Lease body) {
     loop.Post([answer, body = std::move(body)] { answer(body); });
-  });
+  };
 }
 
 void DataConnection::ResumeReads() {

@@ -62,6 +62,9 @@ class DataConnection final : public io::Receiver,
   void BeginRead(const wire::DataRequest& request, ByteView head);
   [[nodiscard]] std::optional<std::uint8_t> StandInFor(const wire::DataRequest& request) const;
   void StandIn(const wire::DataRequest& request);
+  void AskDirectory(std::uint64_t request, const wire::AskDirectory& what);
+  // For a reply that another thread makes.
+  [[nodiscard]] store::Served::OnBody AnswerLater(std::uint64_t request);
   void ResumeReads();
   void Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share,
               Duration held = {});

@@ -37,6 +37,14 @@ inline void Append(Layout& layout, const Listing& listing) {
   return layout.empty() ? 0 : ListingOf(layout.back()).value_or(Listing{}).table_bytes;
 }
 
+// A cut's name is the sum of its declaration's and its layouts', so their order does not matter.
+[[nodiscard]] inline Digest CutWith(const Digest& cut, const Digest& layout) {
+  return {cut.low + layout.low, cut.high + layout.high};
+}
+[[nodiscard]] inline Digest CutWithout(const Digest& cut, const Digest& layout) {
+  return {cut.low - layout.low, cut.high - layout.high};
+}
+
 // What to ask for, to be given every listing of a step.
 [[nodiscard]] inline Layout AllListings() {
   Layout wanted;

@@ -52,6 +52,8 @@ struct Served {
   // body, or with null. To be set before any connection is served.
   using OnBody = std::function<void(io::ScratchPool::Lease)>;
   std::function<void(wire::DataRequest, OnBody)> stand_in{};
+  // Likewise, for a wire::AskDirectory.
+  std::function<void(Bytes question, OnBody)> directory{};
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;

@@ -103,6 +103,10 @@ class ParallelPath final : public DataPath {
     return own_->AskWhoIsShunned(doubted, std::move(done));
   }
 
+  std::unique_ptr<Transfer> Consult(ConsultJob job, Done<Bytes> done) override {
+    return own_->Consult(std::move(job), std::move(done));
+  }
+
   [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {
     return own_->StripingFor(bytes);
   }

@@ -1,5 +1,6 @@
 #include "transfer/transfer.h"
 
+#include "transfer/consultation.h"
 #include "transfer/converted.h"
 #include "transfer/encoder.h"
 #include "transfer/get.h"
@@ -26,6 +27,10 @@ class StripedDataPath final : public DataPath {
   }
   std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted, OnShunning done) override {
     return StartSecondOpinion(context_.links, doubted, std::move(done));
+  }
+
+  std::unique_ptr<Transfer> Consult(ConsultJob job, Done<Bytes> done) override {
+    return StartConsultation(context_.loop, context_.links, std::move(job), std::move(done));
   }
 
   [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {

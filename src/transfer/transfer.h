@@ -105,6 +105,12 @@ struct GetJob {
   [[nodiscard]] std::uint64_t bytes() const;
 };
 
+struct ConsultJob {
+  Bytes question;
+  std::uint64_t seat = 0;    // All who give the same one ask the same node, while that is well.
+  std::uint32_t passed = 0;  // So many nodes from there on are left out.
+};
+
 // Connections to nodes' data ports, and what is known of their health. Used on one loop, and
 // outlives its transfers. A silent node is routed around without waiting for the ledger. A transfer
 // ends by itself, with a retryable error, when it runs out of nodes to try; the caller retries
@@ -129,6 +135,9 @@ class DataPath {
   using OnShunning = std::function<void(wire::Shunning)>;
   [[nodiscard]] virtual std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted,
                                                                   OnShunning done) = 0;
+
+  // The answer to a wire::AskDirectory. A node that fails or hangs gives way to the next.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> Consult(ConsultJob job, Done<Bytes> done) = 0;
 
   // How a put of this size would be striped now.
   [[nodiscard]] virtual Result<Striping> StripingFor(std::uint64_t bytes) const = 0;

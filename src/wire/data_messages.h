@@ -70,6 +70,12 @@ inline constexpr std::size_t kPingPaddingBytes = 9 * kKiB;
 // The reply's body is the node's encoded Shunning, if it has one.
 struct ReadNotice {};
 
+// An encoded directory::Question. The reply's body is the encoded answer, and a checksum of both.
+// kFailed means that it is to be asked again.
+struct AskDirectory {
+  Bytes question;
+};
+
 // A stand-in keeps this much: one of the largest replies, or four of the usual size.
 inline constexpr std::uint64_t kStandInBytes = kMaxDataBodyBytes;
 // For one read. Each takes a copy from the holder.
@@ -86,7 +92,7 @@ struct Routing {
 struct DataRequest {
   using Growable = void;
   using What = std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment,
-                            ReadNotice, PaddedPing>;
+                            ReadNotice, PaddedPing, AskDirectory>;
   std::uint64_t id = 0;
   What what;
   Routing routing{.insists = true};

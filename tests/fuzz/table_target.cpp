@@ -1,6 +1,7 @@
 // The tables of index lists, which a client reads from other clients' puts and then follows.
 #include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
+#include "directory/cell_index.h"
 #include "fuzz/target.h"
 
 namespace sluice::fuzz {
@@ -39,16 +40,31 @@ void Follow(const std::shared_ptr<client::KnownCut>& known, const std::vector<st
   get.Finish();
 }
 
+bool BandsFindOverlap(const directory::Excerpts& excerpts) {
+  std::map<directory::Numbering, directory::CellIndex> indexes;
+  for (const auto& [numbering, excerpt] : excerpts) {
+    Check(indexes[numbering].Add(excerpt).has_value(), "a directory takes any sound table");
+  }
+  return std::ranges::any_of(indexes, [](auto& each) {
+    each.second.Sort();
+    return each.second.FindOverlap().has_value();
+  });
+}
+
 bool Accepts(const Puts& puts) {
   const auto known = std::make_shared<client::KnownCut>(SchemaOfStep());
   known->with_boxes.resize(3);
   std::vector<std::uint64_t> sizes;
+  directory::Excerpts excerpts;
+  const std::vector<ArraySpec>& arrays = known->cut.schema().declaration().arrays;
   for (const auto& [head, lists, array_bytes] : puts) {
     Bytes table = Encode(head);
     for (const Bytes& list : lists) codec::Writer(table).Write(list);
     core::Layout layout;
     core::Append(layout, {{}, table.size(), table.size() + array_bytes});
     if (!known->cut.Add({sizes.size()}, layout.back(), table)) return false;
+    const directory::Table read = directory::ReadTable(arrays, layout.back(), table).value();
+    std::ranges::move(ExcerptsOf(read, {sizes.size()}, arrays), std::back_inserter(excerpts));
     sizes.push_back(array_bytes);
   }
   known->cut.FindFamilies();
@@ -60,7 +76,12 @@ bool Accepts(const Puts& puts) {
     Follow(known, sizes, {array, {{0, 0}, {2, 6}}, DType::kFloat32, memory.data(), {}, list, 1});
   }
   std::ignore = client::HolesOf(known->cut, 0, {});
-  return client::CheckDisjoint(known->cut, {}).has_value();
+  const bool apart = client::CheckDisjoint(known->cut, {}).has_value();
+  client::Cut joined(SchemaOfStep());
+  Check(joined.Join(excerpts) && client::CheckDisjoint(joined, {}).has_value() == apart,
+        "excerpts say what their tables do");
+  Check(!apart || !BandsFindOverlap(excerpts), "a band finds no overlap where there is none");
+  return apart;
 }
 
 Put PutOf(std::vector<std::int64_t> arrays, std::vector<std::int64_t> indices, std::uint32_t axes,

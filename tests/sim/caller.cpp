@@ -35,7 +35,9 @@ Caller::Caller(const Stage& stage, FakeLoop& loop, std::string name)
       loop_(loop),
       name_(std::move(name)),
       session_(
-          loop, [&stage]() -> Result<wire::ClusterFile> { return stage.cluster_file; }, name_) {}
+          loop, [&stage]() -> Result<wire::ClusterFile> { return stage.cluster_file; }, name_) {
+  if (ChecksumOf(std::as_bytes(std::span(name_))) % 2 == 0) session_.AlwaysAskDirectory();
+}
 
 Script Caller::Connect() {
   const auto connect = [this](client::Tries& tries) { return session_.Connect(tries); };

@@ -4,49 +4,35 @@
 #include <map>
 
 #include "base/codec.h"
-#include "client/lists/sorted_list.h"
+#include "base/effort.h"
+#include "directory/cell_index.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
 
-std::optional<std::uint32_t> Cut::AddList(ByteView packed) {
-  const std::optional<geometry::Picks> indices = geometry::Picks::Unpack(packed);
-  if (!indices || indices->empty()) return std::nullopt;
-  const auto [number, is_new] =
-      lists_.Add(DigestOf(packed),
-                 {{packed.begin(), packed.end()}, indices->size(), indices->values().back()});
-  if (is_new) bytes_ += sizeof(List) + packed.size();
+std::uint32_t Cut::AddList(List list) {
+  const std::uint64_t bytes = sizeof list + list.packed.size() + list.places.size();
+  const Digest name = DigestOf(Encode(std::pair(DigestOf(list.packed), DigestOf(list.places))));
+  const auto [number, is_new] = lists_.Add(name, std::move(list));
+  if (is_new) bytes_ += bytes;
   return number;
 }
 
-std::optional<std::uint32_t> Cut::AddSet(const geometry::Picks& arrays) {
-  const std::size_t declared = schema_->declaration().arrays.size();
-  if (arrays.empty() || std::cmp_greater_equal(arrays.values().back(), declared)) {
-    return std::nullopt;
+void Cut::AddHolding(const TableEntry& entry, std::uint32_t list, std::uint32_t put,
+                     std::uint64_t offset) {
+  const auto [set, set_is_new] =
+      sets_.Add(DigestOf(std::as_bytes(entry.arrays.values())), entry.arrays);
+  if (set_is_new) {
+    by_set_.emplace_back();
+    bytes_ += entry.arrays.values().size_bytes();
   }
-  const auto [number, is_new] = sets_.Add(DigestOf(std::as_bytes(arrays.values())), arrays);
-  if (!is_new) return number;
-  by_set_.emplace_back();
-  bytes_ += arrays.values().size_bytes();
-  const auto like_first = [&, &first = array(arrays[0])](std::int64_t other) {
-    return array(other).shape == first.shape && SizeOf(array(other).dtype) == SizeOf(first.dtype);
-  };
-  return std::ranges::all_of(arrays.values(), like_first) ? std::optional(number) : std::nullopt;
-}
-
-std::optional<std::uint32_t> Cut::AddPortion(const TableEntry& entry, std::uint32_t list) {
   const ArraySpec& spec = array(entry.arrays[0]);
-  const List& indices = lists_.values[list];
-  if (!FitsList(entry.box, entry.axis, entry.axes, indices.last, spec.shape) ||
-      entry.box.count[entry.axis] != indices.count || geometry::Elements(entry.box.count) == 0) {
-    return std::nullopt;
-  }
   const Portion portion{list, entry.axis, entry.axes, entry.box,
                         geometry::Elements(entry.box.count) * SizeOf(spec.dtype)};
   const auto [number, is_new] =
       portions_.Add(DigestOf(Encode(std::pair(portion, spec.shape))), portion);
   if (is_new) bytes_ += sizeof(Portion) + sizeof(Digest);
-  return number;
+  by_set_[set].push_back({number, put, set, offset});
 }
 
 Box Cut::Portion::Bounds(std::span<const std::uint64_t> shape) const {
@@ -61,36 +47,64 @@ Box Cut::Portion::Bounds(std::span<const std::uint64_t> shape) const {
 }
 
 Status Cut::Add(const Digest& layout, const core::Patch& listing, ByteView table) {
-  const auto nonsense = [] { return Fail(Code::kSystem, "a put's index lists make no sense"); };
-  codec::Reader reader(table);
-  const auto head = reader.Next<TableHead>();
-  if (head.format != kTableFormat) {
-    return Fail(Code::kSystem, "a put's index lists have format {}, and this library reads {}",
-                head.format, kTableFormat);
-  }
-  const std::optional<core::Listing> sizes = core::ListingOf(listing);
-  if (!reader.ok() || !sizes || sizes->table_bytes != table.size()) return nonsense();
+  const auto read = directory::ReadTable(schema_->declaration().arrays, listing, table);
+  if (!read) return Fail(read.error());
   std::vector<std::uint32_t> lists;
-  while (lists.size() < head.lists) {
-    const std::optional<std::uint32_t> list = AddList(reader.View());
-    if (!list) return nonsense();
-    lists.push_back(*list);
+  for (const ByteView packed : read->packed)
+    lists.push_back(AddList({{packed.begin(), packed.end()}}));
+  for (std::size_t at = 0; at < read->offsets.size(); ++at) {
+    const TableEntry& entry = read->head.entries[at];
+    AddHolding(entry, lists[entry.list], puts_.size(), read->offsets[at]);
   }
-  const std::uint64_t array_bytes = sizes->bytes - sizes->table_bytes;
-  std::uint64_t used = 0;
-  for (const TableEntry& entry : head.entries) {
-    const std::optional<std::uint32_t> set = AddSet(entry.arrays);
-    const std::optional<std::uint32_t> portion =
-        set && entry.list < lists.size() ? AddPortion(entry, lists[entry.list]) : std::nullopt;
-    if (!set || !portion) return nonsense();
-    const std::uint64_t each = portions_.values[*portion].array_bytes;
-    if (each > (array_bytes - used) / entry.arrays.size()) return nonsense();
-    by_set_[*set].push_back(
-        {*portion, static_cast<std::uint32_t>(puts_.size()), *set, listing.offset + used});
-    used += each * entry.arrays.size();
+  puts_.push_back({layout, read->head.participant});
+  return {};
+}
+
+// A list's pages become one holding, so that it takes one part of a get.
+Status Cut::Join(const directory::Excerpts& excerpts) {
+  std::map<directory::Numbering, directory::CellIndex> indexes;
+  for (const auto& [numbering, excerpt] : excerpts) {
+    if (Status added = indexes[numbering].Add(excerpt); !added) return added;
   }
-  if (!reader.Finished() || used != array_bytes) return nonsense();
-  puts_.push_back({layout, head.participant});
+  Pool<Put> puts;
+  for (auto& [numbering, index] : indexes) {
+    index.Sort();
+    if (Status added = AddExcerpt(std::exchange(index, {}).ExtractAll(), puts); !added)
+      return added;
+  }
+  puts_ = std::move(puts.values);
+  FindFamilies();
+  return {};
+}
+
+Status Cut::AddExcerpt(const directory::Excerpt& excerpt, Pool<Put>& puts) {
+  for (const auto& [list, runs] : excerpt.lists) {
+    std::vector<std::int64_t> all_cells;
+    std::vector<std::int64_t> all_places;
+    for (const auto& [first, count, place] : runs) {
+      Exert(count);
+      for (std::int64_t at = 0; at < count; ++at) {
+        all_cells.push_back(static_cast<std::int64_t>(first) + at);
+        all_places.push_back(place + at);
+      }
+    }
+    const geometry::Picks cells(std::move(all_cells));
+    const geometry::Picks places(std::move(all_places));
+    if (!cells.ascends() || !places.ascends() || places.values().back() >= list.count) {
+      return directory::SenselessLists();
+    }
+    const std::uint32_t number = AddList({cells.Packed(), places.Packed()});
+    const std::uint32_t put = puts.Add(list.layout, {list.layout, list.participant}).first;
+    for (const directory::Excerpt::Use& use : list.uses) {
+      Exert(64);
+      TableEntry entry = excerpt.entries[use.entry];
+      entry.box.count[entry.axis] = list.count;
+      if (!Fits(entry, cells.values().back(), schema_->declaration().arrays)) {
+        return directory::SenselessLists();
+      }
+      AddHolding(entry, number, put, use.offset);
+    }
+  }
   return {};
 }
 
@@ -129,19 +143,21 @@ geometry::Selection Cut::SelectionOf(const Holding& holding) const {
   const Portion& portion = PortionOf(holding);
   const List& list = lists_.values[portion.list];
   const ArraySpec& spec = array(ArraysOf(holding)[0]);
-  const geometry::Picks indices = geometry::Picks::Unpack(list.packed).value_or(geometry::Picks());
-  return geometry::Selection::Of(
-      spec.shape, portion.box, {}, SizeOf(spec.dtype),
-      {{portion.axis, portion.axes, geometry::Choice::Of(indices), {0, list.count}}});
+  const auto unpack = [](ByteView packed) {
+    return geometry::Choice::Of(geometry::Picks::Unpack(packed).value_or(geometry::Picks()));
+  };
+  const geometry::Choice all{0, portion.box.count[portion.axis]};
+  return geometry::Selection::Of(spec.shape, portion.box, {}, SizeOf(spec.dtype),
+                                 {{portion.axis, portion.axes, unpack(list.packed),
+                                   list.places.empty() ? all : unpack(list.places)}});
 }
 
-core::Layout Cut::ListedArrays() const {
-  core::Layout whole;
+std::vector<std::uint32_t> Cut::ListedArrays() const {
+  std::vector<std::uint32_t> arrays;
   for (std::uint32_t number = 0; number < family_of_.size(); ++number) {
-    if (!family_of_[number]) continue;
-    core::Append(whole, number, SizeOf(array(number).dtype), geometry::Whole(array(number).shape));
+    if (family_of_[number]) arrays.push_back(number);
   }
-  return whole;
+  return arrays;
 }
 
 }  // namespace sluice::client

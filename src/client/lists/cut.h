@@ -1,10 +1,12 @@
-// How index lists cut a step up: the tables of all its puts, read and joined.
+// How index lists cut a step up: the tables of all its puts, read and joined, or what the
+// directory has of them for some cells.
 #pragma once
 
 #include <memory>
 #include <vector>
 
 #include "client/lists/table.h"
+#include "directory/messages.h"
 #include "geometry/selection.h"
 
 namespace sluice::client {
@@ -47,6 +49,8 @@ class Cut {
   [[nodiscard]] Status Add(const Digest& layout, const core::Patch& listing, ByteView table);
   // Call it once, after the last Add.
   void FindFamilies();
+  // In place of those two. The cut then knows nothing of other cells. Safe on any input.
+  [[nodiscard]] Status Join(const directory::Excerpts& excerpts);
 
   [[nodiscard]] const Schema& schema() const { return *schema_; }
   [[nodiscard]] const ArraySpec& array(std::uint32_t number) const {
@@ -64,8 +68,8 @@ class Cut {
   }
   // Lists are kept packed, at about a quarter of the size, and this unpacks one.
   [[nodiscard]] geometry::Selection SelectionOf(const Holding& holding) const;
-  // The whole of each array that has a family.
-  [[nodiscard]] core::Layout ListedArrays() const;
+  // Those that have a family.
+  [[nodiscard]] std::vector<std::uint32_t> ListedArrays() const;
   // About what it takes in memory.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
@@ -85,14 +89,14 @@ class Cut {
   };
   struct List {
     Bytes packed;
-    std::uint64_t count = 0;
-    std::int64_t last = 0;
+    Bytes places{};  // In the put's list, packed, unless this is all of it.
   };
 
-  [[nodiscard]] std::optional<std::uint32_t> AddList(ByteView packed);
-  [[nodiscard]] std::optional<std::uint32_t> AddSet(const geometry::Picks& arrays);
-  [[nodiscard]] std::optional<std::uint32_t> AddPortion(const TableEntry& entry,
-                                                        std::uint32_t list);
+  // The entry is of that put, and fits its arrays and the list.
+  void AddHolding(const TableEntry& entry, std::uint32_t list, std::uint32_t put,
+                  std::uint64_t offset);
+  [[nodiscard]] std::uint32_t AddList(List list);
+  [[nodiscard]] Status AddExcerpt(const directory::Excerpt& excerpt, Pool<Put>& puts);
 
   std::shared_ptr<const Schema> schema_;
   std::vector<Put> puts_;

@@ -4,6 +4,14 @@
 
 namespace sluice::client {
 
+void KnownCut::NoteBoxes(std::span<const core::Patch> boxes) {
+  with_boxes.resize(cut.schema().declaration().arrays.size());
+  for (const core::Patch& patch : boxes) {
+    std::fill_n(with_boxes.begin() + patch.first_array,
+                std::min<std::size_t>(patch.arrays, with_boxes.size() - patch.first_array), true);
+  }
+}
+
 std::shared_ptr<const Routes> KnownCut::Find(const Digest& key) {
   const std::scoped_lock lock(plans_mutex);
   const auto found = plans.find(key);
@@ -37,11 +45,13 @@ void KnownCuts::Keep(const Digest& name, std::shared_ptr<KnownCut> known) {
 
 void KnownCuts::Trim() {
   std::uint64_t bytes = 0;
-  std::size_t count = 0;
+  std::size_t cuts = 0;
+  std::size_t excerpts = 0;
   kept_.remove_if([&](const Named& kept) {
     bytes += kept.second->cut.bytes() + kept.second->plan_bytes;
-    ++count;
-    return count > kMostCuts || (count > 1 && bytes > kMostBytes);
+    const bool is_whole = kept.second->extent == KnownCut::Extent::kWhole;
+    const bool is_surplus = is_whole ? ++cuts > kMostCuts : ++excerpts > kMostExcerpts;
+    return is_surplus || (cuts + excerpts > 1 && bytes > kMostBytes);
   });
 }
 

@@ -12,8 +12,13 @@
 namespace sluice::client {
 
 struct KnownCut {
-  explicit KnownCut(std::shared_ptr<const Schema> schema) : cut(std::move(schema)) {}
+  enum class Extent : std::uint8_t { kWhole, kExcerpt };
 
+  explicit KnownCut(std::shared_ptr<const Schema> schema, Extent known = Extent::kWhole)
+      : cut(std::move(schema)), extent(known) {}
+
+  // Those of the arrays that also have lists.
+  void NoteBoxes(std::span<const core::Patch> boxes);
   // Whether the ledger must be asked for boxes of the array.
   [[nodiscard]] bool MayHaveBoxes(std::uint32_t array) const {
     return cut.FamilyOf(array) == nullptr || with_boxes[array];
@@ -23,7 +28,9 @@ struct KnownCut {
   void Keep(const Digest& key, const std::shared_ptr<const Routes>& plan);
 
   Cut cut;
-  std::vector<bool> with_boxes;  // By array, for those that have a family.
+  Extent extent;
+  directory::Numberings numberings;  // In the excerpt of no cells, which a reader asks for first.
+  std::vector<bool> with_boxes;      // By array, for those that have a family.
   // Some tables are lost. What the rest do not cover may then have been put all the same.
   std::optional<Error> lost;
   std::mutex plans_mutex;
@@ -33,8 +40,9 @@ struct KnownCut {
 
 class KnownCuts {
  public:
-  // Past either limit, the cuts that were used longest ago are forgotten, but never the last.
+  // Past any limit, the cuts that were used longest ago are forgotten, but never the last.
   static constexpr std::size_t kMostCuts = 16;
+  static constexpr std::size_t kMostExcerpts = 256;
   static constexpr std::uint64_t kMostBytes = 256 * kMiB;
 
   // Null if it is not known.

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/effort.h"
+#include "directory/table_format.h"
 #include "geometry/box.h"
 
 namespace sluice {
@@ -46,19 +47,6 @@ void Sort(std::vector<Entry> entries, SortedList& list) {
 
 }  // namespace
 
-bool FitsList(const Box& box, std::uint64_t axis, std::uint64_t axes, std::int64_t last_index,
-              std::span<const std::uint64_t> shape) {
-  if (axes == 0 || axes > shape.size() || axis > shape.size() - axes ||
-      box.count.size() != shape.size() + 1 - axes ||
-      std::cmp_greater_equal(last_index, geometry::Elements(shape.subspan(axis, axes)))) {
-    return false;
-  }
-  Dims seen(shape.begin(), shape.begin() + static_cast<std::ptrdiff_t>(axis));
-  seen.push_back(box.count[axis]);
-  for (const std::uint64_t extent : shape.subspan(axis + axes)) seen.push_back(extent);
-  return geometry::Inside(box, seen);
-}
-
 template <class P>
 Status CheckListed(const P& piece, std::span<const std::uint64_t> shape) {
   const SortedList& list = piece.list.sorted();
@@ -83,7 +71,7 @@ Status CheckListed(const P& piece, std::span<const std::uint64_t> shape) {
     return fail(
         fmt::format("the list for axis {} has the index {}, counting from 0", piece.axis, last));
   }
-  if (!FitsList(box, piece.axis, list.axes, last, shape)) {
+  if (!directory::FitsList(box, piece.axis, list.axes, last, shape)) {
     return fail(fmt::format("the box {} is outside it", geometry::Describe(box)));
   }
   if (std::is_same_v<P, Source> && list.repeated_index) {

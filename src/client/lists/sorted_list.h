@@ -40,9 +40,4 @@ template <class P>
 // if there are any, the values that were read for it.
 void CopyRepeats(const Target& piece, const geometry::Selection& selection);
 
-// Whether `box` could go with a list for `axes` axes from `axis` whose greatest index is
-// `last_index`, in an array of this shape. Safe on any values.
-[[nodiscard]] bool FitsList(const Box& box, std::uint64_t axis, std::uint64_t axes,
-                            std::int64_t last_index, std::span<const std::uint64_t> shape);
-
 }  // namespace sluice::client

@@ -1,33 +1,18 @@
 // The part of a put that is against index lists, as it is stored. See docs/formats.md.
 //
-// First come the arrays of each entry, packed, with their indices ascending. Then comes the table:
-// an encoded TableHead, and each list as encoded Picks. A put so depends on no other put or step.
+// First come the arrays of each entry, packed, with their indices ascending. Then comes the table
+// (directory/table_format.h). A put so depends on no other put or step.
 #pragma once
 
 #include "client/pieces.h"
-#include "protocol/listing.h"
+#include "directory/table_format.h"
 #include "protocol/packed_layout.h"
 
 namespace sluice::client {
 
-inline constexpr std::uint32_t kTableFormat = 1;
-inline constexpr std::uint64_t kMaxTableBytes = 4 * kGiB;
-
-// The same elements of several arrays, which have one shape and one size of element.
-struct TableEntry {
-  geometry::Picks arrays;
-  std::uint32_t list = 0;
-  std::uint32_t axis = 0;
-  std::uint32_t axes = 1;  // The list stands for this many, from `axis`.
-  Box box;                 // It has one axis for them, which counts the list's indices.
-};
-
-struct TableHead {
-  std::uint32_t format = kTableFormat;
-  Rank participant = 0;
-  std::uint32_t lists = 0;
-  std::vector<TableEntry> entries;
-};
+using directory::kMaxTableBytes;
+using directory::TableEntry;
+using directory::TableHead;
 
 // All that a put stores. It points into the caller's pieces.
 struct PutContents {

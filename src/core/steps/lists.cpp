@@ -3,13 +3,10 @@
 #include <algorithm>
 
 #include "core/admission/room.h"
+#include "protocol/listing.h"
 
 namespace sluice::core {
 namespace {
-
-Digest Sum(const Digest& a, const Digest& b) { return {a.low + b.low, a.high + b.high}; }
-
-Digest CutOf(const Buffer& buffer) { return Sum(buffer.declared, buffer.lists.layouts); }
 
 // What all of a step's tables will take, going by its ranks so far or by its bytes so far. The
 // first rank may be much larger or smaller than the rest, which misleads one of the two upwards.
@@ -25,6 +22,8 @@ std::uint64_t ForeseenTableBytes(const Buffer& buffer) {
 
 }  // namespace
 
+Digest CutOf(const Buffer& buffer) { return CutWith(buffer.declared, buffer.lists.layouts); }
+
 std::optional<Digest> ListedCutOf(const Buffer& buffer) {
   return buffer.lists.table_bytes > 0 ? std::optional(CutOf(buffer)) : std::nullopt;
 }
@@ -32,7 +31,7 @@ std::optional<Digest> ListedCutOf(const Buffer& buffer) {
 std::optional<Digest> UncheckedCut(const Stream& stream, const Buffer& buffer, const Commit& commit,
                                    std::optional<std::uint64_t> added) {
   if (!ListedCutOf(buffer) && added.value_or(0) == 0) return std::nullopt;
-  const Digest cut = added ? Sum(CutOf(buffer), commit.layout->digest) : CutOf(buffer);
+  const Digest cut = added ? CutWith(CutOf(buffer), commit.layout->digest) : CutOf(buffer);
   if (commit.checked == cut || std::ranges::count(stream.checked_cuts, cut) > 0)
     return std::nullopt;
   return cut;
@@ -40,7 +39,7 @@ std::optional<Digest> UncheckedCut(const Stream& stream, const Buffer& buffer, c
 
 void NoteLists(State& state, Buffer& buffer, const Digest& layout, std::uint64_t table_bytes) {
   Buffer::Lists& lists = buffer.lists;
-  lists.layouts = Sum(lists.layouts, layout);
+  lists.layouts = CutWith(lists.layouts, layout);
   lists.table_bytes += table_bytes;
   buffer.written_bytes -= table_bytes;
   if (lists.table_bytes <= lists.room) return;

@@ -1,6 +1,6 @@
 // What the ledger does about index lists, which it never sees.
 //
-// A step that has any is completed only by a commit whose sender has read them all and found no
+// A step that has any is completed only by a commit whose sender has had them all checked for
 // overlap. The stream remembers which cuts have passed, so a cut is checked once, not once a step.
 #pragma once
 
@@ -10,8 +10,9 @@
 
 namespace sluice::core {
 
-// Names the declaration and the layouts of a buffer's puts, in whatever order they came. Nothing
-// if none of them has lists.
+// Names the declaration and the layouts of a buffer's puts, in whatever order they came.
+[[nodiscard]] Digest CutOf(const Buffer& buffer);
+// Nothing if none of them has lists.
 [[nodiscard]] std::optional<Digest> ListedCutOf(const Buffer& buffer);
 
 // The cut that `commit` would leave the buffer with, if that has lists which nobody has checked.

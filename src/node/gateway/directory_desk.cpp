@@ -1,0 +1,94 @@
+#include "node/gateway/directory_desk.h"
+
+#include "core/budget/metadata.h"
+#include "core/membership/membership.h"
+#include "core/steps/lists.h"
+
+namespace sluice::node {
+namespace {
+
+// For a replica that is behind the client's.
+constexpr Duration kCatchUpPause = 2ms;
+constexpr Duration kCatchUpPatience = 1s;
+
+Status AddLastPut(const directory::Subject::LastPut& put, directory::ShareSources& sources) {
+  const std::optional<core::Listing> listing = core::ListingOf(put.last_patch);
+  if (!listing) return {};
+  const Striping& striping = put.placement.striping;
+  if (!striping.Valid() || !core::PackedNodes::Sound(put.placement.nodes, striping.fragments()) ||
+      listing->table_bytes > directory::kMaxTableBytes ||
+      put.last_patch.offset > put.last_patch.end() || put.last_patch.end() != striping.bytes) {
+    return directory::SenselessLists();
+  }
+  sources.puts.push_back(
+      {put.layout, put.last_patch, core::PlacementView::Of(put.placement).Copy()});
+  return {};
+}
+
+Result<directory::ShareSources> SourcesOf(const core::State& state,
+                                          const directory::Subject& subject, std::uint32_t share) {
+  const core::Stream* const stream = state.FindStream(subject.stream);
+  const core::Buffer* const buffer =
+      stream != nullptr ? state.FindLive(*stream, subject.step) : nullptr;
+  const core::Placements* const placements = buffer != nullptr ? buffer->FindPlacements() : nullptr;
+  const auto& last = subject.last_put;
+  // An earlier try of the last put may have been committed.
+  const bool is_whole = placements != nullptr && core::ListedCutOf(*buffer) == subject.cut;
+  if (!is_whole && (placements == nullptr || !last ||
+                    core::CutWith(core::CutOf(*buffer), last->layout) != subject.cut)) {
+    return Fail(Code::kUnavailable, "a node does not know of the puts that have the index lists");
+  }
+
+  directory::ShareSources sources{buffer->generation, buffer->evicted()};
+  for (const ArraySpec& array : buffer->declaration().arrays) {
+    sources.arrays.push_back({{}, array.dtype, array.shape});
+  }
+  for (std::uint32_t put = 0; put < buffer->puts.size(); ++put) {
+    const core::Tiling::Slot slot = buffer->puts[put].slot;
+    const Digest& layout = buffer->tiles().DigestAt(slot);
+    if (directory::ShareOf(layout, subject.parts) != share) continue;
+    if (const std::optional<core::Patch> listing = buffer->tiles().ListingAt(slot)) {
+      sources.puts.push_back({layout, *listing, (*placements)[put].Copy()});
+    }
+  }
+  if (is_whole || !last || directory::ShareOf(last->layout, subject.parts) != share) return sources;
+  return AddLastPut(*last, sources).map([&] { return std::move(sources); });
+}
+
+}  // namespace
+
+DirectoryDesk::DirectoryDesk(const Self& self, const core::State& state, io::Loop& loop,
+                             store::Served& served)
+    : self_(self),
+      state_(state),
+      loop_(loop),
+      host_(loop, self.cluster.credentials,
+            {[this](const directory::Subject& subject, std::uint32_t share, const Located& done) {
+               self_.loop.Post([=, this] { Locate(subject, share, done, {}); });
+             },
+             std::bind_front(&store::ReadService::TryTakeScratch, &served.reads)}) {
+  served.directory = std::bind_front(&directory::Host::Ask, &host_);
+}
+
+// They take what the ledger leaves of its share of memory, and give it back within a second.
+void DirectoryDesk::Tick() {
+  const std::uint64_t budget = core::OwnBudget(state_);
+  host_.SetRoom(budget - std::min(budget, state_.metadata_bytes));
+  if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
+    host_.SetMap(core::MapOf(state_));
+  }
+}
+
+void DirectoryDesk::Locate(const directory::Subject& subject, std::uint32_t share,
+                           const Located& done, Duration waited) {
+  if (state_.index < subject.index && waited < kCatchUpPatience) {
+    self_.loop.After(kCatchUpPause,
+                     [=, this] { Locate(subject, share, done, waited + kCatchUpPause); });
+    return;
+  }
+  Tick();  // The map must be no older than the placements.
+  loop_.Post(
+      [done, sources = SourcesOf(state_, subject, share)]() mutable { done(std::move(sources)); });
+}
+
+}  // namespace sluice::node
