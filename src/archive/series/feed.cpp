@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "client/porter.h"
+#include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "protocol/declaration.h"
 
@@ -137,7 +138,7 @@ Status Feed::RetireOtherRanks(const Declaration& declaration) {
 Result<Feed::News> Feed::Interpret(const Error& error) {
   switch (error.code) {
     case Code::kRewound:
-      return Rewound{error.step.value()};
+      return MeetRewind(error.step.value());
     case Code::kEndOfStream:
       return Ended{};
     case Code::kNotYet:
@@ -162,6 +163,15 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
       break;
   }
   return Fail(error.code == Code::kAborted ? Error{Code::kConflict, error.message} : error);
+}
+
+Result<Feed::News> Feed::MeetRewind(Step first) const {
+  return client::Porter(client_)
+      .Read({recipe_.stream}, options_.patience)
+      .and_then([](const wire::StreamImage& image) { return core::OpenRecord(image.record); })
+      .map([&](const core::Stream& record) -> News {
+        return Rewound{first, core::LastReadIn(record, {group_, 0}).has_value()};
+      });
 }
 
 // A step is given up only if nobody can finish it any more.

@@ -14,6 +14,9 @@ class Feed {
   using Steps = std::vector<LiveStep>;
   struct Rewound {
     Step first = 0;
+    // The group had read a discarded step. Otherwise the archive's steps of those numbers, if it
+    // has any, came from another cluster.
+    bool was_read = false;
   };
   struct Ended {
     Status verdict;
@@ -40,6 +43,7 @@ class Feed {
  private:
   [[nodiscard]] Result<News> Gather(OpenStep first, std::size_t most);
   [[nodiscard]] Result<News> Interpret(const Error& error);
+  [[nodiscard]] Result<News> MeetRewind(Step first) const;
   [[nodiscard]] Result<News> MeetUnfinished(const Error& error);
   [[nodiscard]] Status RetireOtherRanks(const Declaration& declaration);
   [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step);

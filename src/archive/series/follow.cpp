@@ -71,6 +71,7 @@ class LeadingPart {
   }
 
   Status Meet(const Feed::Rewound& rewound) {
+    if (!rewound.was_read && !choices_.replace) return feed_.Confirm();
     return store_.TakeBack(rewound.first).and_then([&] { return feed_.Confirm(); });
   }
 

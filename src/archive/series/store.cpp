@@ -169,7 +169,17 @@ Status SeriesStore::Write(const Round& round, std::deque<SourceStep>& steps,
   if (!others && (status || others.error().code == Code::kCancelled)) return others;
   return status.and_then([&] { return log_.Append(additions, round.end_row); })
       .and_then([&] { return publisher_.ShowGrowth(); })
+      .map([&] { TellShortPeriods(round); })
       .and_then([&] { return TidySums(); });
+}
+
+void SeriesStore::TellShortPeriods(const Round& round) const {
+  for (std::uint64_t row = round.first_row; row < round.end_row; ++row) {
+    const std::span steps = log_.InRow(row);
+    if (steps.size() == catalog_.recipe.period) continue;
+    context_.options.tell(fmt::format("The period of step {} has only {} of {} steps",
+                                      steps.front().step, steps.size(), catalog_.recipe.period));
+  }
 }
 
 Status SeriesStore::TakeBack(Step first) {

@@ -50,6 +50,7 @@ class SeriesStore {
   [[nodiscard]] Round Plan(const std::deque<SourceStep>& steps, Additions& additions) const;
   [[nodiscard]] Status Write(const Round& round, std::deque<SourceStep>& steps,
                              const Additions& additions);
+  void TellShortPeriods(const Round& round) const;
   [[nodiscard]] Status KeepOnly(std::size_t steps);
   [[nodiscard]] Status DropArrays(std::span<const Series> dropped);
   [[nodiscard]] Status DeleteVoidChunks() const;

@@ -97,6 +97,28 @@ def test_dataset_keeps_its_meaning(lab: Lab) -> None:
     assert [line.get("attrs") for line in log] == [None, None, {"title": "bay", "day": 1}]
 
 
+def test_mesh_with_holes_and_rounded_floats(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3, "--memory", "128MiB")
+    cells = 600_000
+    owners = np.random.default_rng(0).integers(0, 3, cells)
+    layout = declare(sluice.Array("t", "float32", (cells, 2), keep_bits=10), participants=2)
+    field = np.arange(3.0 * cells * 2, dtype="float32").reshape(3, cells, 2) % 1000
+    client = cluster.connect()
+    with client.writer("s", 0) as first, client.writer("s", 1) as second:
+        for step in range(3):
+            for rank, writer in enumerate([first, second]):
+                own = np.flatnonzero(owners == rank)[::-1]
+                piece = sluice.Piece("t", field[step, own], (sluice.IndexList(own), 0))
+                writer.put(step, [piece], layout)
+    archive(cluster, "--group", "daily", "--mean", 3, to="means").must()
+    archive(cluster).must()
+    field[:, owners == 2] = np.nan
+    np.testing.assert_array_equal(opened().t, field)
+    np.testing.assert_array_equal(opened("means").t[0], field.mean(axis=0))
+    assert opened().t.quantization_nsb == 10
+    assert "quantization_nsb" not in opened("means").t.attrs
+
+
 def test_missing_values_stay_out_of_means(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
     big = 2**62 + 1
