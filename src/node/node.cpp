@@ -28,7 +28,6 @@
 namespace sluice::node {
 namespace {
 
-constexpr Duration kAuditPeriod = 50ms;
 // Every call waits on the leader's thread, so where others can take its clients, they do.
 constexpr std::size_t kNodesToSpareTheLeader = 6;
 // A voter's thread stops while it saves a snapshot, and readers that wait there would be woken
@@ -56,7 +55,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree,
-          .catalogs = config.catalogs};
+          .catalogs = config.catalogs,
+          .upkeep = config.upkeep};
 }
 
 class StagingNode final : public Node {
@@ -80,8 +80,9 @@ class StagingNode final : public Node {
         feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
-        repairer_(self_, state(), *io_.repair.front(), *store_),
-        keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
+        repairer_(self_, state(), io_.repair, *store_),
+        keeper_(self_, state(), *store_, proposer_, repairer_,
+                [this] { return !replica_checker_.differs(); }),
         page_keeper_(self_, state(), proposer_,
                      {*io_.log, config.disk_is_absent ? nullptr : io_.disk, *io_.disk_loop}),
         gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
@@ -92,6 +93,7 @@ class StagingNode final : public Node {
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
     store_->served().stand_in = std::bind_front(&transfer::StandIn::Read, &stand_in_);
+    store_->served().rebuild = std::bind_front(&Repairer::Help, &repairer_);
     for (io::Loop* loop : io_.data) {
       data_servers_.push_back(port::DataServer::Create(*loop, *store_, self_.receipt()));
     }
@@ -314,7 +316,7 @@ class StagingNode final : public Node {
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
-    if (!replica_checker_.differs()) keeper_.Audit();
+    keeper_.Audit();
     const bool sound = !replica_checker_.differs() && keeper_.Sound() && page_keeper_.Sound();
     // A voter that has yet to get its first log, or takes no entries, protects nothing.
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;

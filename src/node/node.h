@@ -15,6 +15,7 @@
 #include "node/memory_shares.h"
 #include "node/replication/past.h"
 #include "node/replication/tree.h"
+#include "node/upkeep/upkeep_limits.h"
 #include "sluice/cluster_status.h"
 #include "wire/cluster_file.h"
 
@@ -50,6 +51,7 @@ struct NodeConfig {
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;
   CatalogLimits catalogs{};
+  UpkeepLimits upkeep{};
 };
 
 // Why a node's paths do not lead to its folders, so that it protects nothing.

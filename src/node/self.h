@@ -7,6 +7,7 @@
 #include "node/pacing.h"
 #include "node/replication/tree.h"
 #include "node/timeouts.h"
+#include "node/upkeep/upkeep_limits.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::node {
@@ -17,6 +18,7 @@ struct Self {
   io::Loop& loop;  // The control loop, on which all parts but the repairer run.
   TreeShape tree{};
   CatalogLimits catalogs{};
+  UpkeepLimits upkeep{};
 
   [[nodiscard]] NodeId id() const { return info.id; }
   [[nodiscard]] Receipt receipt() const { return {info.id, info.incarnation}; }

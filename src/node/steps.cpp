@@ -66,6 +66,12 @@ std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uin
   return std::min(rooms_.for_any, core::Excess(*rooms_.for_evicted, uncounted));
 }
 
+bool Steps::OthersCanSpareRoomFor(NodeId node) const {
+  return std::cmp_greater_equal(
+      core::FreeRoom(state_).safe,
+      2 * state_.nodes[node].resident_bytes + core::Grants(state_).KeptForNextSteps());
+}
+
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {
   const auto& live = state_.streams.at(buffer.stream).live;
   const auto next = live.upper_bound(buffer.step);

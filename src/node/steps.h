@@ -13,10 +13,6 @@ class Steps {
  public:
   explicit Steps(const core::State& state) : state_(state) {}
 
-  // About how many steps have theirs in the ledger.
-  [[nodiscard]] std::size_t CatalogsHere() const {
-    return state_.buffers.size() - state_.catalogs.records.size() + state_.catalogs.recalled.size();
-  }
   [[nodiscard]] auto Generations() const { return std::views::keys(state_.buffers); }
   // Null if the step has been freed, or this replica has yet to hear of it.
   [[nodiscard]] const core::Buffer* Find(Generation generation) const {
@@ -38,6 +34,8 @@ class Steps {
   // store has `used_bytes` in memory.
   [[nodiscard]] std::uint64_t RoomToAdopt(NodeId self, const core::Share& share,
                                           std::uint64_t bytes, std::uint64_t used_bytes) const;
+  // Whether they could take over all that it has in memory, and have as much again for new steps.
+  [[nodiscard]] bool OthersCanSpareRoomFor(NodeId node) const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;

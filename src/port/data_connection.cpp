@@ -14,6 +14,8 @@ using wire::DataOutcome;
 constexpr std::uint32_t kScratchShareBytes = 512 * kKiB;
 // A peer that lets this much pile up in replies without bodies is not reading them.
 constexpr std::uint64_t kMaxUnsentHeadBytes = 512 * kKiB;
+// More than a node asks for at once. They are on the heap.
+constexpr std::uint64_t kMostUnsentRebuiltBytes = 8 * kMiB;
 // Smaller fragments are worth keeping in cache for their readers.
 constexpr std::uint32_t kLeastStagedBytes = 32 * kKiB;
 
@@ -74,7 +76,8 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
   } else if (store != nullptr) {
     return BeginStore(request->id, *store);
   } else if (store::FragmentToRead(*request) != nullptr ||
-             std::holds_alternative<wire::AskDirectory>(request->what)) {
+             std::holds_alternative<wire::AskDirectory>(request->what) ||
+             std::holds_alternative<wire::RebuildFragment>(request->what)) {
     BeginRead(*request, head);
   } else if (std::holds_alternative<wire::ReadNotice>(request->what) && server_.notice) {
     Reply(request->id, DataOutcome::kDone, {.body = {*server_.notice}, .owner = server_.notice});
@@ -98,6 +101,7 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
   arrival_ = std::make_unique<Arrival>(Arrival{
       request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
   server_.on_transfer();
+  server_.served.NoteRank();
   const std::optional<store::RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
   // The kernel reads the memory that it receives into, and the arena's is cold.
@@ -131,6 +135,13 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   if (const auto* what = std::get_if<wire::AskDirectory>(&request.what)) {
     return AskDirectory(request.id, *what);
   }
+  if (const auto* what = std::get_if<wire::RebuildFragment>(&request.what)) {
+    if (!server_.served.rebuild || unsent_body_bytes_ > kMostUnsentRebuiltBytes)
+      return Answer(request.id, {DataOutcome::kFailed}, 0);
+    return server_.served.rebuild(what->fragment, AnswerLater(request.id));
+  }
+  const auto* blocks = std::get_if<wire::ReadBlocks>(&request.what);
+  if (blocks == nullptr || !blocks->for_repair) server_.served.NoteRank();
   if (request.routing.holder != kNoNode) return StandIn(request);
   if (const std::optional<std::uint8_t> stand_in = StandInFor(request)) {
     EndRead(0, 0);

@@ -60,8 +60,9 @@ enum class Shedding : std::uint8_t {
   kNo,
   kOnFlash,   // As from a node that drains.
   kInMemory,  // As from a dead one, since none of the share can be read from its flash.
+  kForSpeed,  // As kOnFlash. It has the room, but others can rebuild more at once.
 };
-// The node lacks part of its share and has no room to rebuild it, so others are to take the share.
+// The node lacks part of its share, and others are to take the share.
 struct Shed {
   Receipt node;
   Shedding how = Shedding::kNo;

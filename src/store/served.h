@@ -45,6 +45,11 @@ struct Served {
     return std::make_unique<io::ScratchPool>(kBytes);
   }
 
+  // It reads first, so that the data threads do not take the flag from each other's caches.
+  void NoteRank() {
+    if (!served_ranks.load(std::memory_order_relaxed)) served_ranks = true;
+  }
+
   FragmentIndex& index;
   ReadService reads;
   const std::size_t servers_with_scratch;
@@ -54,6 +59,7 @@ struct Served {
   std::function<void(wire::DataRequest, OnBody)> stand_in{};
   // Likewise, for a wire::AskDirectory.
   std::function<void(Bytes question, OnBody)> directory{};
+  std::function<void(const StripedFragment&, OnBody)> rebuild{};  // Likewise.
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;

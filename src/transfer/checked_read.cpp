@@ -38,6 +38,19 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
   Ask(node, FirstRouting(context, job));
 }
 
+CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
+                         const wire::RebuildFragment& request, ByteSpan into, Done done)
+    : Call(request),
+      context_(context),
+      job_(job),
+      holder_(node),
+      fragment_(request.fragment.id),
+      length_(into.size()),
+      done_(std::move(done)),
+      landed_{.bytes = into} {
+  Ask(node, {.insists = true});
+}
+
 Payload CheckedRead::MakePayload() {
   sums_.clear();
   job_.NoteAsked(node_);

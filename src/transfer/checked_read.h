@@ -20,6 +20,8 @@ class CheckedRead final : Call {
               Done done);
   CheckedRead(Context& context, Job& job, NodeId node, const wire::ReadSelection& request,
               Done done);
+  CheckedRead(Context& context, Job& job, NodeId node, const wire::RebuildFragment& request,
+              ByteSpan into, Done done);
 
   // Called if the fragment's own node loses its good standing meanwhile. It may destroy this.
   std::function<void()> on_shunned;

@@ -241,66 +241,10 @@ class GetTransfer final : public Job {
   LateWatch lateness_{context_.loop, std::bind_front(&GetTransfer::RebuildReadsAskedBy, this)};
 };
 
-class RecoverTransfer final : public Job {
- public:
-  RecoverTransfer(Context& context, Generation generation, Placement placement,
-                  std::uint32_t fragment, DataPath::Done<ByteView> done)
-      : Job(context.flow, Traffic::kRepairs, generation,
-            std::uint64_t{placement.striping.fragment_bytes} * placement.striping.data),
-        context_(context),
-        generation_(generation),
-        placement_(std::move(placement)),
-        fragment_(fragment),
-        done_(std::move(done)) {}
-
- private:
-  void Step() override {
-    Sleep();
-    if (Status status = CheckPlacement(placement_); !status) {
-      return Report(std::move(done_), Fail(status.error()));
-    }
-    const std::uint32_t length = placement_.Length(fragment_);
-    if (length == 0) {
-      return Report(std::move(done_),
-                    Fail(Code::kInvalidArgument, "the put has no fragment {}", fragment_));
-    }
-    // Not from the pool, whose rounding and idle buffers would double what repair costs a node.
-    const std::size_t body_bytes = length + ChecksumBytes(length);
-    const auto memory = std::make_shared_for_overwrite<std::byte[]>(body_bytes);
-    const Scratch body{{memory.get(), body_bytes}, memory};
-    rebuild_.emplace(context_, *this, generation_, placement_, fragment_, 0,
-                     body.bytes.first(length));
-    rebuild_->MarkAsRepair();
-    in_flight_ = Take(rebuild_->cost());
-    rebuild_->Start([this, body, length](const Status& status) {
-      in_flight_ = {};
-      if (!status) return Report(std::move(done_), Fail(status.error()));
-      WriteChecksums(body.bytes.first(length), body.bytes.subspan(length));
-      // The callback holds the bytes, because it may destroy this transfer.
-      Report<ByteView>([body, done = std::move(done_)](const auto& result) { done(result); },
-                       body.bytes);
-    });
-  }
-
-  Context& context_;
-  Generation generation_;
-  Placement placement_;
-  std::uint32_t fragment_;
-  DataPath::Done<ByteView> done_;
-  InFlight in_flight_;
-  std::optional<Rebuild> rebuild_;
-};
-
 }  // namespace
 
 std::unique_ptr<Transfer> StartGet(Context& context, GetJob job, DataPath::Done<void> done) {
   return std::make_unique<GetTransfer>(context, std::move(job), std::move(done));
-}
-
-std::unique_ptr<Transfer> StartRecover(Context& context, Generation generation, Placement placement,
-                                       std::uint32_t fragment, DataPath::Done<ByteView> done) {
-  return std::make_unique<RecoverTransfer>(context, generation, std::move(placement), fragment,
-                                           std::move(done));
 }
 
 }  // namespace sluice::transfer

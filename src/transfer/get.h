@@ -1,4 +1,4 @@
-// Reading: see DataPath::Get and DataPath::Recover.
+// Reading: see DataPath::Get.
 #pragma once
 
 #include "transfer/context.h"
@@ -7,8 +7,5 @@ namespace sluice::transfer {
 
 [[nodiscard]] std::unique_ptr<Transfer> StartGet(Context& context, GetJob job,
                                                  DataPath::Done<void> done);
-[[nodiscard]] std::unique_ptr<Transfer> StartRecover(Context& context, Generation generation,
-                                                     Placement placement, std::uint32_t fragment,
-                                                     DataPath::Done<ByteView> done);
 
 }  // namespace sluice::transfer

@@ -149,9 +149,8 @@ class ParallelPath final : public DataPath {
     return own_->DigestOnly(std::move(job), std::move(done));
   }
 
-  std::unique_ptr<Transfer> Recover(Generation generation, const Placement& placement,
-                                    std::uint32_t fragment, Done<ByteView> done) override {
-    return own_->Recover(generation, placement, fragment, std::move(done));
+  std::unique_ptr<Transfer> Recover(RecoverJob job, Done<SharedBody> done) override {
+    return own_->Recover(std::move(job), std::move(done));
   }
 
  private:

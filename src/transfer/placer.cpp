@@ -24,6 +24,8 @@ constexpr std::uint64_t kDriftBytes = 32 * kMiB;
 // A heavy put's arc starts up to this far from its home. So a machine's ranks, being neighbours, do
 // not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
 constexpr std::size_t kMostScatter = 64;
+// Domains are shuffled in groups of so many, which keeps that bound.
+constexpr std::size_t kShuffledDomains = 32;
 // A heavy put's arc has this many nodes more than a stripe needs, so it can leave out the slowest.
 constexpr std::size_t kSpareNodes = 3;
 // Below this, differences between nodes are chance, and heeding them would only skew the load.
@@ -54,6 +56,23 @@ std::vector<NodeId> Those(std::span<const NodeId> nodes, Wanted wanted) {
   return those;
 }
 
+using NodesOfDomain = std::pair<NodeId, std::vector<NodeId>>;
+
+// Each domain's nodes are spaced evenly around it.
+std::vector<NodeId> RingOf(std::span<const NodesOfDomain> domains) {
+  std::multimap<double, NodeId> by_angle;
+  for (const auto& [domain, nodes] : domains) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      by_angle.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(nodes.size()),
+                       nodes[i]);
+    }
+  }
+  std::vector<NodeId> ring;
+  ring.reserve(by_angle.size());
+  for (const auto& [angle, node] : by_angle) ring.push_back(node);
+  return ring;
+}
+
 // Where the fractional part of `turns` falls among `size` places.
 std::size_t PlaceOf(double turns, std::size_t size) {
   constexpr double kRoundingSlack = 1e-9;  // So that rank r of n is at place r of n.
@@ -79,15 +98,12 @@ void Placer::OnNewMap() {
     if (map.nodes[node].state != NodeState::kRemoved) members.insert(map.nodes[node].domain);
     if (TakesPuts(map.nodes[node].state)) by_domain[map.nodes[node].domain].push_back(node);
   }
-  std::multimap<double, NodeId> by_angle;  // Each domain's nodes, spaced evenly around the ring.
-  for (const auto& [domain, nodes] : by_domain) {
-    for (std::size_t i = 0; i < nodes.size(); ++i) {
-      by_angle.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(nodes.size()),
-                       nodes[i]);
-    }
-  }
-  ring_.clear();
-  for (const auto& [angle, node] : by_angle) ring_.push_back(node);
+  std::vector<NodesOfDomain> domains(by_domain.begin(), by_domain.end());
+  ring_ = RingOf(domains);
+  std::ranges::sort(domains, {}, [this](const NodesOfDomain& domain) {
+    return std::pair(domain.first / kShuffledDomains, HashOf(shuffle_, std::size_t{domain.first}));
+  });
+  shuffled_ring_ = RingOf(domains);
   domains_ = by_domain.size();
   doubles_up_ = DoublesUp(map.policy, domains_, members.size());
   max_data_ = DataFragmentsFor(map.policy, Columns(domains_));
@@ -139,12 +155,17 @@ Placer::Route Placer::ArcFor(const PutJob& job, const Striping& striping) const 
   const std::size_t home = PlaceOf(job.home, ring_.size());
   const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
   const std::size_t size = huge ? ring_.size() : StickyArcSize(Heavy(striping));
-  if (size == ring_.size()) return {home, size};
+  const bool shuffled = Heavy(striping) && ring_.size() > kSmallRing;
+  if (size == ring_.size()) return {home, size, 0, shuffled};
   // Each part is a share of the ring, so when a node leaves it no arc moves far. Otherwise every
   // rank would need new connections in that one step.
   const std::size_t scatter =
       Heavy(striping) ? PlaceOf(scatter_, std::min(kMostScatter, ring_.size())) : 0;
-  return {home + scatter + PlaceOf(drift_, ring_.size()), size};
+  return {home + scatter + PlaceOf(drift_, ring_.size()), size, 0, shuffled};
+}
+
+NodeId Placer::NodeAlong(const Route& route, std::size_t places) const {
+  return (route.shuffled ? shuffled_ring_ : ring_)[(route.arc_first + places) % ring_.size()];
 }
 
 std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) const {
@@ -154,7 +175,7 @@ std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) 
   if (!striping || ring_.empty()) return nodes;
   const Route arc = ArcFor(job, *striping);
   for (std::size_t i = 0; i < std::min(arc.arc_size, kMostScatter); ++i) {
-    const NodeId node = ring_[(arc.arc_first + i) % ring_.size()];
+    const NodeId node = NodeAlong(arc, i);
     if (Reachable(node) && !Shunned(node)) nodes.push_back(node);
   }
   return nodes;
@@ -204,7 +225,7 @@ std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> s
   Duration least_wait = Duration::max();
   for (std::size_t i = 0; i < (best ? arc_size : ring_.size()); ++i) {
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
-    const NodeId node = ring_[(route.arc_first + along) % ring_.size()];
+    const NodeId node = NodeAlong(route, along);
     if (!CanJoin(node, stripe)) continue;
     if (Shunned(node)) {
       last_resort = last_resort.value_or(node);

@@ -12,6 +12,9 @@ namespace sluice::transfer {
 
 // Nodes that take puts stand in a ring, with their failure domains interleaved. A put uses an arc
 // of the ring, and goes past the arc's end only to get around full, shunned and suspect nodes.
+//
+// For heavy puts each client shuffles the ring in its own way. Otherwise a node would share nearly
+// every stripe with the next one, whose one link would then set the pace of its repair.
 class Placer {
  public:
   // An order in which to try nodes: once around the arc, from `start`, then the rest of the ring.
@@ -19,6 +22,7 @@ class Placer {
     std::size_t arc_first = 0;
     std::size_t arc_size = 1;
     std::size_t start = 0;  // within the arc
+    bool shuffled = false;
   };
 
   Placer(io::Loop& loop, const Links& links, const Flow& flow);
@@ -44,6 +48,7 @@ class Placer {
   [[nodiscard]] std::vector<NodeId> Suspects() const;
 
  private:
+  [[nodiscard]] NodeId NodeAlong(const Route& route, std::size_t places) const;
   [[nodiscard]] bool Reachable(NodeId node) const;
   [[nodiscard]] bool Shunned(NodeId node) const;
   [[nodiscard]] bool Full(NodeId node) const;
@@ -61,6 +66,7 @@ class Placer {
   const Links& links_;
   const Flow& flow_;
   std::vector<NodeId> ring_;
+  std::vector<NodeId> shuffled_ring_;
   std::size_t domains_ = 0;
   bool doubles_up_ = false;  // See base/coverage.h.
   std::uint32_t max_data_ = 0;
@@ -68,6 +74,7 @@ class Placer {
 
   double scatter_;  // From 0 to 1.
   std::size_t rotation_;
+  std::uint64_t shuffle_ = HashOf(rotation_, static_cast<std::size_t>(scatter_* kMaxNodes));
   double drift_ = 0;  // In turns of the ring.
   Generation tiny_generation_{};
   std::uint64_t tiny_bytes_ = 0;  // in that generation

@@ -31,20 +31,18 @@ bool QuickerFromParity(const Links& links, const Placement& placement, std::uint
          std::cmp_greater_equal(std::ranges::count_if(stripe, good), placement.striping.data);
 }
 
-Rebuild::Rebuild(Context& context, Job& job, Generation generation, const Placement& placement,
-                 std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
+Rebuild::Rebuild(Context& context, Job& job, const StripedFragment& fragment, std::uint32_t offset,
+                 ByteSpan out)
     : context_(context),
       job_(job),
-      placement_(placement),
-      stripe_start_{generation, placement.put, fragment - fragment % placement.striping.width()},
-      target_(fragment - stripe_start_.index),
+      data_(fragment.data),
+      stripe_start_{fragment.id.generation, fragment.id.put, fragment.id.index - fragment.column()},
+      target_(fragment.column()),
       offset_(offset),
       out_(out) {
   const std::uint32_t end = RoundUp(offset + out.size(), kBlockBytes);
-  for (std::uint32_t column = 0; column < placement.striping.width(); ++column) {
-    const std::uint32_t index = stripe_start_.index + column;
-    const std::uint32_t length = std::clamp(placement.Length(index), offset, end) - offset;
-    columns_.push_back({placement.nodes[index], length});
+  for (const auto [node, length] : fragment.columns) {
+    columns_.push_back({node, std::clamp(length, offset, end) - offset});
   }
 }
 
@@ -54,15 +52,14 @@ void Rebuild::Start(Done done) {
 }
 
 void Rebuild::Advance() {
-  const std::uint32_t data = placement_.striping.data;
   ColumnNumbers others = Candidates();
-  const bool sufficient = others.size() >= data;
-  if (sufficient) others.resize(data);
+  const bool sufficient = others.size() >= data_;
+  if (sufficient) others.resize(data_);
   if (!columns_[target_].now.ruled_out &&
       (!sufficient || StandingOf(target_) <= StandingOf(others.back()))) {
     return Ask({target_}, {1}, true);
   }
-  if (sufficient) return Ask(others, WeightsToRebuild(target_, {others.data(), data}), true);
+  if (sufficient) return Ask(others, WeightsToRebuild(target_, {others.data(), data_}), true);
 
   // Too few are left, but what they say may yet tell "lost" from "unreachable".
   ColumnNumbers unheard;
@@ -136,9 +133,8 @@ bool Rebuild::BetterSetExists() {
   }
   if (awaited > Standing::kSlow) Forgive();
   const ColumnNumbers others = Candidates();
-  const std::uint32_t data = placement_.striping.data;
   return (!columns_[target_].now.ruled_out && StandingOf(target_) < awaited) ||
-         (others.size() >= data && StandingOf(others[data - 1]) < awaited);
+         (others.size() >= data_ && StandingOf(others[data_ - 1]) < awaited);
 }
 
 // A node that was restarting or short of memory may well deliver before a silent one returns.
@@ -185,7 +181,7 @@ void Rebuild::EndRound() {
     }
     column.was_absent_from = findings.absent_from;
   }
-  const std::uint32_t parity = placement_.striping.parity;
+  const std::size_t parity = columns_.size() - data_;
   if (absent_twice.size() > parity) {
     return Finish(Fail(Code::kDataLost,
                        "data is lost: a stripe may lose {} of its fragments, and is gone from {}",

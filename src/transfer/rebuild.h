@@ -27,12 +27,15 @@ class Rebuild {
   // May destroy the Rebuild, and may be called from inside Start.
   using Done = std::function<void(Status)>;
 
-  // Fills `out` from `offset`, a block boundary, in the fragment. The placement must outlive this.
+  // Fills `out` from `offset`, a block boundary, in the fragment.
+  Rebuild(Context& context, Job& job, const StripedFragment& fragment, std::uint32_t offset,
+          ByteSpan out);
   Rebuild(Context& context, Job& job, Generation generation, const Placement& placement,
-          std::uint32_t fragment, std::uint32_t offset, ByteSpan out);
+          std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
+      : Rebuild(context, job, StripedFragment::Of(generation, placement, fragment), offset, out) {}
 
   // The bytes that it may have in flight.
-  [[nodiscard]] std::uint64_t cost() const { return out_.size() * placement_.striping.data; }
+  [[nodiscard]] std::uint64_t cost() const { return out_.size() * data_; }
 
   // Takes account of a failed read of the fragment itself, which the caller tried first.
   void NoteFailure(const Answer& answer) { Note(columns_[target_], answer); }
@@ -76,7 +79,7 @@ class Rebuild {
 
   Context& context_;
   Job& job_;
-  const Placement& placement_;
+  std::uint32_t data_;  // columns
   FragmentId stripe_start_;
   std::uint32_t target_;  // column
   std::uint32_t offset_;

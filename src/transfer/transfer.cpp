@@ -5,6 +5,7 @@
 #include "transfer/encoder.h"
 #include "transfer/get.h"
 #include "transfer/put.h"
+#include "transfer/recover.h"
 #include "transfer/second_opinion.h"
 
 namespace sluice::transfer {
@@ -57,9 +58,8 @@ class StripedDataPath final : public DataPath {
     return StartGet(context_, std::move(job), std::move(done));
   }
 
-  std::unique_ptr<Transfer> Recover(Generation generation, const Placement& placement,
-                                    std::uint32_t fragment, Done<ByteView> done) override {
-    return StartRecover(context_, generation, placement, fragment, std::move(done));
+  std::unique_ptr<Transfer> Recover(RecoverJob job, Done<SharedBody> done) override {
+    return StartRecover(context_, std::move(job), std::move(done));
   }
 
  private:

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/striped_fragment.h"
 #include "base/striping.h"
 #include "geometry/strided.h"
 #include "io/loop.h"
@@ -111,6 +112,15 @@ struct ConsultJob {
   std::uint32_t passed = 0;  // So many nodes from there on are left out.
 };
 
+struct RecoverJob {
+  StripedFragment fragment;
+  // Is asked to rebuild it, if it is in good standing. Its failure proves nothing.
+  NodeId helper = kNoNode;
+  bool holder_lacks_it = false;  // So it is not asked, and no loss is proven.
+  bool gives_way = true;         // Ranks are using the links.
+};
+using SharedBody = std::shared_ptr<const ByteSpan>;
+
 // Connections to nodes' data ports, and what is known of their health. Used on one loop, and
 // outlives its transfers. A silent node is routed around without waiting for the ledger. A transfer
 // ends by itself, with a retryable error, when it runs out of nodes to try; the caller retries
@@ -159,11 +169,9 @@ class DataPath {
   [[nodiscard]] virtual std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) = 0;
 
   // One whole fragment, data or parity, then its checksums: from its node if that has it, else
-  // from the rest of its stripe. Errors are as for Get. The view lasts for the callback.
-  [[nodiscard]] virtual std::unique_ptr<Transfer> Recover(Generation generation,
-                                                          const Placement& placement,
-                                                          std::uint32_t fragment,
-                                                          Done<ByteView> done) = 0;
+  // from the rest of its stripe. Errors are as for Get.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> Recover(RecoverJob job,
+                                                          Done<SharedBody> done) = 0;
 };
 
 }  // namespace sluice::transfer

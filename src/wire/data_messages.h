@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/striped_fragment.h"
 #include "base/striping.h"
 #include "geometry/strided.h"
 
@@ -76,6 +77,12 @@ struct AskDirectory {
   Bytes question;
 };
 
+// From a node that has much to rebuild. The reply's body is the fragment, made from the rest of its
+// stripe, then its checksums. A failure proves nothing.
+struct RebuildFragment {
+  StripedFragment fragment;
+};
+
 // A stand-in keeps this much: one of the largest replies, or four of the usual size.
 inline constexpr std::uint64_t kStandInBytes = kMaxDataBodyBytes;
 // For one read. Each takes a copy from the holder.
@@ -92,7 +99,7 @@ struct Routing {
 struct DataRequest {
   using Growable = void;
   using What = std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment,
-                            ReadNotice, PaddedPing, AskDirectory>;
+                            ReadNotice, PaddedPing, AskDirectory, RebuildFragment>;
   std::uint64_t id = 0;
   What what;
   Routing routing{.insists = true};

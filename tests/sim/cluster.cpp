@@ -121,7 +121,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .disk_is_absent = machine.disk_is_absent || machine.paths.state == Leads::kToBareMountPoint,
       .flash_mark = plan_.mounts ? machine.starts : 0,
       .some_flash_is_missing = machine.misses_flash,
-      .catalogs = plan_.catalogs};
+      .catalogs = plan_.catalogs,
+      .upkeep = plan_.upkeep};
 }
 
 void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {

@@ -138,6 +138,8 @@ Plan Plan::Draw(Rng& rng) {
   if (aside.Percent(50)) {
     plan.catalogs = {aside.OneOf({64U, 256U, 65536U}), DrawSpan(aside, {250ms, 250ms, 2s})};
   }
+  if (aside.Percent(60))
+    plan.upkeep = {aside.OneOf({1U, 3U, 20U, 8192U}), 1, aside.OneOf({4U, 4U, 16U})};
   return plan;
 }
 
@@ -151,6 +153,8 @@ std::string Plan::Describe() const {
       nodes, nodes_per_host, tree.fan_out, policy.data, policy.parity, arena_bytes, ledger_bytes,
       flash_bytes, flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
       duration_cast<Timeout>(storm), call_timeout);
+  if (upkeep.fragments_for_help == 1)
+    text += fmt::format("; {} fragments a turn", upkeep.fragments_a_turn);
   if (catalogs.longest_stay) {
     text += fmt::format("; catalogs stay {}, in pages of {}",
                         duration_cast<Timeout>(*catalogs.longest_stay), catalogs.page_bytes);

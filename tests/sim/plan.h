@@ -9,6 +9,7 @@
 #include "consensus/host.h"
 #include "node/catalogs/catalog_limits.h"
 #include "node/replication/tree.h"
+#include "node/upkeep/upkeep_limits.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
 
@@ -87,6 +88,7 @@ struct Plan {
   // stream.
   bool reopens_writers = false;
   node::CatalogLimits catalogs{};
+  node::UpkeepLimits upkeep{};
   Link link;
   Duration post_jitter{};
 

@@ -75,19 +75,6 @@ void Enrol(State& state, NodeInfo info) {
   MapChanged(state);
 }
 
-// If the nodes that it chose among could all be in one stripe.
-bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
-  const PackedNodes& packed = placement.nodes.packed;
-  Stripe choices;
-  if (MayHaveDoubledUp(placement.striping)) return false;
-  if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
-  for (std::size_t place = 0; place < packed.choices(); ++place) {
-    choices.push_back(packed.Choice(place));
-    if (Misplaced(state, choices, place)) return false;
-  }
-  return true;
-}
-
 Status Unknown(const Receipt& receipt) {
   return Fail(Code::kUnavailable, "node {} has restarted; look at its state again", receipt.node);
 }
@@ -238,6 +225,18 @@ ClusterMap MapOf(const Overview& state) {
 bool Misplaced(const Overview& state, const PlacementView& placement, std::size_t fragment) {
   const std::size_t width = placement.striping.width();
   return Misplaced(state, placement.StripeAt(fragment / width), fragment % width);
+}
+
+bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
+  const PackedNodes& packed = placement.nodes.packed;
+  Stripe choices;
+  if (MayHaveDoubledUp(placement.striping)) return false;
+  if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
+  for (std::size_t place = 0; place < packed.choices(); ++place) {
+    choices.push_back(packed.Choice(place));
+    if (Misplaced(state, choices, place)) return false;
+  }
+  return true;
 }
 
 std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementView& placement) {

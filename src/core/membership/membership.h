@@ -46,6 +46,8 @@ namespace sluice::core {
 }
 [[nodiscard]] bool Misplaced(const Overview& state, const PlacementView& placement,
                              std::size_t fragment);
+// None is, if the nodes that the put chose among could all be in one stripe.
+[[nodiscard]] bool SurelyInPlace(const Overview& state, const PlacementView& placement);
 // All that are. If the put's choice of nodes is sound, it takes no walk over the fragments.
 [[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const Overview& state,
                                                        const PlacementView& placement);

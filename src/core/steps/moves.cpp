@@ -142,15 +142,16 @@ bool MustMove(const Overview& state, const Buffer& buffer, const PlacementView& 
   return Sheds(buffer, placement.nodes[fragment]) || Misplaced(state, placement, fragment);
 }
 
-std::vector<std::uint32_t> FindMoving(const Overview& state, const Buffer& buffer,
-                                      const PlacementView& placement) {
-  const auto used = [&](NodeId node) { return placement.MayUse(node); };
-  if (std::ranges::none_of(Shedders(buffer), used)) return FindMisplaced(state, placement);
-  std::vector<std::uint32_t> moving;
-  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
-    if (MustMove(state, buffer, placement, fragment)) moving.push_back(fragment);
-  }
-  return moving;
+bool MustMove(const Overview& state, const Buffer& buffer, const Stripe& stripe,
+              std::size_t column) {
+  return Sheds(buffer, stripe[column]) || Misplaced(state, stripe, column);
+}
+
+bool MayHaveToMove(const Overview& state, const Buffer& buffer, const PlacementView& placement) {
+  const auto sheds_some = [&](const auto& entry) {
+    return entry.second != Shedding::kNo && placement.MayUse(entry.first);
+  };
+  return std::ranges::any_of(buffer.shedding, sheds_some) || !SurelyInPlace(state, placement);
 }
 
 bool CanTake(const Overview& state, const Buffer& buffer, const PlacementView& placement,

@@ -22,9 +22,11 @@ namespace sluice::core {
 // Whether a fragment is misplaced, or its node sheds it.
 [[nodiscard]] bool MustMove(const Overview& state, const Buffer& buffer,
                             const PlacementView& placement, std::uint32_t fragment);
-// All that must.
-[[nodiscard]] std::vector<std::uint32_t> FindMoving(const Overview& state, const Buffer& buffer,
-                                                    const PlacementView& placement);
+[[nodiscard]] bool MustMove(const Overview& state, const Buffer& buffer, const Stripe& stripe,
+                            std::size_t column);
+// False only if none of the put's must. It takes no walk over them.
+[[nodiscard]] bool MayHaveToMove(const Overview& state, const Buffer& buffer,
+                                 const PlacementView& placement);
 // Whether `node` could take such a fragment, room aside.
 [[nodiscard]] bool CanTake(const Overview& state, const Buffer& buffer,
                            const PlacementView& placement, std::uint32_t fragment, NodeId node);

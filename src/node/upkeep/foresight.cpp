@@ -30,6 +30,7 @@ void Foresight::Tell(const core::Buffer& buffer) {
   }
   std::vector<FragmentId> data;
   for (const core::PlacementView placement : buffer.placements) {
+    if (!placement.MayUse(self_.id())) continue;
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       if (placement.nodes[index] == self_.id() &&
           index % placement.striping.width() < placement.striping.data) {

@@ -3,22 +3,18 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
-#include "node/upkeep/catalog_asker.h"
+#include "node/upkeep/auditor.h"
 #include "node/upkeep/foresight.h"
-#include "node/upkeep/repair_planner.h"
-#include "node/upkeep/shedder.h"
-#include "node/upkeep/spills.h"
-#include "node/upkeep/strays.h"
 #include "node/upkeep/unclaimed.h"
 
 namespace sluice::node {
 
 class Keeper {
  public:
-  Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
-         Proposer& proposer, Repairer& repairer);
+  // It audits and plans nothing while `trusts_replica` says no.
+  Keeper(const Self& self, const core::State& state, store::Store& store, Proposer& proposer,
+         Repairer& repairer, std::function<bool()> trusts_replica);
 
   // The ledger is about to take so much of the arena's memory.
   void ExpectLoan(std::uint64_t bytes);
@@ -26,8 +22,8 @@ class Keeper {
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
-  // Looks at everything that may be out of step.
-  void Audit();
+  // Looks at everything that may be out of step. What takes over a moment is left to later turns.
+  void Audit() { TakeTurn(Auditor::Turn::kRegular); }
 
   // Whether, as of the last audit, nothing is missing or unverified here,
   [[nodiscard]] bool Whole() const;
@@ -37,39 +33,17 @@ class Keeper {
   [[nodiscard]] bool DoubtsFlash() const;
 
  private:
-  // A step that needs looking at, and what its last audit found.
-  struct Work {
-    bool lacking = false;
-    bool taking_back = false;  // Or it may yet find on its flash what to take back.
-    bool misrecorded = false;  // The ledger calls its part synced, and flash lacks some of it.
-    bool sound = true;
-    Instant repairs_until;  // The last audit has found it enough to do.
-    Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
-    // As of the last audit that had the catalog.
-    std::vector<FragmentId> foreign;
-    Mover::Pending moves;
-  };
-  // As the store last said.
-  struct Flash {
-    std::optional<Generation> unread_through;
-    bool suspect = false;
-    bool hung = false;  // Then no copy there counts, which leaves nothing to doubt.
-  };
-
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
-  [[nodiscard]] bool Lacks() const;
+  void TakeTurn(Auditor::Turn turn);
+  void StartRebuilds();
+  void Hear(const store::StoreNews& news);
   void Log(const store::StoreNews& news);
-  Work& Recheck(Generation generation);
+  // With `doubt`, the node does not count as whole until every step has been counted.
+  void StartOver(bool doubt);
   [[nodiscard]] std::function<void(Generation)> Rechecker();
   void Forget(Generation generation);
   void ForgetWork(Generation generation);
-  // Returns whether the buffer needs looking at again.
-  bool Audit(const core::Buffer& buffer, Work& work);
-  // Its first half, which sets `lacking`, `sound` and `moves`. Without the catalog, it gives
-  // nothing unless the store has just what it should.
-  Stock AuditPlacements(const core::Buffer& buffer, Work& work, bool scanning);
-  std::optional<Stock> AuditSummary(const core::Buffer& buffer, Work& work, bool scanning);
   void Evict(const core::Buffer& buffer);
   void OnRebuildEnded(Generation generation, bool rebuilt);
 
@@ -78,6 +52,7 @@ class Keeper {
   Steps steps_;
   store::Store& store_;
   Repairer& repairer_;
+  std::function<bool()> trusts_replica_;
 
   RoomAccount room_;
   Spills spills_;
@@ -87,14 +62,17 @@ class Keeper {
   Strays strays_;
   Unclaimed unclaimed_;
   WriteOffs write_offs_;
+  Helpers helpers_;
   Rebuilds rebuilds_;
   RepairPlanner planner_;
   CatalogAsker catalogs_;
+  Auditor auditor_;
 
-  std::map<Generation, Work> work_;
   bool audited_ = false;
   bool verifying_ = false;
-  Flash flash_;
+  bool flash_suspect_ = false;  // One that hangs is not: no copy there counts.
+  Auditor::Flash flash_;
+  Flusher extra_turn_{self_.loop, [this] { TakeTurn(Auditor::Turn::kExtra); }};
   Pace warnings_;
   Pace flash_warnings_;
 };

@@ -11,6 +11,7 @@ namespace {
 
 // Fragments that wait for flash may take one part in so many of the arena.
 constexpr std::uint64_t kAwaitingShare = 16;
+constexpr std::size_t kMostAwaiting = 16384;  // Each audit walks them.
 
 template <class Value>
 auto EntriesOf(std::map<FragmentId, Value>& map, Generation generation) {
@@ -23,7 +24,8 @@ auto EntriesOf(std::map<FragmentId, Value>& map, Generation generation) {
 bool Mover::MayBringToFlash(std::uint64_t bytes) const {
   const std::uint64_t arena_bytes = self_.info.memory_bytes;
   const NodeUsage usage = store_.Usage();
-  return awaiting_bytes_ <
+  return awaiting_flash_.size() < kMostAwaiting &&
+         awaiting_bytes_ <
              std::max(arena_bytes / kAwaitingShare, RebuildingBytesFor(arena_bytes)) &&
          usage.flash_used + awaiting_bytes_ + bytes <= usage.flash_capacity;
 }
@@ -37,22 +39,35 @@ void Mover::TakeOver(const core::Buffer& buffer, const FragmentId& id) {
   }
 }
 
-Mover::Pending Mover::Settle(const core::Buffer& buffer,
-                             std::span<const store::HeldFragment> foreign) {
-  const std::set<FragmentId> awaited = StopAwaitingFlash(buffer.generation);
-  const std::uint64_t others_bytes = awaiting_bytes_;
-  Pending pending;
-  for (const store::HeldFragment& fragment : foreign) {
-    const FragmentId& id = fragment.id;
-    if (proposed_.contains(id) || (awaited.contains(id) && GoOnTakingOver(buffer, fragment))) {
-      pending.any = true;
-      pending.taking_back |= taken_back_.contains(id);
+void Mover::BeginSettling(Generation generation) {
+  for (auto& [id, awaited] : EntriesOf(awaiting_flash_, generation)) awaited.seen = false;
+}
+
+bool Mover::Settle(const core::Buffer& buffer, const store::HeldFragment& fragment,
+                   Pending& pending) {
+  const FragmentId& id = fragment.id;
+  const auto awaited = awaiting_flash_.extract(id);
+  if (awaited) awaiting_bytes_ -= awaited.mapped().bytes;
+  if (!proposed_.contains(id) && !(awaited && GoOnTakingOver(buffer, fragment))) {
+    return SettleOldCopy(buffer, fragment, pending);
+  }
+  pending.any = true;
+  pending.taking_back |= taken_back_.contains(id);
+  return true;
+}
+
+std::uint64_t Mover::EndSettling(Generation generation) {
+  std::uint64_t bytes = 0;
+  const auto entries = EntriesOf(awaiting_flash_, generation);
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    if (entry->second.seen) {
+      bytes += (entry++)->second.bytes;
     } else {
-      SettleOldCopy(buffer, fragment, pending);
+      awaiting_bytes_ -= entry->second.bytes;
+      entry = awaiting_flash_.erase(entry);
     }
   }
-  pending.unspilled_bytes = awaiting_bytes_ - others_bytes;
-  return pending;
+  return bytes;
 }
 
 bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment) {
@@ -66,14 +81,15 @@ bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment
   return true;
 }
 
-void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy,
+bool Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy,
                           Pending& pending) {
   const FragmentId& id = copy.id;
   const core::PlacementView placement = buffer.placements.Find(id.put).value();
   const bool unreadable = copy.unreadable || copy.shadowed;
   if (!(copy.on_flash || copy.shadowed) ||
       !core::NeedsOldCopies(state_, buffer, placement.nodes[id.index])) {
-    return store_.Drop(id);
+    store_.Drop(id);
+    return false;
   }
   pending.any = true;
   pending.in_reserve |=
@@ -87,6 +103,7 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
   } else if (copy.in_memory) {
     store_.Trim(id);  // The ledger counts this room as free.
   }
+  return true;
 }
 
 void Mover::ReportSearched(const core::Buffer& buffer) {
@@ -100,24 +117,14 @@ void Mover::ReportSearched(const core::Buffer& buffer) {
 }
 
 void Mover::Forget(Generation generation) {
-  StopAwaitingFlash(generation);
+  BeginSettling(generation);
+  EndSettling(generation);
   const auto taken = EntriesOf(taken_back_, generation);
   taken_back_.erase(taken.begin(), taken.end());
 }
 
 void Mover::AwaitFlash(const FragmentId& id, std::uint64_t bytes) {
-  if (awaiting_flash_.emplace(id, bytes).second) awaiting_bytes_ += bytes;
-}
-
-std::set<FragmentId> Mover::StopAwaitingFlash(Generation generation) {
-  std::set<FragmentId> awaited;
-  const auto entries = EntriesOf(awaiting_flash_, generation);
-  for (const auto& [id, bytes] : entries) {
-    awaited.insert(awaited.end(), id);
-    awaiting_bytes_ -= bytes;
-  }
-  awaiting_flash_.erase(entries.begin(), entries.end());
-  return awaited;
+  if (awaiting_flash_.emplace(id, Awaited{bytes}).second) awaiting_bytes_ += bytes;
 }
 
 void Mover::Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash) {

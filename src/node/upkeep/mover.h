@@ -38,20 +38,26 @@ class Mover {
   [[nodiscard]] bool IsTakingOver(const FragmentId& id) const {
     return proposed_.contains(id) || awaiting_flash_.contains(id);
   }
-  // Adopts, keeps or drops each. They are all that the store has of the buffer's committed puts
-  // and should not, apart from those that are being rebuilt.
-  Pending Settle(const core::Buffer& buffer, std::span<const store::HeldFragment> foreign);
+  // Between the first and the last of these, the second is shown all that the store has of the
+  // buffer's committed puts and should not, apart from those that are being rebuilt. It adopts,
+  // keeps or drops each, and returns whether it stays. The last returns the bytes that await flash.
+  void BeginSettling(Generation generation);
+  bool Settle(const core::Buffer& buffer, const store::HeldFragment& fragment, Pending& pending);
+  std::uint64_t EndSettling(Generation generation);
   // Tells the ledger that it has no more to take back, if the ledger waits to hear that.
   void ReportSearched(const core::Buffer& buffer);
   void Forget(Generation generation);
 
  private:
+  struct Awaited {
+    std::uint64_t bytes = 0;
+    bool seen = true;  // Since BeginSettling.
+  };
+
   // Returns whether the fragment is still being taken over.
   bool GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment);
-  void SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy, Pending& pending);
+  bool SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy, Pending& pending);
   void AwaitFlash(const FragmentId& id, std::uint64_t bytes);
-  // Returns the fragments.
-  std::set<FragmentId> StopAwaitingFlash(Generation generation);
   void Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash);
 
   const Self& self_;
@@ -60,7 +66,7 @@ class Mover {
   Proposer& proposer_;
   std::function<void(Generation)> on_settled_;
 
-  std::map<FragmentId, std::uint64_t> awaiting_flash_;  // With their StoredBytes.
+  std::map<FragmentId, Awaited> awaiting_flash_;
   std::uint64_t awaiting_bytes_ = 0;
   std::set<FragmentId> proposed_;
   std::set<Generation> reporting_;

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxRebuilding = 64;
 constexpr Duration kRepairRetry = 200ms;
 constexpr Duration kLostRetry = 2s;
+constexpr Duration kLongestLull = 1s;
 // It takes a refusal to free the room that strays and stalled peers hold, so a full store is still
 // offered a fragment this often.
 constexpr Duration kRefusalPeriod = 1s;
@@ -27,20 +28,30 @@ bool Rebuilds::InHand(const FragmentId& id) const {
   return retry_at_.contains(id) || UnderWay(id) || mover_.IsTakingOver(id);
 }
 
-void Rebuilds::Start(const core::Buffer& buffer, const core::PlacementView& placement,
+bool Rebuilds::AreGettingOn() const { return rebuilt_at_ > self_.loop.Now() - kLongestLull; }
+
+bool Rebuilds::Start(const core::Buffer& buffer, const core::PlacementView& placement,
                      std::uint32_t index) {
   const FragmentId id{buffer.generation, placement.put, index};
   const std::uint64_t bytes = StoredBytes(placement.Length(index));
-  if (!HasRoom(buffer, placement.nodes[index], bytes)) return;
+  if (!HasRoom(buffer, placement.nodes[index], bytes)) return false;
   under_way_.insert(id);
   bytes_ += bytes;
-  repairer_.Rebuild(id, placement.Copy(),
-                    [this, id, bytes, as_of = state_.index](const Status& rebuilt) {
+  transfer::RecoverJob job{StripedFragment::Of(id.generation, placement, index)};
+  const NodeId holder = job.fragment.holder();
+  const NodeId helper = job.helper = holder == self_.id() ? helpers_.Engage(job.fragment) : kNoNode;
+  job.holder_lacks_it =
+      holder != self_.id() && core::SheddingOf(buffer, holder) == core::Shedding::kForSpeed;
+  repairer_.Rebuild(std::move(job),
+                    [this, id, bytes, helper, as_of = state_.index](const Status& rebuilt) {
+                      helpers_.Release(helper, rebuilt.has_value());
+                      if (rebuilt) rebuilt_at_ = self_.loop.Now();
                       under_way_.erase(id);
                       bytes_ -= bytes;
                       End(id, as_of, rebuilt);
                       on_ended_(id.generation, rebuilt.has_value());
                     });
+  return true;
 }
 
 bool Rebuilds::HasRoom(const core::Buffer& buffer, NodeId holder, std::uint64_t bytes) const {

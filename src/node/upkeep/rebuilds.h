@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "node/upkeep/helpers.h"
 #include "node/upkeep/mover.h"
 #include "node/upkeep/repairer.h"
 #include "node/upkeep/room_account.h"
@@ -17,7 +18,7 @@ class Rebuilds {
   using OnEnded = std::function<void(Generation, bool rebuilt)>;
 
   Rebuilds(const Self& self, const core::State& state, Repairer& repairer, const RoomAccount& room,
-           Mover& mover, WriteOffs& write_offs, OnEnded on_ended)
+           Mover& mover, WriteOffs& write_offs, Helpers& helpers, OnEnded on_ended)
       : self_(self),
         state_(state),
         steps_(state),
@@ -25,14 +26,17 @@ class Rebuilds {
         room_(room),
         mover_(mover),
         write_offs_(write_offs),
+        helpers_(helpers),
         on_ended_(std::move(on_ended)) {}
 
   [[nodiscard]] bool MayStartMore() const;
   [[nodiscard]] bool UnderWay(const FragmentId& id) const { return under_way_.contains(id); }
   // Also if it is being adopted, or has failed a moment ago.
   [[nodiscard]] bool InHand(const FragmentId& id) const;
-  // Does nothing if there is no room for the fragment.
-  void Start(const core::Buffer& buffer, const core::PlacementView& placement, std::uint32_t index);
+  // One has succeeded a moment ago.
+  [[nodiscard]] bool AreGettingOn() const;
+  // False if there is no room for the fragment.
+  bool Start(const core::Buffer& buffer, const core::PlacementView& placement, std::uint32_t index);
   // At each audit.
   void AllowRetries();
   void Forget(Generation generation);
@@ -48,11 +52,13 @@ class Rebuilds {
   const RoomAccount& room_;
   Mover& mover_;
   WriteOffs& write_offs_;
+  Helpers& helpers_;
   OnEnded on_ended_;
 
   std::set<FragmentId> under_way_;
   std::uint64_t bytes_ = 0;  // The room that they will take.
   std::map<FragmentId, Instant> retry_at_;
+  std::optional<Instant> rebuilt_at_;
 };
 
 }  // namespace sluice::node

@@ -1,99 +1,218 @@
 #include "node/upkeep/repair_planner.h"
 
 #include <algorithm>
+#include <array>
+#include <deque>
 
+#include "core/membership/membership.h"
 #include "core/steps/moves.h"
+#include "node/upkeep/stock.h"
 
 namespace sluice::node {
 namespace {
 
-// An adopter may be cut off, or full of strays. If nothing moves for this long, others are drawn.
+// An adopter may be cut off, or full of strays.
 constexpr Duration kAdoptionRound = 5s;
+
+// What a sweep does takes about as long as counting so many fragments.
+constexpr std::size_t kStepCost = 16;
+constexpr std::size_t kPutCost = 2;
+constexpr std::size_t kStripeCost = 2;
+constexpr std::size_t kAdopterCost = 6;
+constexpr std::size_t kStartCost = 12;
+
+// After a sweep, a step rests for a few times as long as that took. Steps in which nothing has
+// moved share one step's time.
+constexpr Duration kRestPerCost = 400ns;
+constexpr Duration kLongestSweepRest = 10s;
 
 }  // namespace
 
-bool RepairPlanner::Review(const core::Buffer& buffer, const Stock& held, bool scanning) {
+RepairPlanner::Plan& RepairPlanner::PlanFor(const core::Buffer& buffer) {
   Plan& plan = plans_[buffer.generation];
-  const core::Share share = buffer.ShareOf(self_.id());
-  plan.to_rebuild.clear();
-  if (std::vector<NodeId> shedders = core::Shedders(buffer); shedders != plan.shedders) {
-    plan.shedders = std::move(shedders);
-    plan.check_placements = true;
-  }
-  plan.seeks = held.bytes < share.bytes || write_offs_.MayRegain(buffer);
-  if (!plan.seeks && !plan.check_placements && plan.misplaced.empty()) return true;
-  // Reading this node's own flash costs a fraction of rebuilding from the others'.
-  if (share.evicted > 0 && scanning) return false;
-
   plan.from_flash = buffer.evicted();
-  if (plan.seeks) PlanOwn(buffer, held, plan);
-  PlanAdoptions(buffer, plan);
-  return !plan.seeks && plan.misplaced.empty();
+  return plan;
 }
 
-std::size_t RepairPlanner::CountMisplaced(Generation generation) const {
-  return plans_.at(generation).misplaced.size();
+void RepairPlanner::StartOver(const core::Buffer& buffer) {
+  Plan& plan = PlanFor(buffer);
+  plan.may_move = true;
+  plan.sweep.reset();
+  plan.last_cost = 0;
 }
 
-bool RepairPlanner::Seeks() const {
-  return std::ranges::any_of(std::views::values(plans_), &Plan::seeks);
+void RepairPlanner::Review(const core::Buffer& buffer, const Findings& findings) {
+  flash_hung_ = findings.flash_hung;
+  if (!core::Shedders(buffer).empty()) ExpectMoves(buffer);
+  const bool seeks = findings.lacking || write_offs_.MayRegain(buffer);
+  if (!seeks && Idle(buffer.generation)) return;
+  Plan& plan = PlanFor(buffer);
+  plan.own = seeks ? std::max(plan.own, Own::kInFirstSweep) : Own::kNotSought;
+  // Reading this node's own flash costs a fraction of rebuilding from the others'.
+  plan.awaits_scan = findings.scanning && buffer.ShareOf(self_.id()).evicted > 0;
+  if (!seeks && !plan.may_move) Forget(buffer.generation);
 }
 
-void RepairPlanner::PlanOwn(const core::Buffer& buffer, const Stock& held, Plan& plan) {
-  std::vector<FragmentId> have = held.placed_here;
-  std::ranges::sort(have);
-  bool all_lost = true;
-  for (const core::PlacementView placement : buffer.placements) {
-    if (!placement.MayUse(self_.id())) continue;
-    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
-      if (placement.nodes[index] != self_.id()) continue;
-      const FragmentId id{buffer.generation, placement.put, index};
-      if (std::ranges::binary_search(have, id) || write_offs_.IsLost(buffer, id)) continue;
-      all_lost = false;
-      Add(id, plan);
-    }
+bool RepairPlanner::SeeksOwn() const {
+  const auto seeks = [](const Plan& plan) { return plan.own != Own::kNotSought; };
+  return std::ranges::any_of(std::views::values(plans_), seeks);
+}
+
+RepairPlanner::Own RepairPlanner::OwnOf(Generation generation) const {
+  const auto plan = plans_.find(generation);
+  return plan != plans_.end() ? plan->second.own : Own::kNotSought;
+}
+
+// Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
+// memory takes a moment, and must not wait for what has to come from flash.
+void RepairPlanner::BeginTurn() {
+  std::array<std::deque<Generation>, 2> lines;  // From flash, and from memory.
+  for (const auto& [generation, plan] : plans_) {
+    const core::Buffer* buffer = steps_.Find(generation);
+    if (buffer == nullptr || !IsDue(*buffer, plan)) continue;
+    std::deque<Generation>& line = lines[plan.from_flash ? 0 : 1];
+    MeetsAdopters(*buffer, plan) ? line.push_front(generation) : line.push_back(generation);
   }
-  if (all_lost) write_offs_.NoteRestIsLost(buffer, held.bytes);
+  queue_.clear();
+  for (const auto& line : lines) queue_.insert(queue_.end(), line.begin(), line.end());
+  left_ = 2 * self_.upkeep.fragments_a_turn;
 }
 
-// Only a change of nodes or of shedders misplaces a fragment, so the whole step is searched only
-// then.
-void RepairPlanner::PlanAdoptions(const core::Buffer& buffer, Plan& plan) {
-  const std::size_t before = plan.misplaced.size();
-  const auto is_placed = [&](FragmentInStep fragment) {
-    return !core::MustMove(state_, buffer, buffer.placements[fragment.put], fragment.index);
-  };
-  if (std::exchange(plan.check_placements, false)) {
-    plan.misplaced.clear();
-    std::uint32_t put = 0;
-    for (const core::PlacementView placement : buffer.placements) {
-      for (const std::uint32_t index : core::FindMoving(state_, buffer, placement)) {
-        plan.misplaced.push_back({put, index});
-      }
-      ++put;
-    }
-  } else {
-    std::erase_if(plan.misplaced, is_placed);
-  }
+bool RepairPlanner::IsDue(const core::Buffer& buffer, const Plan& plan) const {
+  if (plan.awaits_scan || !buffer.catalog.present()) return false;
+  const std::size_t sharing = buffer.moved_at == plan.round.moved_at ? plans_.size() : 1;
+  const Duration rest = kRestPerCost * plan.last_cost * sharing;
+  return plan.sweep || self_.loop.Now() >= plan.swept_at + std::min(rest, kLongestSweepRest);
+}
 
+bool RepairPlanner::MeetsAdopters(const core::Buffer& buffer, const Plan& plan) const {
+  return plan.own == Own::kInFirstSweep && buffer.complete() && helpers_.MayComeToAdopt();
+}
+
+void RepairPlanner::StartRebuilds() {
+  while (MayGoOn() && !queue_.empty()) {
+    const core::Buffer* buffer = steps_.Find(queue_.back());
+    const auto plan = plans_.find(queue_.back());
+    const bool stands = buffer != nullptr && buffer->catalog.present() && plan != plans_.end();
+    if (!stands || Advance(*buffer, plan->second)) queue_.pop_back();
+  }
+}
+
+void RepairPlanner::Spend(std::size_t cost, Sweep& sweep) {
+  left_ -= std::min(left_, cost);
+  sweep.cost += cost;
+}
+
+void RepairPlanner::Begin(const core::Buffer& buffer, Plan& plan) {
   const Instant now = self_.loop.Now();
-  const std::uint64_t round = before > 0 ? (now - plan.moved_at) / kAdoptionRound : 0;
-  if (plan.misplaced.size() != before) plan.moved_at = now;
-  for (const auto [put, index] : plan.misplaced) {
-    const core::PlacementView placement = buffer.placements[put];
-    // A fragment of its own that it lacks is planned already.
-    if (placement.nodes[index] != self_.id() && Adopts(buffer, placement, index, round)) {
-      Add({buffer.generation, placement.put, index}, plan);
-    }
+  Round& round = plan.round;
+  if (!plan.may_move) {
+    round = {0, std::nullopt, buffer.moved_at};
+  } else if (!round.began_at || round.moved_at != buffer.moved_at) {
+    round = {0, now, buffer.moved_at};
+  } else if (now - *round.began_at >= kAdoptionRound) {
+    round = {round.number + 1, now, buffer.moved_at};
   }
+  plan.sweep = {
+      .for_own = plan.own != Own::kNotSought,
+      .for_moves = plan.may_move,
+      .first_put = buffer.complete() ? buffer.puts.size() * self_.id() / state_.nodes.size() : 0,
+      .proofs_from = write_offs_.ProofsFrom(buffer),
+      .share_bytes = buffer.ShareOf(self_.id()).bytes};
+  Spend(kStepCost, *plan.sweep);
 }
 
-void RepairPlanner::Add(const FragmentId& id, Plan& plan) const {
-  if (!rebuilds_.InHand(id)) plan.to_rebuild.push_back(id);
+bool RepairPlanner::Advance(const core::Buffer& buffer, Plan& plan) {
+  if (!plan.sweep) Begin(buffer, plan);
+  Sweep& sweep = plan.sweep.value();
+  const std::size_t puts = buffer.puts.size();
+  for (; sweep.puts_done < puts; ++sweep.puts_done, sweep.stripes_done = 0) {
+    if (!MayGoOn()) return false;
+    const core::PlacementView placement =
+        buffer.placements[(sweep.first_put + sweep.puts_done) % puts];
+    const bool matters = (sweep.for_moves && core::MayHaveToMove(state_, buffer, placement)) ||
+                         (sweep.for_own && placement.MayUse(self_.id()));
+    const std::uint64_t stripes = matters ? placement.striping.stripes() : 0;
+    for (; sweep.stripes_done < stripes; ++sweep.stripes_done) {
+      if (!MayGoOn()) return false;
+      const std::uint64_t held_bytes = sweep.held_bytes;
+      if (Visit(buffer, placement, sweep.stripes_done, plan)) continue;
+      sweep.held_bytes = held_bytes;  // The whole stripe is visited again.
+      return rebuilds_.MayStartMore();
+    }
+    Spend(kPutCost, sweep);
+  }
+  End(buffer, plan);
+  return true;
+}
+
+bool RepairPlanner::Visit(const core::Buffer& buffer, const core::PlacementView& placement,
+                          std::uint64_t stripe, Plan& plan) {
+  Sweep& sweep = plan.sweep.value();
+  const core::Stripe nodes = placement.StripeAt(stripe);
+  Spend(kStripeCost, sweep);
+  for (std::uint32_t column = 0; column < nodes.size(); ++column) {
+    const auto index = static_cast<std::uint32_t>(stripe * nodes.size() + column);
+    const bool moves = sweep.for_moves && core::MustMove(state_, buffer, nodes, column);
+    sweep.any_misplaced |= moves;
+    if (nodes[column] == self_.id()) {
+      if (sweep.for_own && !VisitOwn(buffer, placement, index, sweep)) return false;
+    } else if (moves) {
+      Spend(kAdopterCost, sweep);
+      const bool adopts = Adopts(buffer, placement, index, plan.round.number);
+      if (adopts && !Start(buffer, placement, index, sweep)) return false;
+    }
+  }
+  return true;
+}
+
+bool RepairPlanner::VisitOwn(const core::Buffer& buffer, const core::PlacementView& placement,
+                             std::uint32_t index, Sweep& sweep) {
+  const FragmentId id{buffer.generation, placement.put, index};
+  if (const auto held = store_.Describe(id); held && IsReadable(*held, flash_hung_)) {
+    sweep.held_bytes += StoredBytes(held->length);
+    return true;
+  }
+  sweep.any_missing = true;
+  if (write_offs_.IsLost(buffer, id)) return true;
+  sweep.any_unproven = true;
+  return Start(buffer, placement, index, sweep);
+}
+
+bool RepairPlanner::Start(const core::Buffer& buffer, const core::PlacementView& placement,
+                          std::uint32_t index, Sweep& sweep) {
+  if (rebuilds_.InHand({buffer.generation, placement.put, index})) return true;
+  if (!rebuilds_.MayStartMore()) return false;
+  Spend(kStartCost, sweep);
+  if (rebuilds_.Start(buffer, placement, index)) return true;
+  // Flash makes room bit by bit. Hurrying past that would leave a long step to its next sweep.
+  return sweep.cost < self_.upkeep.fragments_a_turn || !rebuilds_.AreGettingOn();
+}
+
+void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
+  const Sweep sweep = std::exchange(plan.sweep, std::nullopt).value();
+  plan.swept_at = self_.loop.Now();
+  plan.last_cost = sweep.cost;
+  if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
+  if (plan.own == Own::kNotSought) {
+    if (plan.may_move) return;
+    Forget(buffer.generation);
+    return on_swept_(buffer.generation);
+  }
+  if (!sweep.for_own) {
+    plan.last_cost = 0;
+    return;
+  }
+  const bool settled = !sweep.any_unproven && sweep.proofs_from == write_offs_.ProofsFrom(buffer) &&
+                       sweep.share_bytes == buffer.ShareOf(self_.id()).bytes;
+  if (settled) write_offs_.NoteRestIsLost(buffer, sweep.held_bytes);
+  const Own own = sweep.any_missing ? Own::kSomeMissing : Own::kAllHeld;
+  if (std::exchange(plan.own, own) != own || settled) on_swept_(buffer.generation);
 }
 
 bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
                            std::uint32_t fragment, std::uint64_t round) const {
+  if (!core::CanTake(state_, buffer, placement, fragment, self_.id())) return false;
   const NodeId holder = placement.nodes[fragment];
   const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
   // A dead node's goes to a node with flash for it too, but does not wait long for one.
@@ -104,34 +223,8 @@ bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView
   }
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
-  if (!core::CanTake(state_, buffer, placement, fragment, self_.id())) return false;
-  return StoredBytes(placement.Length(fragment)) <= room_.FreeBytes();
-}
-
-// Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
-// memory takes a moment, and must not wait for what has to come from flash.
-void RepairPlanner::Queue() {
-  queue_.clear();
-  for (const bool from_flash : {true, false}) {
-    for (const auto& [generation, plan] : plans_) {
-      if (plan.from_flash == from_flash && !plan.to_rebuild.empty()) queue_.push_back(generation);
-    }
-  }
-}
-
-void RepairPlanner::StartRebuilds() {
-  while (rebuilds_.MayStartMore() && !queue_.empty()) {
-    const core::Buffer* buffer = steps_.Find(queue_.back());
-    const core::Placements* placements = buffer != nullptr ? buffer->FindPlacements() : nullptr;
-    const auto plan = plans_.find(queue_.back());
-    if (placements == nullptr || plan == plans_.end() || plan->second.to_rebuild.empty()) {
-      queue_.pop_back();
-      continue;
-    }
-    const FragmentId id = plan->second.to_rebuild.front();
-    plan->second.to_rebuild.pop_front();
-    rebuilds_.Start(*buffer, placements->Find(id.put).value(), id.index);
-  }
+  const NodeUsage usage = store_.Usage();
+  return usage.memory_used + StoredBytes(placement.Length(fragment)) <= usage.memory_capacity;
 }
 
 }  // namespace sluice::node

@@ -1,54 +1,107 @@
 #include "node/upkeep/repairer.h"
 
 #include "core/membership/membership.h"
+#include "node/memory_shares.h"
 
 namespace sluice::node {
+namespace {
 
-Repairer::Repairer(const Self& self, const core::Overview& state, io::Loop& loop,
-                   store::Store& store)
-    : self_(self),
-      state_(state),
-      loop_(loop),
-      store_(store),
-      path_(transfer::DataPath::Create(loop, self.cluster.credentials)) {}
+// With no put or get for this long, the links count as idle.
+constexpr Duration kIdleAfter = 150ms;
+// A smaller fragment counts as this much, which bounds their number.
+constexpr std::uint64_t kLeastHelpBytes = 32 * kKiB;
 
-void Repairer::Rebuild(const FragmentId& id, const Placement& placement,
-                       std::function<void(Status)> done) {
-  if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
-    loop_.Post([this, map = core::MapOf(state_)] { path_->SetMap(map); });
+}  // namespace
+
+Repairer::Repairer(const Self& self, const core::Overview& state,
+                   const std::vector<io::Loop*>& loops, store::Store& store)
+    : self_(self), state_(state), store_(store) {
+  for (io::Loop* loop : loops) {
+    workers_.push_back({*loop, transfer::DataPath::Create(*loop, self.cluster.credentials)});
   }
-  loop_.Post([this, id, placement, done = std::move(done)] {
-    const std::uint32_t length = placement.Length(id.index);
-    const auto recovered = [this, id, length](Result<ByteView> body) {
-      End(id, Keep(id, length, std::move(body)));
-    };
-    rebuilding_[id] = {done, path_->Recover(id.generation, placement, id.index, recovered)};
+}
+
+void Repairer::Follow(bool served_ranks) {
+  FollowMap();
+  if (served_ranks) served_ranks_at_ = self_.loop.Now();
+  gives_way_ = served_ranks_at_ > self_.loop.Now() - kIdleAfter;
+}
+
+void Repairer::FollowMap() {
+  if (std::exchange(map_version_, state_.map_version) == state_.map_version) return;
+  const auto map = std::make_shared<const ClusterMap>(core::MapOf(state_));
+  for (Worker& worker : workers_) worker.loop.Post([&worker, map] { worker.path->SetMap(*map); });
+}
+
+void Repairer::Rebuild(transfer::RecoverJob job, std::function<void(Status)> done) {
+  FollowMap();
+  Worker& worker = NextWorker();
+  worker.loop.Post([this, &worker, job = std::move(job), done = std::move(done)] {
+    RebuildOn(worker, job, done);
+  });
+}
+
+void Repairer::RebuildOn(Worker& worker, const transfer::RecoverJob& job,
+                         const std::function<void(Status)>& done) {
+  Recover(worker, job, [this, &worker, job, done](const Result<transfer::SharedBody>& body) {
+    const bool helped = job.helper != kNoNode;
+    if (!body && helped && body.error().code != Code::kCancelled) {
+      return RebuildOn(worker, {job.fragment}, done);
+    }
+    Status kept = body.and_then([&](const auto& bytes) { return Keep(job.fragment, bytes); });
+    if (kept && !helped) repaired_bytes_ += job.fragment.length();
+    self_.loop.Post(std::bind_front(done, std::move(kept)));
+  });
+}
+
+void Repairer::Help(const StripedFragment& fragment,
+                    const std::function<void(transfer::SharedBody)>& done) {
+  if (!fragment.Valid() || helping_bytes_ >= RebuildingBytesFor(self_.info.memory_bytes)) {
+    return done(nullptr);
+  }
+  const std::uint32_t length = fragment.length();
+  const std::uint64_t bytes = std::max<std::uint64_t>(length, kLeastHelpBytes);
+  helping_bytes_ += bytes;
+  const auto answer = [this, length, bytes, done](const Result<transfer::SharedBody>& body) {
+    helping_bytes_ -= bytes;
+    if (body) repaired_bytes_ += length;
+    done(body.value_or(nullptr));
+  };
+  Worker& worker = NextWorker();
+  worker.loop.Post([this, &worker, fragment, answer] {
+    Recover(worker, {.fragment = fragment, .holder_lacks_it = true}, answer);
+  });
+}
+
+void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done) {
+  job.gives_way = gives_way_;
+  const auto own = worker.recoveries.insert(worker.recoveries.end(),
+                                            {job.fragment.id.generation, std::move(done)});
+  own->transfer = worker.path->Recover(std::move(job), [&worker, own](auto body) {
+    const Recovered tell = std::move(own->done);
+    worker.recoveries.erase(own);
+    tell(std::move(body));
   });
 }
 
 void Repairer::Drop(Generation generation) {
-  loop_.Post([this, generation] { store_.Drop(generation); });
+  NextWorker().loop.Post([this, generation] { store_.Drop(generation); });
 }
 
 void Repairer::Cancel(Generation generation) {
-  loop_.Post([this, generation] {
-    for (auto next = rebuilding_.begin(); next != rebuilding_.end();) {
-      const FragmentId id = (next++)->first;
-      if (id.generation == generation) End(id, Fail(Code::kCancelled, "the step is freed"));
-    }
-  });
+  const auto cancel = [generation](const Recovery& recovery) {
+    if (recovery.generation != generation) return false;
+    recovery.done(Fail(Code::kCancelled, "the step is freed"));
+    return true;
+  };
+  for (Worker& worker : workers_) {
+    worker.loop.Post([&worker, cancel] { worker.recoveries.remove_if(cancel); });
+  }
 }
 
-void Repairer::End(FragmentId id, Status status) {
-  auto ended = rebuilding_.extract(id);
-  self_.loop.Post(std::bind_front(std::move(ended.mapped().done), std::move(status)));
-}
-
-Status Repairer::Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body) {
-  if (!body) return Fail(std::move(body.error()));
-  if (!store_.Insert(id, length, *body)) return Fail(Code::kBackpressure, "the arena is full");
-  repaired_bytes_ += length;
-  return {};
+Status Repairer::Keep(const StripedFragment& fragment, const transfer::SharedBody& body) {
+  if (store_.Insert(fragment.id, fragment.length(), *body)) return {};
+  return Fail(Code::kBackpressure, "the arena is full");
 }
 
 }  // namespace sluice::node

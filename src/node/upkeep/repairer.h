@@ -1,9 +1,11 @@
-// Rebuilds fragments into the store, and drops large steps from it, on a loop of its own.
+// Rebuilds fragments, for this node's store or for another node, and drops large steps. It does so
+// on loops of its own.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
-#include <map>
+#include <list>
 
 #include "core/overview.h"
 #include "node/self.h"
@@ -14,36 +16,55 @@ namespace sluice::node {
 
 class Repairer {
  public:
-  Repairer(const Self& self, const core::Overview& state, io::Loop& loop, store::Store& store);
+  Repairer(const Self& self, const core::Overview& state, const std::vector<io::Loop*>& loops,
+           store::Store& store);
 
-  // Called on the control loop, as `done` is.
-  void Rebuild(const FragmentId& id, const Placement& placement, std::function<void(Status)> done);
+  // These are called on the control loop, as `done` is. The first is for each audit.
+  void Follow(bool served_ranks);
+  // If the job's helper fails, this node tries by itself.
+  void Rebuild(transfer::RecoverJob job, std::function<void(Status)> done);
   void Drop(Generation generation);
   // Ends the step's rebuilds with kCancelled.
   void Cancel(Generation generation);
 
-  // From any thread.
+  // From any thread. `done` is called on any, with null if the fragment cannot be had now.
+  void Help(const StripedFragment& fragment, const std::function<void(transfer::SharedBody)>& done);
   [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }
 
  private:
-  struct Rebuilding {
-    std::function<void(Status)> done;
-    std::unique_ptr<transfer::Transfer> transfer;
+  using Recovered = transfer::DataPath::Done<transfer::SharedBody>;
+  struct Recovery {
+    Generation generation{};
+    Recovered done;
+    std::unique_ptr<transfer::Transfer> transfer{};
+  };
+  // Used on its loop.
+  struct Worker {
+    io::Loop& loop;
+    std::unique_ptr<transfer::DataPath> path;
+    std::list<Recovery> recoveries{};
   };
 
-  void End(FragmentId id, Status status);
-  Status Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body);
+  void FollowMap();
+  [[nodiscard]] Worker& NextWorker() { return workers_[turns_++ % workers_.size()]; }
+
+  // These run on the worker's loop.
+  void RebuildOn(Worker& worker, const transfer::RecoverJob& job,
+                 const std::function<void(Status)>& done);
+  void Recover(Worker& worker, transfer::RecoverJob job, Recovered done);
+  Status Keep(const StripedFragment& fragment, const transfer::SharedBody& body);
 
   const Self& self_;
   const core::Overview& state_;
-  std::uint64_t map_version_ = 0;
-  std::atomic<std::uint64_t> repaired_bytes_ = 0;
-
-  // Used on the repair loop.
-  io::Loop& loop_;
   store::Store& store_;
-  std::unique_ptr<transfer::DataPath> path_;
-  std::map<FragmentId, Rebuilding> rebuilding_;
+  std::deque<Worker> workers_;
+  std::uint64_t map_version_ = 0;
+  std::optional<Instant> served_ranks_at_;
+
+  std::atomic<bool> gives_way_ = true;
+  std::atomic<std::size_t> turns_ = 0;
+  std::atomic<std::uint64_t> helping_bytes_ = 0;
+  std::atomic<std::uint64_t> repaired_bytes_ = 0;
 };
 
 }  // namespace sluice::node

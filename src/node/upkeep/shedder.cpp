@@ -25,9 +25,9 @@ bool Shedder::Blocked() const {
 void Shedder::Review(const core::Buffer& buffer, const Findings& findings) {
   if (proposed_.contains(buffer.generation)) return;
   const core::Shedding wanted = Wanted(buffer, findings);
-  if (Blocked() && findings.on_flash_bytes < core::OnFlash(buffer, self_.id())) {
+  if (findings.exact && Blocked() && findings.on_flash_bytes < core::OnFlash(buffer, self_.id())) {
     Propose({buffer.generation, core::Unspilled{self_.receipt(), findings.on_flash_bytes}});
-  } else if (findings.misrecorded) {
+  } else if (findings.exact && findings.misrecorded) {
     Propose({buffer.generation, core::CopyGone{self_.receipt()}});
   } else if (wanted != core::SheddingOf(buffer, self_.id())) {
     Propose({buffer.generation, core::Shed{self_.receipt(), wanted}});
@@ -40,8 +40,10 @@ core::Shedding Shedder::Wanted(const core::Buffer& buffer, const Findings& findi
   const bool none_on_flash = findings.on_flash_bytes == 0;
   const bool failed = Blocked() && none_on_flash && buffer.ShareOf(self_.id()).evicted > 0;
   const bool starved = starved_since_ && self_.loop.Now() - *starved_since_ >= kStarvedPatience;
-  if (!findings.lacking || buffer.lost || !(failed || starved || core::Sheds(buffer, self_.id()))) {
-    return core::Shedding::kNo;
+  if (!findings.lacking || buffer.lost) return core::Shedding::kNo;
+  const core::Shedding now = core::SheddingOf(buffer, self_.id());
+  if (!failed && !starved && (now == core::Shedding::kNo || now == core::Shedding::kForSpeed)) {
+    return findings.wants_adopters ? core::Shedding::kForSpeed : core::Shedding::kNo;
   }
   return none_on_flash ? core::Shedding::kInMemory : core::Shedding::kOnFlash;
 }

@@ -14,8 +14,10 @@ class Shedder {
  public:
   struct Findings {
     std::uint64_t on_flash_bytes = 0;  // Of the share, and readable.
+    bool exact = true;                 // See Stocktaking.
     bool lacking = false;
-    bool misrecorded = false;  // As synced.
+    bool misrecorded = false;     // As synced.
+    bool wants_adopters = false;  // See Helpers.
   };
 
   // `on_settled` is told when the ledger has heard of a buffer.

@@ -21,7 +21,8 @@ std::uint64_t RoomForDiskCopies(const core::Overview& state, const core::NodeInf
 
 }  // namespace
 
-bool Spills::Review(const core::Buffer& buffer, const Stock& held, std::uint64_t incoming_bytes) {
+bool Spills::Review(const core::Buffer& buffer, const Stock& held, bool exact,
+                    std::uint64_t incoming_bytes) {
   if (!buffer.flash.sent()) return false;
   const core::Share share = buffer.ShareOf(self_.id());
   // What was on flash goes back there when it is rebuilt or moved, whoever is reading.
@@ -40,7 +41,7 @@ bool Spills::Review(const core::Buffer& buffer, const Stock& held, std::uint64_t
   } else {
     uncounted_.erase(buffer.generation);
   }
-  const bool unreported = held.unspilled_bytes == 0 && held.bytes == share.bytes &&
+  const bool unreported = exact && held.unspilled_bytes == 0 && held.bytes == share.bytes &&
                           (share.spilled < share.bytes || part == core::PartOnFlash::kUnwritten ||
                            (owed && !buffer.lost));
   if (unreported) Report(buffer.generation, share.bytes);

@@ -16,7 +16,8 @@ class Spills {
 
   // `incoming_bytes` are of fragments that it can adopt only once they are on flash. Returns
   // whether the ledger has yet to hear that the share is spilled.
-  bool Review(const core::Buffer& buffer, const Stock& held, std::uint64_t incoming_bytes);
+  bool Review(const core::Buffer& buffer, const Stock& held, bool exact,
+              std::uint64_t incoming_bytes);
   // Passes on to the store what the reviews have found.
   void Order();
   void Forget(Generation generation);

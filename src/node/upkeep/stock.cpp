@@ -7,58 +7,83 @@
 namespace sluice::node {
 namespace {
 
-constexpr std::size_t kUnpackedPuts = 4096;
-
-// One that cannot be read is left out, and so is rebuilt like a missing one.
-bool CountIfReadable(const store::HeldFragment& fragment, bool flash_hung, Stock& held) {
-  const bool hung = flash_hung && fragment.on_flash;
-  if (fragment.unreadable || (hung && !fragment.in_memory)) return false;
-  ++held.fragments;
-  held.bytes += StoredBytes(fragment.length);
-  if (!fragment.on_flash || hung) held.unspilled_bytes += StoredBytes(fragment.length);
-  return true;
-}
+constexpr std::size_t kUnpackedPuts = 1024;
 
 }  // namespace
 
-Stock TakeStock(store::Store& store, NodeId self, const core::Buffer& buffer, bool flash_hung,
-                bool list) {
-  Stock held;
+bool IsReadable(const store::HeldFragment& fragment, bool flash_hung) {
+  return !fragment.unreadable && (fragment.in_memory || !flash_hung);
+}
+
+Stocktaking::Stocktaking(store::Store& store, NodeId self, const core::Buffer& buffer, Flash flash)
+    : store_(store),
+      self_(self),
+      flash_(flash),
+      share_bytes_(buffer.ShareOf(self).bytes),
+      moved_at_(buffer.moved_at),
+      catalog_(buffer.catalog) {}
+
+store::Walked Stocktaking::Advance(const core::Buffer& buffer, std::size_t most,
+                                   std::vector<store::HeldFragment>& foreign) {
   std::vector<FragmentId> unwanted;
   // A put has many fragments here, in no order, and its placement is slow to unpack.
   std::vector<std::optional<core::PlacementView>> unpacked(
-      std::bit_ceil(std::min(store.Count(buffer.generation), kUnpackedPuts)));
-  store.Walk(buffer.generation, [&](store::HeldFragment fragment) {
+      std::bit_ceil(std::min(store_.Count(buffer.generation), kUnpackedPuts)));
+  const auto visit = [&](store::HeldFragment fragment) {
     const FragmentId& id = fragment.id;
     std::optional<core::PlacementView>& put =
         unpacked[static_cast<std::uint64_t>(id.put) & (unpacked.size() - 1)];
     if (!put || put->put != id.put) put = buffer.placements.Find(id.put);
+    ++stock_.fragments_seen;
     if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
-      ++held.uncommitted[id.put];
-    } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self) {
-      if (CountIfReadable(fragment, flash_hung, held) && list) held.placed_here.push_back(id);
+      ++stock_.uncommitted[id.put];
     } else if (!put || id.index >= put->nodes.size()) {
       unwanted.push_back(id);
+    } else if (put->nodes[id.index] == self_) {
+      Count(fragment);
     } else {
-      fragment.unreadable |= flash_hung && fragment.on_flash;
-      held.foreign.push_back(fragment);
+      fragment.unreadable |= flash_.hung && fragment.on_flash;
+      foreign.push_back(fragment);
     }
-  });
-  for (const FragmentId& id : unwanted) store.Drop(id);
-  return held;
+  };
+  const store::Walked walked = store_.Walk(buffer.generation, cursor_, most, visit);
+  for (const FragmentId& id : unwanted) store_.Drop(id);
+  return walked;
 }
 
-BlindStock TakeBlindStock(const store::Store& store, Generation generation, bool flash_hung,
-                          std::span<const FragmentId> foreign) {
-  BlindStock held;
-  store.Walk(generation, [&](const store::HeldFragment& fragment) {
-    if (std::ranges::binary_search(foreign, fragment.id)) {
-      held.foreign_bytes += StoredBytes(fragment.length);
-    } else if (CountIfReadable(fragment, flash_hung, held)) {
-      held.marks += core::FragmentMark(fragment.id.put, fragment.id.index);
+store::Walked Stocktaking::AdvanceBlind(const core::Buffer& buffer, std::size_t most,
+                                        const ForeignCopies& foreign) {
+  return store_.Walk(buffer.generation, cursor_, most, [&](const store::HeldFragment& fragment) {
+    ++stock_.fragments_seen;
+    if (foreign.marks.contains(core::FragmentMark(fragment.id.put, fragment.id.index))) {
+      stock_.foreign_bytes += StoredBytes(fragment.length);
+    } else {
+      Count(fragment);
     }
   });
-  return held;
+}
+
+void Stocktaking::Count(const store::HeldFragment& fragment) {
+  if (!IsReadable(fragment, flash_.hung)) return;
+  ++stock_.fragments;
+  stock_.bytes += StoredBytes(fragment.length);
+  if (!fragment.on_flash || flash_.hung) stock_.unspilled_bytes += StoredBytes(fragment.length);
+  stock_.marks += core::FragmentMark(fragment.id.put, fragment.id.index);
+}
+
+bool Stocktaking::CanGoOn(const core::Buffer& buffer) const {
+  return buffer.catalog.present() == catalog_.present() &&
+         buffer.catalog.returned_at == catalog_.returned_at;
+}
+
+bool Stocktaking::IsExact(const core::Buffer& buffer) const {
+  return !store_changed_ && buffer.ShareOf(self_).bytes == share_bytes_ &&
+         buffer.moved_at == moved_at_;
+}
+
+std::uint64_t Stocktaking::MissingBytes(const core::Buffer& buffer) const {
+  const std::uint64_t placed = std::min(share_bytes_, buffer.ShareOf(self_).bytes);
+  return placed - std::min(placed, stock_.bytes);
 }
 
 }  // namespace sluice::node

@@ -1,37 +1,84 @@
-// What the store holds of one step, set against the step's placements.
+// Counts what the store holds of one step, and sets it against the step's placements.
+//
+// A large step is counted over many turns, between which the ledger and the store may change. So a
+// fragment is judged in the turn in which it is seen, and sums are trusted only if they are exact.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "node/steps.h"
-#include "store/store.h"
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "node/upkeep/mover.h"
 
 namespace sluice::node {
 
+// One that is not is rebuilt like a missing one. While flash hangs, no copy there counts.
+[[nodiscard]] bool IsReadable(const store::HeldFragment& fragment, bool flash_hung);
+
+// The copies that are kept here, though they are placed on other nodes.
+struct ForeignCopies {
+  boost::unordered_flat_set<std::uint64_t> marks;  // See core::FragmentMark.
+  Mover::Pending moves;
+};
+
 struct Stock {
-  // These are of the fragments that are placed here, and can be read.
+  // These are of the readable fragments that are placed here. While the catalog is away, that is
+  // taken to be all but the foreign ones, and `marks` shows whether it is so.
   std::size_t fragments = 0;
-  std::vector<FragmentId> placed_here;  // Only if they were asked for.
   std::uint64_t bytes = 0;
   std::uint64_t unspilled_bytes = 0;
+  std::uint64_t marks = 0;
 
+  std::size_t fragments_seen = 0;
+  std::uint64_t foreign_bytes = 0;
   std::map<PutId, std::size_t> uncommitted;
-  std::vector<store::HeldFragment> foreign;  // Placed on other nodes.
 
   [[nodiscard]] std::uint64_t on_flash_bytes() const { return bytes - unspilled_bytes; }
 };
 
-// Drops the fragments that no put can claim any more. While flash hangs, no copy there counts.
-[[nodiscard]] Stock TakeStock(store::Store& store, NodeId self, const core::Buffer& buffer,
-                              bool flash_hung, bool list);
+class Stocktaking {
+ public:
+  // What is known of the node's flash, as it begins.
+  struct Flash {
+    bool hung = false;
+    bool scanning = false;  // As Store::Scanning.
+    bool all_read = false;  // No file that is unread can hold any of the step.
+  };
 
-// For a step whose catalog is away. All but the sorted `foreign` count as placed here.
-struct BlindStock : Stock {
-  std::uint64_t marks = 0;  // The sum of their FragmentMarks, which shows whether they are.
-  std::uint64_t foreign_bytes = 0;
+  Stocktaking(store::Store& store, NodeId self, const core::Buffer& buffer, Flash flash);
+
+  // Each looks at up to `most` more. The first drops those that no put can claim any more, and adds
+  // the foreign ones to `foreign`. The second is for a step whose catalog is away.
+  store::Walked Advance(const core::Buffer& buffer, std::size_t most,
+                        std::vector<store::HeldFragment>& foreign);
+  store::Walked AdvanceBlind(const core::Buffer& buffer, std::size_t most,
+                             const ForeignCopies& foreign);
+
+  // False once the catalog has left or returned.
+  [[nodiscard]] bool CanGoOn(const core::Buffer& buffer) const;
+  // Some of the step's fragments have been rebuilt, spilled or found bad.
+  void NoteStoreChanged() { store_changed_ = true; }
+  // Whether one turn would have given the same sums.
+  [[nodiscard]] bool IsExact(const core::Buffer& buffer) const;
+  // Of the bytes that were placed here throughout.
+  [[nodiscard]] std::uint64_t MissingBytes(const core::Buffer& buffer) const;
+
+  [[nodiscard]] const Stock& stock() const { return stock_; }
+  [[nodiscard]] const Flash& flash() const { return flash_; }
+
+ private:
+  void Count(const store::HeldFragment& fragment);
+
+  store::Store& store_;
+  NodeId self_;
+  Flash flash_;
+  std::uint64_t share_bytes_;  // These three are as it began.
+  LogIndex moved_at_;
+  core::CatalogPlace catalog_;
+  bool store_changed_ = false;
+  store::WalkCursor cursor_;
+  Stock stock_;
 };
-[[nodiscard]] BlindStock TakeBlindStock(const store::Store& store, Generation generation,
-                                        bool flash_hung, std::span<const FragmentId> foreign);
 
 }  // namespace sluice::node

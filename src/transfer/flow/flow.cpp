@@ -238,7 +238,7 @@ std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Ans
   std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
   if (!delay) return delay;
   group_.path = delay->path;
-  if (seat_->traffic == Traffic::kRepairs) delay->queued *= kRepairDeference;
+  if (gives_way_) delay->queued *= kRepairDeference;
   const Duration rest =
       flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes), *delay, group_.scarce);
   if (rest == 0s) return delay;

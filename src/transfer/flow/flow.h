@@ -116,6 +116,7 @@ class Job : public Transfer {
   // that many of the host's ranks work at once.
   void ShareWithAll(bool shares) { shares_ = shares; }
 
+  void GiveWayToRanks() { gives_way_ = true; }
   void Wake();
   void Sleep() { awake_ = false; }
 
@@ -160,6 +161,7 @@ class Job : public Transfer {
   std::uint64_t in_flight_bytes_ = 0;
   Instant began_at_;
   Instant moved_at_;
+  bool gives_way_ = false;
   bool awake_ = false;
   bool prepared_ = false;
   bool shares_ = false;

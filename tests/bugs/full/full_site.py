@@ -28,9 +28,20 @@ class Model:
             consumers={"g": RANKS},
             queue_limit=0,
         )
-        self._clients = [sluice.connect() for _ in range(RANKS)]
-        self._writers = [one.writer(stream, participant=i) for i, one in enumerate(self._clients)]
+        self.connect()
         self._pool = ThreadPoolExecutor(RANKS)
+
+    def connect(self) -> None:
+        """Each client chooses its own nodes, so new ones stand in for a large job's many."""
+        self._clients = [sluice.connect() for _ in range(RANKS)]
+        self._writers = [
+            client.writer(self._stream, participant=rank)
+            for rank, client in enumerate(self._clients)
+        ]
+
+    def detach(self) -> None:
+        for writer in self._writers:
+            writer.detach()
 
     def _piece(self, step: int, put: int) -> "np.ndarray[tuple[int], np.dtype[np.uint8]]":
         return self._data[(step * self._puts + put) % MIB :][: self._put_bytes]
@@ -83,6 +94,8 @@ class FullSite:
         self.steps = steps
         for step in range(steps):
             self.model.put(step)
+            self.model.detach()
+            self.model.connect()
 
     def check(self) -> None:
         for step in range(self.steps):

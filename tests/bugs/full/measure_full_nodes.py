@@ -37,7 +37,7 @@ def test_start(lab: Lab, gib: int) -> None:
 @pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (12, False), (5, True)])
 def test_restart(lab: Lab, gib: int, small: bool) -> None:
     site = FullSite(lab, [gib * GIB] * 3, SMALL_FRAGMENTS if small else ())
-    site.fill(gib * GIB * 125 // 100, 24)
+    site.fill(gib * GIB, 16)
     held = site.cluster.status()["nodes"][2]["memory_used"]
     site.cluster.kill(2)
     began = time.monotonic()
@@ -70,25 +70,27 @@ def test_planning(lab: Lab, mib: int) -> None:
 @pytest.mark.parametrize("percent", [40, 85])
 @pytest.mark.parametrize("nodes", [10, 32])
 def test_return(lab: Lab, nodes: int, percent: int) -> None:
-    link_bytes_per_s = 1e9 / 8
+    """Fragments take as long on these links as the usual ones do at 1 Gbit/s."""
+    link_bytes_per_s = 250e6 / 8
     network = Network()
-    site = FullSite(lab, [GIB * 3 // 4] * nodes, network=network)
+    site = FullSite(lab, [GIB * 3 // 4] * nodes, ("--max-fragment", "64KiB"), network)
     room = site.cluster.status()["nodes"][0]["memory_capacity"] * (nodes - 1) * 8 // 9
     site.fill(room * percent // 100, 16)
     for node in range(nodes):
-        cap = f"root tbf rate {link_bytes_per_s:.0f}bps burst 256kb limit 2mb"
+        cap = f"root tbf rate {link_bytes_per_s:.0f}bps burst 80kb limit 2mb"
         there = " ".join(map(str, network.on(node)))
         shell(f"tc qdisc add dev v{node} {cap}; {there} tc qdisc add dev eth0 {cap}")
     held = site.cluster.status()["nodes"][-1]["memory_used"]
     site.cluster.wipe(nodes - 1)
     start_and_join(site, nodes - 1)
     began = time.monotonic()
-    done = [node["repaired_bytes"] for node in site.await_protected()["nodes"]]
+    after = site.await_protected()["nodes"]
+    done, kept = [node["repaired_bytes"] for node in after], after[-1]["memory_used"]
     took = time.monotonic() - began
     allowed = 8 * held / nodes / link_bytes_per_s
     show(
         f"{nodes} nodes, {percent}% full: {held // MIB} MiB in {took:.1f} s, {allowed / took:.0%} "
-        f"of what the links allow; {sum(done) // MIB} MiB rebuilt, {done[-1] // MIB} on the node"
+        f"of what the links allow; {sum(done) // MIB} MiB rebuilt, {kept // MIB} on the node"
     )
 
 

@@ -3,7 +3,7 @@
 import contextlib
 from pathlib import Path
 
-from full_site import FullSite
+from full_site import SMALL_FRAGMENTS, FullSite, Turns
 
 from lab import MIB, Lab, Nodes, eventually, expect, noise
 
@@ -56,4 +56,26 @@ def test_damage_to_a_stopped_node_is_mended_before_it_protects(lab: Lab) -> None
     repaired = site.await_protected()["nodes"][0]["repaired_bytes"]
     site.cluster.wipe(1)
     expect(repaired > 0, "nothing was found")
+    site.check()
+
+
+def test_wiped_node_repairs_alone(lab: Lab) -> None:
+    site = FullSite(lab, [96 * MIB] * 6, SMALL_FRAGMENTS)
+    site.fill(96 * MIB, 3)
+    site.cluster.wipe(5)
+    site.cluster.start(5)
+    done = [node["repaired_bytes"] for node in site.await_protected()["nodes"]]
+    expect(max(done) < sum(done) / 2, f"the nodes have rebuilt {done}")
+    site.cluster.wipe(0)
+    site.check()
+
+
+def test_repair_blocks_control_thread(lab: Lab) -> None:
+    turns = Turns(lab)
+    site = FullSite(lab, [512 * MIB] * 10, SMALL_FRAGMENTS)
+    site.fill(2 * GIB, 4)
+    turns.begin()
+    site.cluster.wipe(9)
+    site.await_protected()
+    expect(turns.milliseconds()[0] < 20, f"turns took {turns.milliseconds()[:5]} ms")
     site.check()

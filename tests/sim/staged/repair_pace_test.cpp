@@ -23,6 +23,7 @@ class WipedNode {
     };
     EXPECT_TRUE(rig_.Await(written, 120s));
     EXPECT_TRUE(rig_.Run(10s));
+    lost_fragments_ = HeldFragments();
     rig_.cluster.Kill(victim());
     ++victim().data_losses;
     victim().disk = rig_.cluster.BlankDisk();
@@ -32,7 +33,7 @@ class WipedNode {
 
   // From the first fragment until the ledger counts on the node again.
   Duration TimeToRepair() {
-    EXPECT_TRUE(rig_.Await([&] { return RepairedFragments() > 0; }, 10s));
+    EXPECT_TRUE(rig_.Await([&] { return HeldFragments() > 0; }, 10s));
     const Instant began = rig_.world.Now();
     const core::State& state = victim().node->ledger().state();
     EXPECT_TRUE(rig_.Await([&] { return state.nodes.back().state() == NodeState::kUp; }, 120s));
@@ -47,6 +48,11 @@ class WipedNode {
     return fragments;
   }
   std::uint64_t FragmentsRead() { return (SentBytes() - sent_before_) / kBlockBytes; }
+  testing::AssertionResult IsReadToTheEnd() {
+    rig_.history.holding = false;
+    return rig_.Await([&] { return rig_.StepsRead() == rig_.plan.streams[0].steps; }, 120s);
+  }
+  [[nodiscard]] std::uint64_t lost_fragments() const { return lost_fragments_; }
 
  private:
   static Plan WithoutQueueLimit(Plan plan) {
@@ -67,6 +73,7 @@ class WipedNode {
 
   Rig rig_;
   std::uint64_t sent_before_ = 0;
+  std::uint64_t lost_fragments_ = 0;
 };
 
 TEST(RepairPace, ManyFragmentsShareARoundTripOfALongLink) {
@@ -77,6 +84,32 @@ TEST(RepairPace, ManyFragmentsShareARoundTripOfALongLink) {
   const std::uint64_t round_trips = wiped.TimeToRepair() / (2 * plan.link.latency);
   EXPECT_GT(wiped.HeldFragments(), 8 * round_trips);
   EXPECT_EQ(wiped.RepairedFragments(), wiped.HeldFragments()) << "each is rebuilt once";
+}
+
+Plan OnSlowLinks(node::UpkeepLimits limits) {
+  Plan plan = PlanFor(10, 24);
+  plan.policy.data = 3;
+  plan.streams[0].declaration.arrays[0].shape[0] *= 8;
+  plan.arena_bytes = 4 * kMiB;
+  plan.link.bytes_per_s = kMiB;
+  plan.upkeep = limits;
+  return plan;
+}
+
+TEST(RepairPace, OthersRebuildForANodeThatLacksMuch) {
+  WipedNode wiped(OnSlowLinks({.fragments_for_help = 100}));
+  wiped.TimeToRepair();
+  EXPECT_EQ(wiped.RepairedFragments(), 0);
+  EXPECT_EQ(wiped.HeldFragments(), wiped.lost_fragments());
+  EXPECT_TRUE(wiped.IsReadToTheEnd());
+}
+
+TEST(RepairPace, InALargeClusterTheyAlsoAdoptSome) {
+  WipedNode wiped(
+      OnSlowLinks({.fragments_a_turn = 50, .fragments_for_help = 100, .nodes_for_adoption = 10}));
+  wiped.TimeToRepair();
+  EXPECT_LT(wiped.HeldFragments(), wiped.lost_fragments() * 3 / 4);
+  EXPECT_TRUE(wiped.IsReadToTheEnd());
 }
 
 // Six devices supply what one has to write, so the node's arena stays full.

@@ -115,8 +115,8 @@ class RestingKeeper : public testing::Test {
   Feed feed_{self_, state_, peers_, replica_};
   Uplink uplink_{self_, state_, peers_, feed_};
   Proposer proposer_{self_, state_, uplink_, feed_};
-  Repairer repairer_{self_, state_, self_.loop, store_};
-  Keeper keeper_{self_, state_, store_, feed_, proposer_, repairer_};
+  Repairer repairer_{self_, state_, {&self_.loop}, store_};
+  Keeper keeper_{self_, state_, store_, proposer_, repairer_, [] { return true; }};
 };
 
 TEST_F(RestingKeeper, LeavesNewFragmentsUntilItsRestIsOver) {
@@ -182,6 +182,36 @@ TEST_F(RestingKeeper, LeavesTheDropOfAVeryLargeStepToAnotherLoop) {
   EXPECT_EQ(store_.held.size(), 4 * kFragments);
   world_.RunFor(1ms);
   EXPECT_THAT(store_.held, IsEmpty());
+}
+
+// It holds more of the step than it counts in one turn.
+class LongCount : public RestingKeeper {
+ protected:
+  LongCount() {
+    while (store_.held.size() < 3 * kFragments) Put(next_byte_++);
+  }
+
+  std::uint64_t next_byte_ = 8 * kFragments;
+};
+
+TEST_F(LongCount, GoesOnByItselfAndLeavesTheNodeWholeButNotSoundMeanwhile) {
+  rig_.Apply(rig_.Restart(1));
+  keeper_.Audit();
+  EXPECT_TRUE(keeper_.Whole());
+  EXPECT_FALSE(keeper_.Sound());
+  world_.RunFor(kAuditPeriod);
+  EXPECT_TRUE(keeper_.Sound());
+  EXPECT_EQ(store_.walks, 1);
+}
+
+TEST_F(LongCount, DoesNotLetNewPutsHideDamage) {
+  store_.held.erase(store_.held.begin());
+  store_.news.damaged = {generation_};
+  keeper_.Audit();
+  for (int puts = 0; puts < 10; ++puts) Put(next_byte_++);
+  for (int turn = 0; turn < 3; ++turn) keeper_.Audit();
+  EXPECT_EQ(store_.walks, 1);
+  EXPECT_FALSE(keeper_.Whole());
 }
 
 // The step is ready, and node 0 has its share on flash.

@@ -93,6 +93,19 @@ TEST(Placement, ALoneRankMovesOnAsItWritesMore) {
   EXPECT_EQ(used.size(), 8);
 }
 
+// So the nodes that hold the rest of a node's stripes are many, and share the work of its repair.
+TEST(Placement, HeavyPutsDoNotFavourTheNextNode) {
+  std::size_t used = 0;
+  std::size_t with_the_next = 0;
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    Rig rig({.nodes = 32, .policy = {}, .seed = seed});
+    const std::set<NodeId> nodes = NodesOf(rig.MustPut(rig.RandomBytes(2 * kMiB)));
+    used += nodes.size();
+    for (const NodeId node : nodes) with_the_next += nodes.count((node + 1) % 32);
+  }
+  EXPECT_LT(with_the_next, used * 2 / 5);
+}
+
 TEST(Placement, AHugePutSpreadsOverAllNodes) {
   Rig rig({.nodes = 17, .policy = {}, .arena_bytes = 8 * kMiB});
   rig.MustPut(Bytes(68 * kMiB));

@@ -176,9 +176,12 @@ Result<Bytes> Rig::GetAll(const Placement& placement) {
 
 Result<Bytes> Rig::Recover(const Placement& placement, std::uint32_t fragment) {
   return Await<Bytes>([&](auto done) {
-    return path_->Recover(kGeneration, placement, fragment, [done](const Result<ByteView>& body) {
-      done(body.map([](ByteView view) { return Bytes(view.begin(), view.end()); }));
-    });
+    return path_->Recover({StripedFragment::Of(kGeneration, placement, fragment)},
+                          [done](const Result<SharedBody>& body) {
+                            done(body.map([](const SharedBody& bytes) {
+                              return Bytes(bytes->begin(), bytes->end());
+                            }));
+                          });
   });
 }
 

@@ -40,10 +40,11 @@ TEST_F(RebuildsFromBusyFlash, ManyOfARepairShareEachWait) {
   std::vector<std::unique_ptr<Transfer>> transfers;
   std::uint32_t recovered = 0;
   for (std::uint32_t first = 0; first < kStripes * kWidth; first += kWidth) {
-    transfers.push_back(rig.path().Recover(kGeneration, placement, first, [&](const auto& body) {
-      EXPECT_TRUE(body);
-      ++recovered;
-    }));
+    transfers.push_back(rig.path().Recover({StripedFragment::Of(kGeneration, placement, first)},
+                                           [&](const auto& body) {
+                                             EXPECT_TRUE(body);
+                                             ++recovered;
+                                           }));
   }
   ASSERT_TRUE(rig.world().RunUntil([&] { return recovered == kStripes; }, 120s));
   EXPECT_LT(spills, kStripes / 3);
