@@ -12,6 +12,8 @@
 namespace sluice::io {
 namespace {
 
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, which most systems' headers lack.
+constexpr int kLeastRetransmitMicroseconds = 20'000;
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kGiveUpMilliseconds = 30'000;
@@ -85,6 +87,9 @@ Descriptor OpenSocket(const Endpoint& endpoint) {
   // Flow control bounds the queues. A default such as BBR would only spend CPU on pacing, from
   // rates that bursts of one fragment cannot measure. Any process may choose Reno.
   SetOption(opened, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
+  // Many hosts that send to one node overflow its switch port, and each connection that loses its
+  // last packets would idle for 200 ms. Linux ignores this before 6.15.
+  SetOption(opened, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitMicroseconds);
   WidenFirstWindow(opened);
   return opened;
 }
