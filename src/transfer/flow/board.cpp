@@ -48,6 +48,7 @@ struct SharedQueue {
   alignas(kCacheLineBytes) Word budget;  // 0 at first.
   SharedInstant rest_until;
   SharedDuration usual_wait;
+  SharedDuration least_queued;
   Word last_ticket;
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
   std::array<SharedSeat, kSeats> seats;
@@ -241,6 +242,10 @@ Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool sc
   memory_[traffic].usual_wait.store(
       std::max(delay.path + delay.queued, usual - usual / kWaitMemory), kRelaxed);
   const std::uint64_t before = OwnBudget(traffic);
+  SharedDuration& least_queued = memory_[traffic].least_queued;
+  const Duration least = NextLeastQueued(least_queued.load(kRelaxed), before, bytes, delay);
+  least_queued.store(least, kRelaxed);
+  delay = WithoutNoise(delay, least, before);
   const std::uint64_t after = NextBudget(before, bytes, delay);
   if (after < before || scarce) memory_[traffic].budget.store(after, kRelaxed);
   const Duration rest = RestAfter(Budget(traffic), bytes, delay);

@@ -21,6 +21,19 @@ Duration QueuedIn(RoundTrip trip, Duration path) {
                             0s);
 }
 
+// It rises within a round trip, or within so many answers if that is sooner.
+Duration NextLeastQueued(Duration least, std::uint64_t budget, std::uint64_t bytes, Delay delay) {
+  constexpr std::uint64_t kMostAnswers = 16;
+  const auto answers = static_cast<int>(std::clamp<std::uint64_t>(budget / bytes, 1, kMostAnswers));
+  least = std::clamp<Duration>(least, 0s, delay.queued);
+  return least + (delay.queued - least) / answers;
+}
+
+Delay WithoutNoise(Delay delay, Duration least_queued, std::uint64_t budget) {
+  const Duration borne_out = std::max(2 * least_queued, TargetFor(budget, delay.path));
+  return {delay.path, std::min(delay.queued, borne_out)};
+}
+
 Duration TargetFor(std::uint64_t budget, Duration path) {
   return kLeastTarget + path / 2 + kLoneRequestAllowance * kUsualRequestBytes / budget;
 }

@@ -24,6 +24,12 @@ struct Delay {
 // open its window, which is no queue, so that much of a body's time is left out.
 [[nodiscard]] Duration QueuedIn(RoundTrip trip, Duration path);
 
+// A queue delays every request, and pauses on the way delay only some. So a delay shrinks the
+// budget only as far as the least of the latest bears it out. See journal/noisy-hosts.md.
+[[nodiscard]] Duration NextLeastQueued(Duration least, std::uint64_t budget, std::uint64_t bytes,
+                                       Delay delay);
+[[nodiscard]] Delay WithoutNoise(Delay delay, Duration least_queued, std::uint64_t budget);
+
 // The queueing that a host aims for. It is longer for a smaller budget, so hosts that share a queue
 // come to equal budgets, and a delay that is not of a host's making cannot starve it.
 [[nodiscard]] Duration TargetFor(std::uint64_t budget, Duration path);

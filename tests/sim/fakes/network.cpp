@@ -10,6 +10,11 @@ void Network::Heal() {
   RetryHeldUp();
 }
 
+void Network::Stall(const std::string& host, Duration duration) {
+  Instant& busy_until = HostNamed(host).sending_until;
+  busy_until = std::max(busy_until, scheduler_.Now()) + duration;
+}
+
 void Network::Reset(const std::string& host, std::uint64_t percent) {
   for (const auto& connection : Connections()) {
     if (connection->OpenEndsOn(HostNamed(host)) > 0 && scheduler_.rng().Percent(percent)) {

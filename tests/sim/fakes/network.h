@@ -61,6 +61,8 @@ class Network {
   void Isolate(const std::string& host) { HostNamed(host).isolated = true; }
   // Ends every Cut and Isolate. What was held up arrives a little later.
   void Heal();
+  // Nothing leaves the host for that long, as if its hypervisor had stopped it.
+  void Stall(const std::string& host, Duration duration);
   // Breaks this share of the host's connections. Both ends are told.
   void Reset(const std::string& host, std::uint64_t percent = 100);
 

@@ -117,6 +117,29 @@ TEST(Flow, ConnectionsWithSmallWindowsDoNotShrinkTheBudget) {
   EXPECT_LT(host.AwaitAll(), 1500ms);
 }
 
+constexpr sim::Link kColdLink{
+    .latency = 1500us, .bytes_per_s = 400 * kMiB, .window_bytes = 64 * kKiB};
+
+TEST(Flow, AHostThatIsStoppedForAThirdOfTheTimeUsesTheRest) {
+  Host host(kColdLink);
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 64; ++rank) host.Put(bytes);
+  while (!host.ranks.back().took) {
+    host.rig.world().network().Stall(Rig::kClientHost, 10ms);
+    host.rig.world().RunFor(30ms);
+  }
+  EXPECT_LT(host.AwaitAll(), TimeFor(64 * bytes.size(), kColdLink.bytes_per_s) * 1.5 * 1.15);
+}
+
+TEST(Flow, DelaysThatAreNoQueueDoNotStarveAHost) {
+  sim::Link link = kColdLink;
+  link.jitter = 15ms;
+  Host host(link);
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 64; ++rank) host.Put(bytes);
+  EXPECT_LT(host.AwaitAll(), TimeFor(64 * bytes.size(), link.bytes_per_s) * 2.5);
+}
+
 TEST(Flow, AnOlderStepGoesFirst) {
   Host host;
   const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
