@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/text.h"
+#include "core/ledger.h"
 
 namespace sluice::node {
 namespace {
@@ -38,6 +39,9 @@ constexpr auto kUsageMetrics = std::to_array<std::pair<Metric, std::uint64_t Nod
 });
 constexpr Metric kLeader{"leader", "Whether this node leads the ledger"};
 constexpr Metric kQuorum{"quorum", "Whether the ledger is taking commands"};
+constexpr Metric kRecords{"ledger_bytes", "A bound on the memory of this node's records, by part"};
+constexpr Metric kCatalogs{"catalogs",
+                           "Steps whose records of puts are out of the ledger, by state"};
 constexpr Metric kNodes{"nodes", "Nodes of the cluster, by state"};
 constexpr Metric kShunned{"shunned", "Nodes that work is steered away from, and why"};
 constexpr Metric kBuffers{"buffers", "Buffers of the cluster, by stream and state"};
@@ -74,10 +78,22 @@ class Samples {
   std::map<std::string, Family> families_;
 };
 
+void AddRecordSamples(const core::State& state, Samples& samples) {
+  samples.Add(kRecords, state.replicated_bytes(), {{"part", "replicated"}});
+  samples.Add(kRecords, state.page_bytes, {{"part", "pages"}});
+  samples.Add(kRecords, state.index_bytes, {{"part", "index"}});
+  for (const auto& [generation, record] : state.catalogs.records) {
+    if (state.FindBuffer(generation)->catalog.present()) continue;
+    samples.Add(kCatalogs, 1,
+                {{"state", record.use == core::CatalogUse::kNone ? "away" : "wanted"}});
+  }
+}
+
 void AddLedgerSamples(const Node& node, Samples& samples) {
   const ClusterStatus view = node.View();
   samples.Add(kLeader, node.Leading() ? 1 : 0);
   samples.Add(kQuorum, view.has_quorum ? 1 : 0);
+  AddRecordSamples(node.ledger().state(), samples);
   for (const NodeStatus& member : view.nodes) {
     samples.Add(kNodes, 1, {{"state", std::string(StateName(member.state))}});
     if (member.ailment == Ailment::kNone) continue;
