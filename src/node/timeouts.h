@@ -55,8 +55,8 @@ struct Timeouts {
   // A batch has waited so long that clients would do better elsewhere.
   Duration stuck = 2 * in_touch + 1s;
   // Clients route around a silent node by themselves, so this only decides when repair starts, and
-  // can be long enough that no load reaches it.
-  Duration dead = in_touch + 4s;
+  // can be long enough that no load reaches it. Half of that margin may stand in for the slack.
+  Duration dead = in_touch + 4s - std::min<Duration>(2 * slack, 2s);
 };
 
 }  // namespace sluice::node

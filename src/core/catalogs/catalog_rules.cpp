@@ -15,6 +15,9 @@
 namespace sluice::core {
 namespace {
 
+// A larger ledger would lengthen the nodes' timeouts.
+constexpr std::uint64_t kMostForRepair = 64 * kMiB;
+
 // After any change to the record, or to the catalog's stage.
 void ReckonCatalog(State& state, const Buffer& buffer, CatalogRecord& record) {
   const auto set = [](std::uint64_t& part, std::uint64_t& sum, std::uint64_t value) {
@@ -55,13 +58,15 @@ std::uint64_t RecalledFor(const State& state, CatalogUse use) {
 
 bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
   const std::uint64_t others = RecalledFor(state, use);
-  const auto over = [&] {
-    return Excess(state.metadata_bytes + state.promised_metadata + buffer.whole_metadata,
-                  MetadataBudget(state));
+  const auto total = [&] {
+    return state.metadata_bytes + state.promised_metadata + buffer.whole_metadata;
   };
+  const auto over = [&] { return Excess(total(), MetadataBudget(state)); };
+  if (others > 0 && use == CatalogUse::kCall) return over() == 0;
   if (others > 0) {
-    return over() == 0 &&
-           (use == CatalogUse::kCall || others + buffer.whole_metadata <= CatalogAllowance(state));
+    // Repair leaves a quarter of the budget to the steps that are put meanwhile.
+    return total() <= MetadataBudget(state) / 4 * 3 &&
+           others + buffer.whole_metadata <= kMostForRepair;
   }
   while (over() > 0 && (ForgetUnawaited(state, 0) || Borrow(state, over(), 0))) {
   }
@@ -180,12 +185,6 @@ void RecallCatalogs(State& state) {
       ReckonCatalog(state, buffer, record);
     }
   }
-}
-
-// Each MiB of the ledger lengthens the nodes' timeouts, so a large budget is no reason to keep
-// more.
-std::uint64_t CatalogAllowance(const State& state) {
-  return std::min(OwnBudget(state) / 4, 16 * kMiB);
 }
 
 Status NeedCatalog(State& state, Generation generation) {

@@ -22,8 +22,6 @@ void Apply(State& state, Buffer& buffer, const ReturnPage& returned);
 // Lets wanted catalogs return while they fit the ledger's budget, calls' before repairs'. Only
 // reading frees anything, and repair must not wait for readers, so each may always have one.
 void RecallCatalogs(State& state);
-// The most of the ledger that idle catalogs are left, and that those under repair may take.
-[[nodiscard]] std::uint64_t CatalogAllowance(const State& state);
 
 // For a call that needs the catalog. If that is not here, it is wanted, and the call may retry.
 [[nodiscard]] Status NeedCatalog(State& state, Generation generation);

@@ -7,6 +7,7 @@
 #include "core/admission/line.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
+#include "core/budget/metadata_room.h"
 #include "core/steps/buffers.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
@@ -161,9 +162,9 @@ Status CheckAgrees(const StreamContext& context, const ConsumerGroup& declared,
               Quoted(context.name), Quoted(declared.name), declared.ranks);
 }
 
-Status CheckRoomFor(const StreamContext& context, const std::string& name, const Subscriber& next,
-                    const Subscriber* before) {
-  const State& state = context.state;
+Status MakeRoomForSubscriber(StreamContext& context, const std::string& name,
+                             const Subscriber& next, const Subscriber* before) {
+  State& state = context.state;
   const Stream& stream = context.stream;
   if (before == nullptr && stream.subscriptions.groups.size() >= kMaxSubscriptions) {
     return Fail(Code::kTooLarge, "stream {} has {} subscriptions, which is the limit",
@@ -186,7 +187,11 @@ Status CheckRoomFor(const StreamContext& context, const std::string& name, const
     }
   }
   const std::uint64_t growth = Excess(takes, frees);
-  if (growth == 0 || state.metadata_bytes + growth <= MetadataBudget(state)) return {};
+  const auto over = [&] { return Excess(state.metadata_bytes + growth, MetadataBudget(state)); };
+  if (growth == 0) return {};
+  while (over() > 0 && (ForgetSpare(state, stream) || Borrow(state, over(), 0))) {
+  }
+  if (over() == 0) return {};
   return Fail(Code::kBackpressure,
               "the ledger has no room for group {} of stream {}; release some steps, or raise the "
               "nodes' --memory",
@@ -277,7 +282,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   Result<Subscriber> next =
       before != nullptr ? Changing(context, name, *before, terms) : Joining(context, terms);
   if (!next) return Fail(next.error());
-  if (Status room = CheckRoomFor(context, name, *next, before); !room) return room;
+  if (Status room = MakeRoomForSubscriber(context, name, *next, before); !room) return room;
 
   if (declared == nullptr && (before == nullptr || before->terms.ranks != terms.ranks)) {
     KeepOnlyRanks(stream, name, terms.ranks);

@@ -11,15 +11,17 @@ namespace sluice::node {
 namespace {
 
 constexpr Duration kPageRetry = 500ms;
+constexpr Duration kListingPeriod = 2s;
+constexpr Duration kFileScrubPeriod = 1s;
 
-Result<std::vector<PageFileName>> ListPageFiles(const PageFolders& folders) {
-  std::vector<PageFileName> names;
+Result<std::multiset<PageFileName>> ListPageFiles(const PageFolders& folders) {
+  std::multiset<PageFileName> names;
   for (io::Directory* folder : {&folders.memory, folders.disk}) {
     if (folder == nullptr) continue;
     const auto files = folder->List();
     if (!files) return Fail(files.error());
     for (const io::Directory::File& file : *files) {
-      if (const auto name = PageFileName::Parse(file.name)) names.push_back(*name);
+      if (const auto name = PageFileName::Parse(file.name)) names.insert(*name);
     }
   }
   return names;
@@ -55,9 +57,11 @@ void PageKeeper::RecheckAll() {
 
 void PageKeeper::Tend() {
   if (!Enrolled()) return;
-  if (!listed_ && !busy_ && listings_.Due(self_.loop.Now(), kPageRetry)) ListFiles();
+  const Instant now = self_.loop.Now();
+  if (!busy_ && (!listed_ || !files_.empty()) && listings_.Due(now, kListingPeriod)) ListFiles();
   RemoveEnded();
   Work();
+  if (!busy_ && !files_.empty() && scrubs_.Due(now, kFileScrubPeriod)) ScrubNext();
 }
 
 const core::Edition* PageKeeper::OwnEdition(Generation generation) const {
@@ -66,14 +70,29 @@ const core::Edition* PageKeeper::OwnEdition(Generation generation) const {
 }
 
 void PageKeeper::ListFiles() {
-  RecheckAll();
+  if (!listed_) RecheckAll();
   OnDiskLoop(std::bind_front(ListPageFiles, folders_),
-             [this](const Result<std::vector<PageFileName>>& names) {
-               if (!names) return;
-               listed_ = true;
-               for (const PageFileName& name : *names) files_.try_emplace(name);
-               RecheckAll();
+             [this](const Result<std::multiset<PageFileName>>& names) {
+               if (names) OnListed(*names);
              });
+}
+
+void PageKeeper::OnListed(const std::multiset<PageFileName>& names) {
+  if (!std::exchange(listed_, true)) {
+    for (const PageFileName& name : names) files_.try_emplace(name);
+    RecheckAll();
+  }
+  for (auto& [name, file] : files_) {
+    if (file.finding != Finding::kHeld || names.count(name) == 2) continue;
+    file.finding = Finding::kUnchecked;
+    due_.insert(name.generation);
+  }
+}
+
+void PageKeeper::ScrubNext() {
+  const auto next = files_.upper_bound(scrubbed_);
+  scrubbed_ = (next != files_.end() ? next : files_.begin())->first;
+  if (!due_.contains(scrubbed_.generation)) Mend(scrubbed_, *OwnEdition(scrubbed_.generation));
 }
 
 // After a reboot every file must be read from disk, and a reader waits for only one of them.
@@ -130,9 +149,10 @@ void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
 void PageKeeper::OnMended(const PageFileName& name, const Status& mended) {
   const Instant now = self_.loop.Now();
   File& file = files_.at(name);
-  if (mended || mended.error().code == Code::kDataLost) {
-    file.finding = mended ? Finding::kHeld : Finding::kGone;
-  }
+  file.finding = Finding::kHeld;
+  if (!mended)
+    file.finding = mended.error().code == Code::kDataLost ? Finding::kGone : Finding::kUnchecked;
+  due_.insert(name.generation);
   file.retry_at = now + kPageRetry;
   if (!mended && warnings_.Due(now, kWarningPeriod)) {
     spdlog::warn("this node cannot keep its part of a backlog's records: {}",

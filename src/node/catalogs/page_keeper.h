@@ -1,7 +1,8 @@
 // Makes this node's files of catalog pages agree with the ledger.
 //
 // Each file is kept twice, as the ledger itself is: beside the log in memory, which serves it, and
-// beside the ledger's copy on disk, which outlasts a reboot.
+// beside the ledger's copy on disk, which outlasts a reboot. Either may be deleted or rot
+// meanwhile, so the folders are listed now and then, and the files are read in turn.
 #pragma once
 
 #include <map>
@@ -51,6 +52,9 @@ class PageKeeper {
   [[nodiscard]] const core::Edition* OwnEdition(Generation generation) const;
   void Work();
   void ListFiles();
+  // A name that is in both folders comes twice.
+  void OnListed(const std::multiset<PageFileName>& names);
+  void ScrubNext();
   // Returns whether nothing is left to do for the step.
   bool Review(Generation generation);
   void Mend(const PageFileName& name, const core::Edition& edition);
@@ -68,9 +72,11 @@ class PageKeeper {
   std::map<PageFileName, File> files_;
   std::map<PageFileName, LogIndex> ended_;  // With the entry that must be on disk before it goes.
   std::set<Generation> due_;
+  PageFileName scrubbed_;
   bool listed_ = false;
   bool busy_ = false;
   Pace listings_;
+  Pace scrubs_;
   Pace warnings_;
   io::Lifetime lifetime_;
 };

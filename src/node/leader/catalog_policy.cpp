@@ -6,6 +6,7 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/catalog_rules.h"
+#include "core/steps/moves.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -23,6 +24,21 @@ constexpr Duration kSparedFor = 30s;
 bool Exceeds(const core::State& state, std::uint64_t more, std::uint64_t eighths) {
   return state.metadata_bytes + state.promised_metadata + more >
          core::MetadataBudget(state) / 8 * eighths;
+}
+
+// Each MiB of the ledger lengthens the nodes' timeouts, so a large budget is no reason to keep
+// more.
+std::uint64_t IdleAllowance(const core::State& state) {
+  return std::min(core::OwnBudget(state) / 4, 16 * kMiB);
+}
+
+// Its fragments have left the nodes that are gone, so nothing is gained by waiting out its lease.
+bool HasJustBeenRepaired(const core::State& state, const core::Buffer& buffer) {
+  const auto is_up = [&](NodeId node) {
+    return state.nodes[node].state() == NodeState::kUp && !core::Sheds(buffer, node);
+  };
+  return buffer.moved_at > buffer.catalog.returned_at &&
+         std::ranges::all_of(std::views::keys(buffer.shares), is_up);
 }
 
 bool AStepAwaitsTheLedger(const core::State& state) {
@@ -44,7 +60,7 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
   // A backlog whose steps are not numbered in ones must stop at half of the budget.
   round.tight = round.starved || Exceeds(state_, 0, /*eighths=*/3);
   if (!round.tight && !limits_.longest_stay && state_.catalogs.records.empty() &&
-      state_.metadata_bytes <= core::CatalogAllowance(state_)) {
+      state_.metadata_bytes <= IdleAllowance(state_)) {
     return {};
   }
   std::erase_if(ages_, [this](const auto& one) { return !state_.buffers.contains(one.first); });
@@ -91,14 +107,20 @@ bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool 
   Ages& ages = ages_[buffer.generation];
   const LogIndex returned_at = buffer.catalog.returned_at;
   const Duration here = ages.returned.Of(returned_at, round.now);
+  const Duration unmoved = ages.moved.Of(buffer.moved_at, round.now);
   const Duration unused = ages.used.Of(
       std::max({buffer.moved_at, returned_at, record != nullptr ? record->wanted_at : 0}),
       round.now);
   const bool idle = unused > limits_.longest_stay.value_or(Timeouts(state_).catalog_lease);
-  if (record != nullptr && round.waiting.contains(record->use)) return idle || here > kCatalogTurn;
+  if (record != nullptr && round.waiting.contains(record->use)) {
+    if (record->use == core::CatalogUse::kRepair && HasJustBeenRepaired(state_, buffer))
+      return true;
+    // While fragments move, each would end the edition that was just cut.
+    return idle || (here > kCatalogTurn && unmoved > Timeouts(state_).catalog_lease);
+  }
   if (!idle || limits_.longest_stay) return idle;
   if (demand != Demand::kNone) return demand == Demand::kSoon && starved;
-  if (round.tight || round.idle_bytes + gain > core::CatalogAllowance(state_)) return true;
+  if (round.tight || round.idle_bytes + gain > IdleAllowance(state_)) return true;
   round.idle_bytes += gain;
   return false;
 }
@@ -119,7 +141,7 @@ std::uint64_t CatalogPolicy::GainFrom(const core::Buffer& buffer) const {
 
 void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   // Each of these commands takes every node a walk over the step.
-  if (round.leaving_bytes > core::CatalogAllowance(state_)) return;
+  if (round.leaving_bytes > IdleAllowance(state_)) return;
   round.leaving_bytes += buffer.whole_metadata;
 
   const core::Edition* edition = state_.catalogs.FindEdition(buffer.generation);

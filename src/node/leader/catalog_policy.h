@@ -37,7 +37,7 @@ class CatalogPolicy {
     Duration Of(LogIndex present, Instant now);
   };
   struct Ages {
-    Age used, returned, cut;
+    Age used, moved, returned, cut;
   };
 
   // What one review has found, and decided so far.

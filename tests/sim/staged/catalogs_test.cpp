@@ -179,6 +179,20 @@ TEST_P(CatalogsTest, StepsOnFlashOutlastARebootWithOneGoodCopyOfAPage) {
   EXPECT_TRUE(BecomesProtected());
 }
 
+TEST_P(CatalogsTest, PagesThatAreDeletedOrRotOnEveryDiskAreWrittenAgain) {
+  const Steps evicted = StartWithBacklog(5);
+  ASSERT_TRUE(AllGoAway());
+  const std::size_t files = PageFiles();
+  for (Machine& one : cluster().machines()) {
+    std::erase_if(one.disk.ledger.files(), [](const auto& file) { return IsPageFile(file); });
+  }
+  ASSERT_TRUE(world().RunUntil([&] { return PageFiles() == files; }, 3s));
+  for (Machine& one : cluster().machines()) RotPages(one.disk.ledger, *evicted.begin());
+  world().RunFor(20s);
+  Reboot(All());
+  ExpectKept(evicted);
+}
+
 TEST_P(CatalogsTest, ARebootThatUndoesAnEditionsEndFindsItsPages) {
   const Steps evicted = StartWithBacklog(5);
   ASSERT_TRUE(AllGoAway());

@@ -1,5 +1,6 @@
 // Catalogs leave the ledger and return as they were, and the ledger's sums follow them.
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <ranges>
@@ -168,6 +169,19 @@ TEST(Catalogs, CostANodeLessThanAThirdOnEightTimesAsManyNodes) {
   const std::uint64_t on_many = cost_of_a_step(128);
   EXPECT_GT(on_few, 3 * on_many);
   RecordProperty("bytes", fmt::format("{} {}", on_few, on_many));
+}
+
+TEST(Catalogs, LeaveNoMoreInTheLedgerThanItCounts) {
+  Rig rig({.nodes = 33, .memory_bytes = kGiB});
+  CatalogNodes nodes(rig, {.page_bytes = 256, .longest_stay = 1s});
+  ASSERT_EQ(PileUp(rig, nodes, 130, 65, 4096), 130);
+  const auto heap = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  const Bytes snapshot = rig.ledger().Snapshot();
+  const std::uint64_t before = heap();
+  core::Ledger replica;
+  Must(replica.Replace(snapshot));
+  EXPECT_GE(rig.state().replicated_bytes(),
+            heap() - before + core::kSnapshotCopies * snapshot.size());
 }
 
 TEST(Catalogs, ThatAreAllWantedAtOnceTakeTurnsWithinTheBudget) {
