@@ -91,6 +91,19 @@ std::string WhyHeld(const BufferStatus& buffer) {
   }
 }
 
+// Whether all who have yet to release it may skip, so that it holds no later step up.
+bool OnlyLags(const ClusterStatus& status, const BufferStatus& buffer) {
+  const auto stream =
+      std::ranges::lower_bound(status.streams, buffer.stream, {}, &StreamStatus::name);
+  const auto may_skip = [&](const LaggingGroup& group) {
+    const auto found =
+        std::ranges::find(stream->subscriptions, group.name, &SubscriptionStatus::group);
+    return found != stream->subscriptions.end() && found->terms.max_lag;
+  };
+  return stream != status.streams.end() && buffer.missing_count == 0 && !buffer.awaits_subscriber &&
+         std::ranges::all_of(buffer.lagging, may_skip);
+}
+
 // Later steps of a stream wait behind the oldest one in the same state, so only that is named.
 std::string Holdups(const ClusterStatus& status) {
   std::string text;
@@ -103,12 +116,14 @@ std::string Holdups(const ClusterStatus& status) {
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
                         NameProducers(stream.lost_producers, stream.lost_count));
   }
-  std::set<std::tuple<std::string_view, BufferState, bool>> named;
+  std::set<std::tuple<std::string_view, BufferState, bool, bool>> named;
   for (const BufferStatus& buffer : status.buffers) {
     if (IsOnlyKept(buffer)) continue;
     const BufferState state =
         buffer.state == BufferState::kReading ? BufferState::kReady : buffer.state;
-    if (!named.emplace(buffer.stream, state, buffer.stranded).second) continue;
+    if (!named.emplace(buffer.stream, state, buffer.stranded, OnlyLags(status, buffer)).second) {
+      continue;
+    }
     text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
   }
   if (!status.ledger_full.empty()) {

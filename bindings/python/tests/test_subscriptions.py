@@ -89,6 +89,16 @@ def test_wrong_terms_are_refused(client: sluice.Client, stream: str, terms: dict
         client.subscribe(stream, "g", **terms)
 
 
+def test_status_names_the_slow_consumer_behind_a_stopped_monitor(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    client.subscribe(stream, "monitor", max_lag=5)
+    put_steps(client.writer(stream), range(2))
+    client.reader(stream, "analysis").release(0)
+    lines = command(cluster, "status").splitlines()
+    assert any(f"Step 1 of '{stream}'" in line and "'analysis'" in line for line in lines)
+
+
 def test_an_export_carries_subscriptions_releases_and_skips(tmp_path: Path) -> None:
     with running_cluster(tmp_path / "a") as file, sluice.connect(file) as client:
         assert command(file, "subscribe", "s", "pair", "--ranks", 2) == "0\n"

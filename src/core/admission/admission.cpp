@@ -14,7 +14,6 @@
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
 #include "core/streams/skips.h"
-#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {
@@ -252,27 +251,20 @@ class Admission {
   bool raised_loan_ = false;
 };
 
-// A step that waits takes the room of those that only lag: in its own stream, and if readers need
-// it next, in others too. Each of those keeps one, for which its window has a place.
+// A step that waits takes the room of those that only lag: in its own stream, and then in others,
+// unless it may be waiting for a quota.
 bool SkipForWaitingStep(State& state) {
-  const auto skip_in = [&](const std::string& name, std::size_t spared) {
-    auto& [key, stream] = *state.streams.find(name);
-    if (!SkipForRoom(state, stream, spared)) return false;
-    ReckonStream(state, key, stream);
-    return true;
-  };
   std::vector<Buffer*> waiting = InLine(state);
   for (const Generation generation : state.short_of_metadata) {
     waiting.push_back(&state.buffers.at(generation));
   }
   std::erase_if(waiting, [](const Buffer* buffer) { return buffer->expired; });
-  const auto in_own = [&](const Buffer* buffer) { return skip_in(buffer->stream, 0); };
-  const auto in_other = [&](const auto& entry) {
-    return !entry.second.subscriptions.groups.empty() && skip_in(entry.first, 1);
+  const auto in_own = [&](const Buffer* buffer) { return SkipForRoom(state, buffer->stream); };
+  const auto uncapped = [&](const Buffer* buffer) {
+    return IsDue(state, *buffer) || !MemoryCapOf(state, buffer->stream);
   };
-  const auto due = [&](const Buffer* buffer) { return IsDue(state, *buffer); };
   return std::ranges::any_of(waiting, in_own) ||
-         (std::ranges::any_of(waiting, due) && std::ranges::any_of(state.streams, in_other));
+         (std::ranges::any_of(waiting, uncapped) && SkipInAnyStream(state));
 }
 
 }  // namespace

@@ -80,9 +80,10 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
         own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
     growth = {marks + (is_new ? whole : own), whole};
     room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
-  } while (!room && (FindMetadataRoom(context.state, context.stream, step, growth) ||
-                     (room.error().code == Code::kBackpressure &&
-                      SkipForRoom(context.state, context.stream))));
+  } while (!room &&
+           (FindMetadataRoom(context.state, context.stream, step, growth) ||
+            (room.error().code == Code::kBackpressure &&
+             (SkipForRoom(context.state, context.name) || SkipInAnyStream(context.state)))));
   if (!room) return room;
   NoteFirstStep(context.stream, declare.first_step);
   CreateBuffer(context.state, context.name, step, named.digest, declaration);

@@ -7,6 +7,7 @@
 #include "core/budget/loan.h"
 #include "core/steps/buffers.h"
 #include "core/streams/history.h"
+#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {
@@ -109,7 +110,8 @@ void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed) {
   }
 }
 
-bool SkipForRoom(State& state, Stream& stream, std::size_t spared) {
+bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
+  Stream& stream = state.streams.at(name);
   std::set<Step> oldest;
   for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
     std::size_t found = 0;
@@ -124,7 +126,14 @@ bool SkipForRoom(State& state, Stream& stream, std::size_t spared) {
   Buffer& buffer = *state.FindLive(stream, *oldest.begin());
   SkipForAll(state, stream, buffer);
   FreeIfReleased(state, buffer);
+  ReckonStream(state, name, stream);
   return true;
+}
+
+bool SkipInAnyStream(State& state) {
+  return std::ranges::any_of(state.streams, [&](const auto& entry) {
+    return !entry.second.subscriptions.groups.empty() && SkipForRoom(state, entry.first, 1);
+  });
 }
 
 void SkipForAll(State& state, Stream& stream, Buffer& buffer) {

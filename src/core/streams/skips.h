@@ -22,7 +22,9 @@ namespace sluice::core {
 void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed = nullptr);
 // Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
 // of those.
-bool SkipForRoom(State& state, Stream& stream, std::size_t spared = 0);
+bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
+// The same for the sake of another stream. Each keeps one, for which its window has a place.
+bool SkipInAnyStream(State& state);
 // For a step that is not firmly held, and that no group has open.
 void SkipForAll(State& state, Stream& stream, Buffer& buffer);
 

@@ -12,6 +12,7 @@
 #include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/streams/order.h"
+#include "core/streams/skips.h"
 #include "protocol/declaration.h"
 
 namespace sluice::node {
@@ -242,6 +243,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       const core::Buffer& buffer = state_.buffers.at(generation);
       const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
       if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory()) continue;
+      if (core::OnlyLags(buffer) && !core::HasOwnRoom(buffer)) continue;  // It is skipped instead.
       if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
       if (!buffer.flash.sent()) {
         if (bytes > pressure.flash_free) {

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "core/admission/promise.h"
 #include "core/admission/waits.h"
 #include "core/budget/metadata.h"
@@ -333,6 +335,16 @@ TEST(MaxLagInFullMemory, NeverStallsTheModel) {
     EXPECT_TRUE(bytes > 20 * kMiB || newcomer.Puts(0, 1)) << bytes / kMiB << " MiB";
     EXPECT_NE(rig.Find("ocean", 0), nullptr);
   }
+}
+
+TEST(MaxLagInFullMemory, GivesWayToAnotherStreamsBacklog) {
+  Rig rig({.nodes = 10});
+  Followed ocean{rig};
+  ocean.declaration.arrays = StepOf(kMiB).arrays;
+  ocean.Subscribe("monitor", {.max_lag = 1'000});
+  ASSERT_TRUE(ocean.Puts(0, 200));
+  EXPECT_TRUE((Followed{rig, "ice", StepOf(kMiB)}.Puts(0, 100)));
+  EXPECT_EQ(ocean.Live().back(), 199);
 }
 
 TEST(MaxLagInFullMemory, AnOpenStepTakesNothingFromTheWindow) {
