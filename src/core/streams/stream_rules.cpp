@@ -8,6 +8,7 @@
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
+#include "core/streams/skips.h"
 #include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
@@ -24,6 +25,8 @@ Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
   Buffer* buffer = context.state.FindLive(stream, abort.step);
   if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
+    // The leader aborts such a step unasked, so those that would have read it must be told.
+    if (!buffer->complete() && !IsFirmlyHeld(*buffer)) SkipForAll(context.state, stream, *buffer);
     NoteEnding(stream, stream.aborted, abort.step);
     Discard(context.state, *buffer);
   }

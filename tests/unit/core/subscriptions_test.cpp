@@ -322,6 +322,16 @@ TEST_F(MaxLag, DoesNotKeepAStepThatTheOthersGaveUp) {
   EXPECT_THAT(StepsOf(core::SkippedSince(ocean_.stream(), "monitor")), ElementsAre(0));
 }
 
+TEST_F(MaxLag, IsToldOfAStepThatTheModelPassedOver) {
+  ocean_.declaration.fill_timeout = 1s;
+  ocean_.Subscribe("monitor", {.max_lag = 3});
+  ocean_.Must(DeclareOf(0, ocean_.declaration));
+  ASSERT_TRUE(ocean_.Puts(1, 2));
+  rig_.Advance(10s);
+  EXPECT_THAT(ocean_.Live(), ElementsAre(1));
+  EXPECT_THAT(ocean_.Open({"monitor"}, 1), ElementsAre(0));
+}
+
 TEST(MaxLagInFullMemory, NeverStallsTheModel) {
   for (std::uint64_t bytes = kMiB; bytes <= 40 * kMiB; bytes += kMiB) {
     Rig rig({.nodes = 10});
