@@ -9,10 +9,9 @@ namespace {
 
 // A chunk then has four rows or more, and a step of 64 MiB has work for eight threads.
 constexpr std::uint64_t kTileBytes = 8 * kMiB;
-// A get costs as much as compressing a few hundred KiB, so small tiles share one. A thread keeps a
-// round's worth of them in memory, and syncs their files one after another.
-constexpr std::uint64_t kBundleBytes = kMiB;
-constexpr std::size_t kTilesInBundle = 64;
+// Small tiles share a get. A thread keeps a round's worth of them in memory.
+constexpr std::uint64_t kBundleBytes = 512 * kKiB;
+constexpr std::size_t kTilesInBundle = 24;
 
 }  // namespace
 
