@@ -30,6 +30,9 @@ constexpr std::size_t kShuffledDomains = 32;
 constexpr std::size_t kSpareNodes = 3;
 // Below this, differences between nodes are chance, and heeding them would only skew the load.
 constexpr Duration kReadyWithin = 15ms;
+// A small put gets up to this many data fragments, which are finer than the policy's least.
+constexpr std::uint32_t kSmallPutData = 3;
+constexpr std::uint32_t kLeastFinerBytes = 16 * kKiB;
 
 using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
 
@@ -105,6 +108,9 @@ void Placer::OnNewMap() {
   });
   shuffled_ring_ = RingOf(domains);
   domains_ = by_domain.size();
+  spans_hosts_ = std::ranges::any_of(ring_, [&](NodeId node) {
+    return map.nodes[node].data.host != map.nodes[ring_.front()].data.host;
+  });
   doubles_up_ = DoublesUp(map.policy, domains_, members.size());
   max_data_ = DataFragmentsFor(map.policy, Columns(domains_));
   full_until_.resize(map.nodes.size(), Instant::min());
@@ -134,13 +140,24 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
       columns([this](NodeId node) { return Reachable(node) && !Full(node) && !Shunned(node); });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
-  const Striping striping = Striping::For(bytes, width - policy.parity, policy);
+  const Striping striping = Cut(bytes, width - policy.parity);
   if (!striping.Valid()) return Fail(Code::kTooLarge, "a put of {} bytes is too large", bytes);
   if (striping.width() > usable) {
     return Fail(Code::kBackpressure, "no room on {}",
                 DescribeAll(links_, Those(ring_, [this](NodeId node) { return Full(node); })));
   }
   return striping;
+}
+
+// Between hosts a mirror's bytes cost more than two further messages do. On one host they cost
+// less.
+Striping Placer::Cut(std::uint64_t bytes, std::uint32_t max_data) const {
+  StripePolicy policy = links_.map().policy;
+  const Striping usual = Striping::For(bytes, max_data, policy);
+  if (!spans_hosts_ || usual.data >= kSmallPutData) return usual;
+  policy.min_fragment_bytes = std::max(policy.min_fragment_bytes / 8 * 3,
+                                       std::min(policy.min_fragment_bytes, kLeastFinerBytes));
+  return Striping::For(bytes, std::min(max_data, kSmallPutData), policy);
 }
 
 std::size_t Placer::Columns(std::size_t domains) const {

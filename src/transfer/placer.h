@@ -55,6 +55,7 @@ class Placer {
   [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
   // How wide a stripe so many domains can hold.
   [[nodiscard]] std::size_t Columns(std::size_t domains) const;
+  [[nodiscard]] Striping Cut(std::uint64_t bytes, std::uint32_t max_data) const;
   // Whether its fragments cost the network more by their bytes than by their number. Only then is
   // it worth more connections to spread them out.
   [[nodiscard]] bool Heavy(const Striping& striping) const;
@@ -68,6 +69,7 @@ class Placer {
   std::vector<NodeId> ring_;
   std::vector<NodeId> shuffled_ring_;
   std::size_t domains_ = 0;
+  bool spans_hosts_ = false;
   bool doubles_up_ = false;  // See base/coverage.h.
   std::uint32_t max_data_ = 0;
   std::vector<Instant> full_until_;  // By NodeId.

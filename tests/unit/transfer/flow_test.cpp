@@ -217,6 +217,13 @@ TEST(Flow, RanksKeepTheirTurnsOnALinkWhereOneRequestOutlastsAClaim) {
   }
 }
 
+TEST(Flow, SmallPutsTakeLittleLongerThanTheSameBytesInLargeOnes) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(80 * kKiB);
+  for (int rank = 0; rank < 256; ++rank) host.Put(bytes);
+  EXPECT_LT(host.AwaitAll(), TimeFor(256 * bytes.size()) * 1.3);
+}
+
 TEST(Flow, ReadersAndWritersDoNotStarveEachOther) {
   Host host;
   const Bytes bytes = host.rig.RandomBytes(8 * kMiB);
