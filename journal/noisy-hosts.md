@@ -2,7 +2,8 @@
 
 **Problem.** At an MTU of 1,500 two sets of machines held the model for 7 to 15 s, where the bare put took 1.7 to 3.3. An earlier set had given 1.4 times the bare put.
 
-**Choice.** None yet. The cause is known, and two remedies were built. Neither showed a gain that I could tell from the machines' drift, so **the miss stands.**
+**Choice.** A delay shrinks the budget only as far as the least of the latest delays bears it out. That was settled [with injected pauses](#injected-pauses), since
+the machines drifted too much to judge any remedy. It has not been run on such machines.
 
 ## The cause
 
@@ -42,4 +43,25 @@ A fair trial needs the pauses to be injected, with a fixed share and length. The
 It is not only the MTU. On 64 nodes at the usual MTU, with one rank host losing 35%, the ocean's stall was 8.1 s against a bare 2.8, and Tidewater's
 was [longer than the release's](../docs/performance.md#and-on-busy-machines). With that host replaced the ocean took 1.9 s against 1.6. I have no trace of the budget from those runs.
 
-A model's own hosts are not usually shared in this way. But any source of delay that does not depend on load would do the same.
+## Injected pauses
+
+In the simulator, one host's 64 ranks put 4 MiB each on a link of 400 MiB/s, with a round trip of 3 ms. Windows of 32 or 64 KiB stand for cold connections. Each figure is one run's time over what the
+link allows while the host runs. The variants are in [injected-pauses.patch](alternatives/flow/injected-pauses.patch).
+
+My first two injections showed nothing wrong. Stopping the ranks for a third or half of the time, 4 to 30 ms at once, cost at most 1.04, since the kernel's stamps leave that out. Stopping the host's link cost 1.01 to 1.11 for
+a third, and up to 1.27 for half: between two pauses the budget grows back. What starves a host is a delay that each packet draws by itself, as when its cores are stopped one at a time.
+Up to 5 ms a packet cost 1.17. The table has up to 15 ms. Its last column is the price, on a quiet host: the worst of four puts of 512 KiB beside a bulk step.
+
+| The budget goes by | 32 KiB | 64 KiB | Small put, ms |
+|---|--:|--:|--:|
+| Each request's delay, as it did | 5.86 | 4.84 | 46 |
+| That, where a body may take five present round trips | 6.00 | | 57 |
+| The least of the latest 16 delays | 1.60 | 1.45 | 64 |
+| The same, but growing only on a short delay | 1.99 | 1.61 | 70 |
+| The delay, less twice its usual fall from one request to the next | 1.72 | 1.50 | 109 |
+| The least, only while the host moves under 3/4 of its best rate | 2.82 | 2.77 | 42 |
+| The delay, up to twice the least | 2.11 | 1.75 | 71 |
+| **The same, but growing only on a short delay** | 4.34 | 1.81 | Under 56 |
+
+Whatever ignores noise also ignores part of a real queue. The choice is the cheapest in code of those that kept every bound on queueing in `Flow.*`. It leaves the worst case at four times the link's limit.
+A model's own hosts are not usually shared in this way, so I did not buy that case with everybody's latency.
