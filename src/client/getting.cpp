@@ -104,6 +104,7 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
   auto planning = sideline_.Run([&] { return Result<ListedGet>(tl::in_place, known, pieces); });
   const Result<ListedGet> planned = co_await planning;
   if (!planned) co_return Fail(planned.error());
+  known_cuts_.Recount(*known);
   const ListedGet& get = *planned;
   if (get.boxes().size() > gateway_.max_request_items()) {
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());

@@ -111,6 +111,7 @@ Status Cut::AddExcerpt(const directory::Excerpt& excerpt, Pool<Put>& puts) {
 void Cut::FindFamilies() {
   if (puts_.empty()) return;
   family_of_.resize(schema_->declaration().arrays.size());
+  bytes_ += family_of_.size() * sizeof(family_of_.front());
   std::vector<std::vector<std::uint32_t>> sets_of(family_of_.size());
   for (std::uint32_t set = 0; set < sets_.values.size(); ++set) {
     for (const std::int64_t array : sets_.values[set].values()) sets_of[array].push_back(set);

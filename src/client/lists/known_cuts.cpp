@@ -30,29 +30,39 @@ void KnownCut::Keep(const Digest& key, const std::shared_ptr<const Routes>& plan
 }
 
 std::shared_ptr<KnownCut> KnownCuts::Find(const Digest& name) {
-  const auto found = std::ranges::find(kept_, name, &Named::first);
-  if (found == kept_.end()) return nullptr;
-  kept_.splice(kept_.begin(), kept_, found);
-  Trim();
-  return found->second;
+  const auto found = places_.find(name);
+  if (found == places_.end()) return nullptr;
+  NoteUse(found->second);
+  return kept_.front().known;
 }
 
 void KnownCuts::Keep(const Digest& name, std::shared_ptr<KnownCut> known) {
-  kept_.remove_if([&](const Named& kept) { return kept.first == name; });
-  kept_.emplace_front(name, std::move(known));
-  Trim();
+  if (const auto old = places_.find(name); old != places_.end()) Forget(old->second);
+  known->name = name;
+  kept_.push_front({std::move(known)});
+  places_[name] = kept_.begin();
+  NoteUse(kept_.begin());
+  if (kept_.front().known->extent != KnownCut::Extent::kWhole) return;
+  std::size_t whole = 0;
+  const auto surplus = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.known->extent == KnownCut::Extent::kWhole && ++whole > kMostCuts;
+  });
+  if (surplus != kept_.end()) Forget(surplus);
 }
 
-void KnownCuts::Trim() {
-  std::uint64_t bytes = 0;
-  std::size_t cuts = 0;
-  std::size_t excerpts = 0;
-  kept_.remove_if([&](const Named& kept) {
-    bytes += kept.second->cut.bytes() + kept.second->plan_bytes;
-    const bool is_whole = kept.second->extent == KnownCut::Extent::kWhole;
-    const bool is_surplus = is_whole ? ++cuts > kMostCuts : ++excerpts > kMostExcerpts;
-    return is_surplus || (cuts + excerpts > 1 && bytes > kMostBytes);
-  });
+void KnownCuts::NoteUse(Place place) {
+  constexpr std::uint64_t kLeastBytes = 4 * kKiB;
+  kept_.splice(kept_.begin(), kept_, place);
+  const KnownCut& known = *place->known;
+  bytes_ -= std::exchange(place->bytes, kLeastBytes + known.cut.bytes() + known.plan_bytes);
+  bytes_ += place->bytes;
+  while (bytes_ > kMostBytes && kept_.size() > 1) Forget(std::prev(kept_.end()));
+}
+
+void KnownCuts::Forget(Place place) {
+  bytes_ -= place->bytes;
+  places_.erase(place->known->name);
+  kept_.erase(place);
 }
 
 }  // namespace sluice::client

@@ -29,6 +29,7 @@ struct KnownCut {
 
   Cut cut;
   Extent extent;
+  Digest name;                       // By which it is kept, if it is.
   directory::Numberings numberings;  // In the excerpt of no cells, which a reader asks for first.
   std::vector<bool> with_boxes;      // By array, for those that have a family.
   // Some tables are lost. What the rest do not cover may then have been put all the same.
@@ -40,20 +41,29 @@ struct KnownCut {
 
 class KnownCuts {
  public:
-  // Past any limit, the cuts that were used longest ago are forgotten, but never the last.
-  static constexpr std::size_t kMostCuts = 16;
-  static constexpr std::size_t kMostExcerpts = 256;
+  // Past either limit, the cuts that were used longest ago are forgotten, but never the last.
+  static constexpr std::size_t kMostCuts = 16;  // That are whole.
   static constexpr std::uint64_t kMostBytes = 256 * kMiB;
 
   // Null if it is not known.
   [[nodiscard]] std::shared_ptr<KnownCut> Find(const Digest& name);
   void Keep(const Digest& name, std::shared_ptr<KnownCut> known);
+  // After plans have been added to it.
+  void Recount(const KnownCut& known) { std::ignore = Find(known.name); }
 
  private:
-  void Trim();
+  struct Kept {
+    std::shared_ptr<KnownCut> known;
+    std::uint64_t bytes = 0;  // As of its last use, since plans are added on other threads.
+  };
+  using Place = std::list<Kept>::iterator;
 
-  using Named = std::pair<Digest, std::shared_ptr<KnownCut>>;
-  std::list<Named> kept_;  // The last used first.
+  void NoteUse(Place place);
+  void Forget(Place place);
+
+  std::list<Kept> kept_;  // The last used first.
+  boost::unordered_flat_map<Digest, Place> places_;
+  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace sluice::client
