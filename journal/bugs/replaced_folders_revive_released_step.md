@@ -20,3 +20,7 @@ The note is queued ahead of the node's next write of the ledger. A node that can
 **Tests.** `test_replaced_folders_revive_released_step`, `test_one_replaced_device_needs_nobody`, `FoldersThatWereReplacedAtOnceDoNotGoOnAlone` and the test after it, and the seeds of `AnyFoldersTest` past 200, which replace folders under a whole ledger.
 
 Without the notes, 8 of 140 such seeds failed. With them, none of 2,135 did.
+
+**It came back once, on a loaded machine.** The note was ahead of the node's next write, but a release could reach disk in the same write as the news of the new disks. It was then acknowledged before
+any note was written, and a power cut in that moment left none. That cause is inferred from the code, since the failed run's logs do not show it. A staged test, `AReleaseAwaitsTheNoteThatAFolderWasReplaced`, shows the window. Such entries are
+now acknowledged only after one more write.

@@ -36,6 +36,14 @@ struct WithheldSteps {
   std::map<std::uint64_t, std::vector<Bytes>> arriving;  // Its next entries, by disk.
 };
 
+// A node notes beside the cluster file that its disk has replaced another, once that is on disk,
+// and before it writes a later entry. Entries after `since` outlast the old disk's return only
+// then.
+struct UnnotedDisks {
+  LogIndex since = 0;
+  LogIndex until = 0;  // The note is written by the time that this is on disk.
+};
+
 struct Overview {
   LogIndex index = 0;
   // Of every decision so far, so that replicas can be compared at each entry for next to nothing.
@@ -63,7 +71,8 @@ struct Overview {
   LogIndex disk_due = 0;       // The last entry that must reach disk. See disk_copies.h.
   LogIndex on_disk = 0;        // The last that is known to have.
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
-  std::vector<Reign> reigns;   // The last few, oldest first.
+  UnnotedDisks unnoted_disks;
+  std::vector<Reign> reigns;    // The last few, oldest first.
   LogIndex disputed_since = 0;  // 0 unless replicas differ. See membership/disputes.h.
   // See membership/missing_disks.h for these two.
   GivenUpFoundings given_up;

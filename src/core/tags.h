@@ -70,6 +70,7 @@ struct Tags<core::State> {
     field(242, state.page_bytes);
     field(280, state.disputed_since);
     field(350, state.withheld);
+    field(360, state.unnoted_disks);
   }
 };
 

@@ -294,6 +294,7 @@ class StagingNode final : public Node {
 
   // If more folders than the parity covers were replaced at once, nothing in them says so.
   void NoteDisk() {
+    NoteFounding();
     if (!noted_on_disk_ || noted_ == 0 || !io_.on_disk_counts) return;
     const core::Node* const node = state().FindNode(self_.receipt());
     if (node == nullptr) return;
@@ -429,7 +430,6 @@ class StagingNode final : public Node {
     FollowFeed();
     proposer_.Tick();
     // Ahead of the first copy of the ledger, for which a stream's first writer waits.
-    NoteFounding();
     NoteDisk();
     disk_copy_.Tick(Votes());
     gateway_.Tick();

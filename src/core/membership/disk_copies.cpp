@@ -95,6 +95,11 @@ Status Apply(State& state, const OnDisk& report) {
     };
     if (std::ranges::any_of(state.nodes, is_news))
       state.rearranged_at = state.disk_due = state.index;
+    if (std::ranges::any_of(state.nodes,
+                            [&](const Node& node) { return !node.dead && is_news(node); })) {
+      UnnotedDisks& unnoted = state.unnoted_disks;
+      unnoted = {unnoted.until <= state.on_disk ? state.on_disk : unnoted.since, state.index};
+    }
     state.on_disk = next;
     state.changes->on_disk = true;
     state.changes->room = true;
@@ -154,6 +159,11 @@ LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awai
     return std::max(state.era_began_at, known != nullptr ? known->confirmed_at : 0);
   }
   return std::max(state.era_began_at, known != nullptr ? known->disk_due : state.disk_due);
+}
+
+bool MayAcknowledge(const Overview& state, LogIndex entry) {
+  const UnnotedDisks& unnoted = state.unnoted_disks;
+  return entry <= (unnoted.until <= state.on_disk ? state.on_disk : unnoted.since);
 }
 
 std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }

@@ -52,6 +52,8 @@ enum class Awaits : std::uint8_t {
 // shows what its predecessor has released.
 [[nodiscard]] Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes);
 [[nodiscard]] LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits);
+// It is on disk, and no disk that has been replaced could undo it.
+[[nodiscard]] bool MayAcknowledge(const Overview& state, LogIndex entry);
 
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 [[nodiscard]] std::size_t DisksThatMayBeLost(const Overview& state);

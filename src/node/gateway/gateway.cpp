@@ -127,7 +127,7 @@ Gateway::Answer Gateway::TellReader(const std::string& stream, wire::Reply::What
 Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of,
                                     Instant deadline) {
   const Instant give_up_at = std::max(deadline, self_.loop.Now() + kLeastDiskPatience);
-  while (state_.on_disk < entry) {
+  while (!core::MayAcknowledge(state_, entry)) {
     if (self_.loop.Now() >= give_up_at) {
       co_return Error{Code::kUnavailable,
                       "the call waits for the nodes to write the ledger to their own folders; if "
@@ -188,7 +188,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     }
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
     const LogIndex in_use = agreed ? lookups_.EntryAwaited(begin.stream, core::Awaits::kUse) : 0;
-    if (state_.on_disk < in_use) {
+    if (!core::MayAcknowledge(state_, in_use)) {
       auto lasting = OnceOnDisk(in_use, wire::Outcome(), state_.index, deadline);
       wire::Reply::What answer = co_await lasting;
       if (std::holds_alternative<Error>(answer)) co_return answer;

@@ -238,4 +238,4 @@ def test_a_drain_waits_for_a_kept_step_on_unmounted_devices(lab: Lab) -> None:
     expect(cluster.sluice(*observe, 2).code == TRY_AGAIN, "the step is not awaited")
     hosts.mount(*hosts.all)
     cluster.sluice("drain", 3, "--wait", 90).must()
-    expect(cluster.sluice(*observe, 60).out == bytes([1]) * 10 * MIB, "the step is lost")
+    expect(cluster.sluice(*observe, 60).out == filled(10 * MIB)["a"].tobytes(), "the step is lost")

@@ -60,7 +60,7 @@ def test_a_kept_step_is_awaited_longer_than_an_empty_device(lab: Lab) -> None:
     expect(not cluster.reaches(lambda _: not hosts.untouched(*hosts.all), 30), "it went on")
     hosts.mount(*hosts.all)
     got = cluster.sluice("get", "s", 4, "--array", "a", "--observe", "-o", "-", "--wait", 60)
-    expect(got.out == bytes([1]) * 10 * MIB, "the step is lost")
+    expect(got.out == filled(10 * MIB)["a"].tobytes(), "the step is lost")
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)

@@ -201,6 +201,25 @@ TEST_P(MissingDisksTest, FoldersThatWereReplacedAtOnceDoNotGoOnAlone) {
   ExpectKept(evicted, {*evicted.begin()});
 }
 
+// The release and the new disks reach node 0's in one write, and the others then write no more.
+TEST_P(MissingDisksTest, AReleaseAwaitsTheNoteThatAFolderWasReplaced) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  cluster().notes_disks = true;
+  HangDisks({0});
+  for (const NodeId node : {1, 2}) cluster().Kill(machine(node));
+  SwapFolders({1, 2});
+  PowerUp();
+  world().RunFor(15s);
+  const User::StepPtr step = Must(Open(*evicted.begin()));
+  EXPECT_FALSE(user().TryRelease(step));
+  HangDisks({1, 2});
+  ResumeDisks({0});
+  EXPECT_FALSE(user().TryRelease(step));
+  ResumeDisks({1, 2});
+  user().Release(step);
+  EXPECT_GT(machine(1).noted_on_disk.index + machine(2).noted_on_disk.index, 0);
+}
+
 // So are they if the second is replaced before it has heard that the first was.
 TEST_P(MissingDisksTest, NorDoThoseThatWereReplacedAtASalvageAndJustAfterIt) {
   const Steps evicted = StartWithBacklogOnDisk(3);

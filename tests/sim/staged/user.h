@@ -95,9 +95,10 @@ class User {
                           Timeout timeout = kPatience) {
     return Start(timeout, &client::Session::Open, reader, step);
   }
-  void Release(const StepPtr& step) {
-    test::Must(Wait(Start<void, StepPtr>(kPatience, &client::Session::Release, step)));
+  Status TryRelease(const StepPtr& step) {
+    return Wait(Start<void, StepPtr>(kPatience, &client::Session::Release, step));
   }
+  void Release(const StepPtr& step) { test::Must(TryRelease(step)); }
   Status Release(const ReaderPtr& reader, Step step) {
     return Wait(Start<void, ReaderPtr, Step>(kPatience, &client::Session::Release, reader, step));
   }
