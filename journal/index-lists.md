@@ -8,6 +8,8 @@ random overflowed a 1 GiB node's ledger.
 by a table of its lists. The ledger holds the table's digest. The put that first completes a decomposition checks it, a
 reader plans each selection once, and a get asks each node for many fragments in one request.
 
+In a step of many ranks, clients no longer read all the tables as this page says: see [the directory](directory-of-lists.md).
+
 Unless it says otherwise, a figure is from a quiet 32-core AMD EPYC virtual machine, on loopback, with every value checked.
 "Of blocks" is the rate over that of the same bytes from the same ranks, put as one box each.
 

@@ -20,8 +20,14 @@
 namespace sluice::client {
 
 class Attendance {
+  struct Writer {
+    std::string stream;
+    Step last = 0;
+    std::optional<Step> lowest{};  // Since the last ping.
+    bool removed = false;
+  };
   struct Running {
-    Token writer{};
+    std::shared_ptr<Writer> writer;  // Null if it has no lease.
     Step step = 0;
     Instant since;
     bool refused = false;
@@ -46,22 +52,17 @@ class Attendance {
 
   explicit Attendance(io::Loop& loop) : loop_(loop) {}
 
-  void Add(Token writer, const std::string& stream) { writers_[writer].stream = stream; }
-  void Remove(Token writer) { writers_.erase(writer); }
+  void Add(Token writer, const std::string& stream);
+  void Remove(Token writer);
   // Each writer with the first step that it is not late for.
   [[nodiscard]] std::vector<std::pair<Token, Step>> Take();
 
  private:
-  struct Writer {
-    std::string stream;
-    Step last = 0;
-    std::optional<Step> lowest;  // Since the last ping.
-  };
-
+  [[nodiscard]] std::shared_ptr<Writer> Find(Token writer) const;
   void Note(const Running& call);
 
   io::Loop& loop_;
-  std::map<Token, Writer> writers_;
+  std::map<Token, std::shared_ptr<Writer>> writers_;
   std::list<Running> running_;
   std::set<std::string> held_up_;  // Streams, since the last ping.
 };

@@ -1,6 +1,7 @@
 #include "client/session.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/periods.h"
 #include "base/text.h"
@@ -301,12 +302,23 @@ void Session::AskAbout(NodeId gateway) {
 
 void Session::OnTick(Duration late) {
   const Instant now = loop_.Now();
-  suspensions_.Tick(now);
-  for (Timed* operation : running_) operation->stalled += std::min(late, now - operation->began);
-  const auto overdue = [now](const Timed* operation) {
+  // Each call must take note of a suspension before its transfer moves again.
+  if (suspensions_.Tick(now)) first_deadline_ = Instant::min();
+  stalled_ += late;
+  for (Timed* operation : std::views::reverse(running_)) {
+    if (now - operation->began >= late) break;
+    operation->stalled_before += late - (now - operation->began);
+  }
+  if (now - kGrace <= first_deadline_) return;
+  first_deadline_ = Instant::max();
+  for (const Timed* operation : running_) {
+    first_deadline_ = std::min(first_deadline_, operation->tries.deadline());
+  }
+  const auto overdue = [this, now](const Timed* operation) {
     // A suspension counts in both.
     const Tries& tries = operation->tries;
-    const Duration stalled = std::max(operation->stalled - tries.Suspended(), Duration());
+    const Duration stalled =
+        std::max(stalled_ - operation->stalled_before - tries.Suspended(), Duration());
     return now - kGrace - stalled > tries.deadline();
   };
   // Ending one operation may end others, so each search starts afresh.

@@ -17,6 +17,7 @@
 #include "client/sideline.h"
 #include "client/states.h"
 #include "client/tries.h"
+#include "client/turned_away.h"
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
 
@@ -308,7 +309,11 @@ class Session {
   std::optional<core::Attempt> attempt_;
   SessionId id_;
   std::list<Timed*> running_;
+  Instant first_deadline_ = Instant::max();  // None of theirs is earlier: they are only put off.
+  // How long this process did not run. The gateway's answers are awaited that much longer.
+  Duration stalled_{};
   Attendance attendance_{loop_};
+  TurnedAway turned_away_{loop_};
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
@@ -353,16 +358,18 @@ class Session::Timed : public Operation {
   Timed(Session& session, Timeout timeout)
       : tries(session.loop_, session.suspensions_, timeout),
         began(session.loop_.Now()),
+        stalled_before(session.stalled_),
         session_(session),
-        place_(session.running_.insert(session.running_.end(), this)) {}
+        place_(session.running_.insert(session.running_.end(), this)) {
+    session.first_deadline_ = std::min(session.first_deadline_, tries.deadline());
+  }
   ~Timed() override { Delist(); }
 
   virtual void CutShort(Error why) = 0;
 
   Tries tries;
   Instant began;
-  // How long this process did not run. The gateway's answer is awaited that much longer.
-  Duration stalled{};
+  Duration stalled_before;  // As much of the session's `stalled_` as came before it began.
 
  protected:
   void Delist() {

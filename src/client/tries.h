@@ -21,9 +21,11 @@ class Suspensions {
     constexpr Duration kShortest = 2s;
     return total_ + (now - ticked_at_ >= kShortest ? now - ticked_at_ : Duration());
   }
-  void Tick(Instant now) {
-    total_ = Total(now);
+  // Whether one has just ended.
+  bool Tick(Instant now) {
+    const Duration before = std::exchange(total_, Total(now));
     ticked_at_ = now;
+    return total_ != before;
   }
 
  private:

@@ -116,11 +116,17 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
 
   Status stored;
   std::optional<Instant> redo_until;
+  TurnedAway::Place place(turned_away_, writer->stream, call.step);
   for (bool again = true; again;) {
     stored = co_await Store(tries, *writer, call);
     if (stored) break;
-    if (stored.error().code == Code::kBackpressure) attending.NoteRefused();
+    const bool is_refused = stored.error().code == Code::kBackpressure;
+    if (is_refused) attending.NoteRefused();
+    // Its place is taken first, so that it misses no news during the pause.
+    std::optional<io::Signal<bool>> news;
+    if (is_refused && call.waits_since && call.schema) news = place.Wait(tries.deadline());
     again = co_await tries.Redo(stored.error(), redo_until);
+    if (again && news) co_await *news;
   }
   if (!stored && stored.error().code == Code::kFenced) {
     auto told = TellAlive(tries, *writer);
@@ -249,6 +255,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
     }
     writer.schema = call.schema;
     call.waits_since.reset();
+    if (!grant->repeat_only) turned_away_.Wake(writer.stream, call.step);
     co_return grant;
   }
 }

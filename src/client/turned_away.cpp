@@ -1,0 +1,48 @@
+#include "client/turned_away.h"
+
+namespace sluice::client {
+namespace {
+
+// A put may have an answer of its own to get, as when its rank has been taken over.
+constexpr Duration kAllAskAfter = 20s;
+
+}  // namespace
+
+TurnedAway::Place::~Place() {
+  if (all_.lines_.empty()) return;
+  io::Survive([this] {
+    const auto line = all_.lines_.find({stream_, step_});
+    if (line != all_.lines_.end() && line->second.asker == this) all_.Wake(stream_, step_);
+  });
+}
+
+io::Signal<bool> TurnedAway::Place::Wait(Instant deadline) {
+  io::Loop& loop = all_.loop_;
+  const auto [entry, is_first] = all_.lines_.try_emplace({stream_, step_});
+  Line& line = entry->second;
+  if (is_first) {
+    line.asker = this;
+    loop.After(kAllAskAfter,
+               line.timer->Guard(std::bind_front(&TurnedAway::Wake, &all_, stream_, step_)));
+  }
+  io::Signal<bool> woken;
+  const Duration left = deadline - loop.Now();
+  if (line.asker == this || left <= 0s) {
+    woken.Setter()(true);
+    return woken;
+  }
+  line.sleepers.emplace_back(woken.Setter());
+  if (left < kAllAskAfter) loop.After(left, [wake = woken.Setter()] { wake(true); });
+  return woken;
+}
+
+void TurnedAway::Wake(const std::string& stream, Step step) {
+  if (lines_.empty()) return;
+  auto line = lines_.extract({stream, step});
+  if (line.empty() || line.mapped().sleepers.empty()) return;
+  loop_.Post([sleepers = std::move(line.mapped().sleepers)] {
+    for (const auto& wake : sleepers) wake(true);
+  });
+}
+
+}  // namespace sluice::client
