@@ -12,7 +12,7 @@ class LongCallsTest : public Backlog {
   void StartWithStepsOf(Duration duration) {
     Plan plan = PlanFor(4, 0);
     plan.policy.min_fragment_bytes = plan.policy.max_fragment_bytes = 2 * kBlockBytes;
-    plan.arena_bytes = 16 * kMiB;
+    plan.arena_bytes = 32 * kMiB;
     plan.ledger_bytes = 64 * kMiB;
     users_.emplace(GetParam(), std::move(plan));
     user_.emplace(world(), cluster(), "user");
@@ -103,9 +103,14 @@ TEST_P(LongCallsTest, BackpressureEndsAPutWhileItsHostsOthersMove) {
   SetSpeed("user", kSlowBytesPerS);
   const Call<void> held = StartPut(user(), writer_, 1);
   const Call<void> moving = StartPut(user(), other, 0);
-  EXPECT_TRUE(FailsWith(Finish(held), Code::kBackpressure));
+  // Behind seconds of queue, its gateway may seem silent just then.
+  const Status ended = Finish(held);
+  EXPECT_TRUE(FailsWith(ended, Code::kBackpressure) || FailsWith(ended, Code::kUnavailable));
+  EXPECT_GT(took_, 59s);
   EXPECT_LT(took_, 62s);
   EXPECT_TRUE(Ok(Finish(moving)));
+  EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1)), Code::kBackpressure));
+  EXPECT_LT(took_, 62s);
 }
 
 }  // namespace
