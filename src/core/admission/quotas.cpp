@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
 #include "core/admission/window.h"
 #include "core/budget/loan.h"
 #include "protocol/declaration.h"

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/admission/line.h"
 #include "core/admission/promise.h"
+#include "core/admission/quotas.h"
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
 #include "core/budget/metadata.h"
