@@ -95,6 +95,23 @@ bool LooksLikeNoise(const std::byte* from, std::size_t count, NumberKind kind, s
   return std::max(along, across) / (kPlaces * kRun) + std::countr_zero(any) < kEnough;
 }
 
+// The low bits of a float64 are not predicted, and those of an integer are. That matters if most
+// values equal a neighbour in just one direction, as coordinates do.
+DType TypeToPackAs(ByteView raw, const Grid& grid) {
+  constexpr std::size_t kPlaces = 16;
+  const std::size_t count = raw.size() / sizeof(double);
+  if (grid.dtype != DType::kFloat64 || grid.row == 0 || grid.row > count / 4) return grid.dtype;
+  const auto at = [&](std::size_t index) {
+    return Load<std::uint64_t>(&raw[index * sizeof(double)]);
+  };
+  std::size_t repeats = 0;
+  for (std::size_t place = 0; place < kPlaces; ++place) {
+    const std::size_t index = grid.row + SamplePlace(place, kPlaces, count - grid.row);
+    repeats += (at(index) == at(index - 1)) != (at(index) == at(index - grid.row)) ? 1 : 0;
+  }
+  return repeats > kPlaces / 2 ? DType::kUint64 : grid.dtype;
+}
+
 Section& SectionOfThread(const Kernels& kernels, NumberKind kind) {
   thread_local const auto section = std::make_unique<Section>();
   section->kernels = &kernels;
@@ -134,10 +151,10 @@ std::size_t PackBlock(ByteView raw, const Grid& grid, ByteSpan out, const Kernel
   Check(raw.size() <= kMaxBlockBytes && out.size() >= RoomToPack(raw.size()),
         "a block has room to be packed");
   std::byte* end = out.data();
-  *end++ = static_cast<std::byte>(grid.dtype);
+  const DType dtype = TypeToPackAs(raw, grid);
+  *end++ = static_cast<std::byte>(dtype);
   const std::byte* const worthwhile = out.data() + raw.size() - raw.size() / 32;
-  const bool packed = WithNumbers(grid.dtype, [&]<class Number>(Number, NumberKind kind,
-                                                                auto each) {
+  const bool packed = WithNumbers(dtype, [&]<class Number>(Number, NumberKind kind, auto each) {
     constexpr std::size_t kStride = sizeof(Number) * decltype(each)::value;
     const std::size_t elements = raw.size() / kStride;
     if (raw.size() % kStride != 0 || elements < kGroup ||

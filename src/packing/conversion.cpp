@@ -57,6 +57,22 @@ std::uint64_t AsWrittenInFloat64(std::uint32_t mark) {
   return std::bit_cast<std::uint64_t>(wide);
 }
 
+constexpr std::uint32_t kUnusual = ~0U;
+
+// As Narrowed, for zeros and for numbers well within the range, in a form that is vectorised.
+std::uint32_t NarrowedIfUsual(const std::byte* value) {
+  constexpr std::uint32_t kExponent = Float64::kLeastNormal >> 32U;
+  constexpr std::uint32_t kLowBits = 2U << kWiderMantissa;
+  const auto low = Load<std::uint32_t>(value);
+  const auto high = Load<std::uint32_t>(value + 4);
+  const std::uint32_t sign = high & Float32::kSign;
+  const std::uint32_t rebased = high - sign - std::uint32_t{kWiderBias} * kExponent;
+  const std::uint32_t narrow =
+      (rebased << 3U) + low / kLowBits * 2 + ShiftRounding(low % kLowBits, kWiderMantissa);
+  const std::uint32_t otherwise = (high << 1U | low) == 0 ? sign : kUnusual;
+  return rebased - kExponent < 253 * kExponent ? sign | narrow : otherwise;
+}
+
 }  // namespace
 
 std::optional<Conversion> Conversion::ToStore(const ArraySpec& array, DType given) {
@@ -100,10 +116,22 @@ inline std::uint64_t Conversion::Resized(std::uint32_t value) const {
 
 template <class Bits>
 void Conversion::Resize(ByteView in, std::byte* __restrict out) const {
-  for (std::size_t at = 0; at < in.size(); at += sizeof(Bits)) {
-    const auto resized = Resized(Load<Bits>(&in[at]));
-    Store(out, resized);
-    out += sizeof resized;
+  const std::size_t count = in.size() / sizeof(Bits);
+  constexpr bool kNarrows = sizeof(Bits) == sizeof(double);
+  if constexpr (kNarrows) {
+    for (std::size_t index = 0; index < count; ++index)
+      Store(out + 4 * index, NarrowedIfUsual(&in[8 * index]));
+    for (const auto [wide, narrow] : marks_) {
+      for (std::size_t index = 0; index < (wide << 1U != 0 ? count : 0); ++index) {
+        const auto usual = Load<std::uint32_t>(out + 4 * index);
+        Store(out + 4 * index, usual == narrow ? kUnusual : usual);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    if (kNarrows && Load<std::uint32_t>(out + 4 * index) != kUnusual) continue;
+    const auto resized = Resized(Load<Bits>(&in[index * sizeof(Bits)]));
+    Store(out + index * sizeof resized, resized);
   }
 }
 

@@ -166,7 +166,8 @@ class PredictorChooser {
     const Costs costs =
         section_.kernels->estimate(section_.values(), section_.SplitFor(head),
                                    {groups_.data(), groups_.size(), head.row, head.level});
-    for (head.row_order = 0; head.row_order < (head.row > 0 ? kRowOrders : 1); ++head.row_order) {
+    const std::uint8_t row_orders = head.row > 0 ? kRowOrders : 1;
+    for (head.row_order = 0; head.row_order < row_orders; ++head.row_order) {
       for (head.column_order = 0; head.column_order < kColumnOrders; ++head.column_order) {
         const std::uint64_t cost =
             costs.of[head.row_order][head.column_order] * (section_.count - head.level) +

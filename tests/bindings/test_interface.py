@@ -46,3 +46,10 @@ def test_codes_and_types_have_the_same_numbers_in_every_language() -> None:
     cpp = numbers(r"\n  k(\w+) = (\d+),", headers) | {"ok": "0"}
     assert numbers(r"SLUICE_(\w+) = (\d+)", C_HEADER) == cpp | {"seal": "0", "more": "1"}
     assert numbers(r"sluice_(\w+) = (\d+)", (BUILD / "fortran/sluice.f90").read_text()) == cpp
+
+
+def test_no_other_code_can_be_linked_to_wide_instructions() -> None:
+    """An inline function of these files could crash a processor that lacks them."""
+    objects = list(BUILD.glob("src/**/kernels/avx*.cpp.o"))
+    assert len(objects) == 2
+    assert not re.findall(r" [TW] .*", run("nm", "--demangle", *objects))

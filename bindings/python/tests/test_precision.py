@@ -7,7 +7,7 @@ import pytest
 
 import sluice
 from sluice.errors import ConflictError, InvalidArgumentError
-from support import Values
+from support import Values, peak_growth
 
 
 def declared(*arrays: sluice.Array, **options: Any) -> sluice.Declaration:
@@ -196,3 +196,15 @@ def test_nothing_else_is_converted(client: sluice.Client, stream: str) -> None:
         writer.put(0, {"t": np.arange(2)}, declared(sluice.Array("t", "f4", 2, convertible=True)))
     with pytest.raises(InvalidArgumentError, match="only float32 and float64"):
         client.declare(stream, 0, declared(sluice.Array("t", "i4", 2, convertible=True)))
+
+
+def test_neither_side_makes_a_full_copy(client: sluice.Client, stream: str) -> None:
+    values = np.random.default_rng(2).random((24, 1024, 1024))
+    first, stored_bytes = values[0].copy(), values.nbytes // 2
+    declaration = declared(sluice.Array("t", "f4", values.shape, convertible=True, keep_bits=12))
+    writer = client.writer(stream)
+    assert peak_growth(lambda: writer.put(0, {"t": values}, declaration)) < stored_bytes / 2
+    step = client.reader(stream, "g").next()
+    assert peak_growth(lambda: step.read_into({"t": values})) < stored_bytes / 2
+    np.testing.assert_array_equal(values[0], rounded(first.astype("f4"), 12))
+    step.release()

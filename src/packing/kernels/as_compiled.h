@@ -10,7 +10,7 @@
 namespace sluice::packing {
 namespace {
 
-constexpr Kernels AsCompiled(const char* name) {
+constexpr Kernels AsCompiled(const char* name) noexcept {
   return {.name = name,
           .match = Match,
           .fill = Fill,

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <cfenv>
+#include <cmath>
 
 #include "packing/kernels/kernels.h"
+#include "packing/unaligned.h"
 #include "unit/packing/sample_blocks.h"
 
 namespace sluice::packing {
@@ -57,6 +59,41 @@ TEST(BlockCodec, LeavesNoiseAloneWithoutTryingToPackIt) {
     EXPECT_EQ(PackBlock(std::as_bytes(std::span(noise)), {DType(turn % 12), 64, 48}, room), 0);
   }
   EXPECT_EQ(std::ranges::count(room, std::byte{}), room.size() - 1);
+}
+
+// Of a block with rows of 100, whose elements `make` gives from their column and row.
+template <class Make>
+std::size_t PackedSize(Make make) {
+  using T = decltype(make(0, 0));
+  SampleBlock block{{DTypeOf<T>(), 100}, Bytes(kMaxBlockBytes)};
+  for (int at = 0; at < int(kMaxBlockBytes / sizeof(T)); ++at) {
+    Store(&block.raw[at * sizeof(T)], make(at % 100, at / 100));
+  }
+  const Bytes packed = block.Packed();
+  Bytes raw(kMaxBlockBytes);
+  EXPECT_TRUE(UnpackBlock(packed, raw) && raw == block.raw);
+  return packed.size();
+}
+
+TEST(BlockCodec, WhatStandsForLandCostsNextToNothing) {
+  std::mt19937 random(5);
+  const auto with_land = [](auto land) {
+    return PackedSize([&](int x, int y) {
+      return x < 20 + y / 8 ? land(x) : static_cast<float>(std::sin(x / 30.) * std::cos(y / 20.));
+    });
+  };
+  const std::size_t usual = with_land([](int) { return 0.F; });
+  EXPECT_LT(usual, kMaxBlockBytes / 4);
+  EXPECT_EQ(with_land([](int) { return std::nanf("7"); }), usual);
+  EXPECT_LT(with_land([](int x) { return x < 10 ? 1e20F : -999.F; }), usual + 100);
+  EXPECT_LT(with_land([&](int) { return random() % 2 == 0 ? 0.F : -0.F; }), usual + 1200);
+}
+
+TEST(BlockCodec, CoordinatesAndCountersAllButVanish) {
+  EXPECT_LT(PackedSize([](int x, int) { return std::sqrt(x + 2); }), kMaxBlockBytes / 40);
+  EXPECT_LT(PackedSize([](int, int y) { return std::sqrt(y + 2); }), kMaxBlockBytes / 20);
+  EXPECT_LT(PackedSize([](int x, int y) { return std::int64_t{y} * 1000 + x; }),
+            kMaxBlockBytes / 40);
 }
 
 TEST(BlockCodec, RefusesABlockThatIsCutShortOrRunsOn) {

@@ -55,6 +55,7 @@ TEST(Conversion, RoundsWithinItsBound) {
 
 TEST(FloatBits, NarrowAndWidenAsTheProcessorDoes) {
   std::mt19937_64 random(2);
+  const Conversion narrowing = Conversion::ToRead({.dtype = DType::kFloat64}, DType::kFloat32);
   constexpr double kMost = std::numeric_limits<float>::max();
   for (int turn = 0; turn < 2'000'000; ++turn) {
     const auto narrow = AwkwardBits<std::uint32_t>(random);
@@ -66,6 +67,7 @@ TEST(FloatBits, NarrowAndWidenAsTheProcessorDoes) {
     const auto nearest =
         static_cast<float>(std::isfinite(value) ? std::clamp(value, -kMost, kMost) : value);
     ASSERT_EQ(Narrowed(wide), std::bit_cast<std::uint32_t>(nearest)) << wide;
+    ASSERT_EQ(Converted<std::uint32_t>(narrowing, wide), Narrowed(wide)) << wide;
   }
 }
 
