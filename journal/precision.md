@@ -36,3 +36,7 @@ the exact number did, a model's land would become 1.0000001e20 and be averaged. 
 Conversions use integers. The client's threads inherit the model's floating-point mode, and models are built to trap on overflow, or to flush subnormal numbers to zero.
 
 A converting get reads 16 MiB, converts it, and reads on. Converting as fragments arrive would overlap the two, but an element can lie on two nodes, and lists are shuffled in place after they land.
+
+## Speed
+
+On one core, in cache, rounding takes in 13 GB/s, or 9 with a fill value other than 0. Narrowing with a fill value went from 2.8 GB/s to 5.7 once usual values took a vectorised path. Widening has none, and takes in 2 to 3.
