@@ -1,5 +1,6 @@
 // A backlog of many ranks, whose records would fill the ledger twice over.
 #include <filesystem>
+#include <fstream>
 
 #include "cluster/harness/flow_test.h"
 #include "node/catalogs/page_file.h"
@@ -45,6 +46,18 @@ class DeepBacklog : public FlowTest {
     return files;
   }
 
+  // With the files that it keeps in memory, and has not mapped.
+  std::uint64_t MemoryOf(NodeId node) {
+    std::uint64_t pages = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", cluster().Pid(node).value())) >> pages >> pages;
+    std::uint64_t bytes = pages * ::getpagesize();
+    const std::filesystem::path folder = cluster().DataDirs(node).at(0) / "log";
+    for (const auto& file : std::filesystem::directory_iterator(folder)) {
+      if (node::PageFileName::Parse(file.path().filename())) bytes += file.file_size();
+    }
+    return bytes;
+  }
+
   FlowSpec spec_{.bytes = 512 * kKiB, .producers = 32};
 };
 
@@ -68,6 +81,26 @@ TEST_F(DeepBacklog, IsTakenRepairedRepeatedAndRead) {
   EXPECT_TRUE(FailsWith(Put(other, 25, 3), Code::kConflict, "other bytes"));
   for (Step step = 0; step < kSteps; ++step) ExpectWhole(flow, step);
   EXPECT_TRUE(Eventually([&] { return PageFilesInMemory() == 0; }));
+}
+
+TEST_F(DeepBacklog, OfNothingButRecordsStopsWithinTheNodesMemory) {
+  Start({.memory = kSmallestNode});
+  spec_ = {.bytes = 8};
+  Flow flow = NewFlow(spec_);
+  Step steps = 0;
+  const auto put = [&] {
+    return flow.writer().Put(steps, DeclarationOf(steps),
+                             Slice::Produced(spec_, steps, 0).Sources(),
+                             {.timeout = steps < 200 ? kPatience : 2s});
+  };
+  while (put()) ++steps;
+  EXPECT_GE(steps, 200);  // The ledger's own share holds about 15.
+  for (NodeId node = 0; node < nodes() && !kSanitized; ++node)
+    EXPECT_LT(MemoryOf(node), kSmallestNode);
+
+  Flow other = NewFlow({.stream = "other"});
+  EXPECT_TRUE(Ok(other.Produce(0)));
+  for (Step step = 0; step < steps; ++step) ExpectWhole(flow, step);
 }
 
 TEST_F(DeepBacklog, OnFlashOutlastsARebootOfEveryHost) {

@@ -74,8 +74,7 @@ def test_moves_overfill_ledger(lab: Lab) -> None:
     for step in range(20):
         writer.put(step, filled(8 * MIB), declaration(8 * MIB))
     for step in count(20):
-        declared = declaration(8, attrs={"history": f"{step:6}" * 2000})
-        if error_of(partial(writer.put, step, filled(8), declared, timeout=3)):
+        if error_of(partial(put_many_arrays, writer, step, 3, how_many=200)):
             break
     for node in range(3):
         cluster.sluice("add", "--dir", cluster.folder).must()
@@ -104,9 +103,9 @@ def test_ledger_backlog_blocks_gapped_stream(lab: Lab, steps: tuple[int, ...]) -
         previous = current
 
 
-def put_many_arrays(writer: sluice.Writer, step: int, timeout: float) -> None:
-    """A step with about 150 KiB of records."""
-    names = [f"a{array}_{step}" for array in range(800)]
+def put_many_arrays(writer: sluice.Writer, step: int, timeout: float, how_many: int = 800) -> None:
+    """800 arrays are about 150 KiB of records, which never leave the ledger."""
+    names = [f"a{array}_{step}" for array in range(how_many)]
     arrays = [sluice.Array(name, "uint8", (8,)) for name in names]
     data = {name: np.ones(8, np.uint8) for name in names}
     writer.put(step, data, sluice.Declaration(arrays, consumers={"g": 1}), timeout=timeout)
