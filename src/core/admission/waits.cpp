@@ -63,6 +63,10 @@ std::string HoldersOfMemory(const State& state, const Grants& grants) {
   std::vector<std::string> parts;
   List(std::move(held), DescribeSteps, parts);
   List(std::move(kept), DescribeWindow, parts);
+  if (state.backlog_loan_bytes > 0) {
+    parts.push_back(fmt::format("the ledger's records of unread steps take {}",
+                                FormatSize(state.backlog_loan_bytes * Members(state))));
+  }
   const auto out = std::ranges::count_if(
       state.nodes, [](const Node& node) { return !node.removed && !TakesPuts(node.state()); });
   if (out > 0) parts.push_back(fmt::format("nodes that are down or leaving: {}", out));

@@ -9,6 +9,7 @@
 #include "core/catalogs/catalog_rules.h"
 #include "core/catalogs/contents.h"
 #include "core/steps/moves.h"
+#include "core/steps/views.h"
 #include "node/leader/catalog_policy.h"
 #include "node/timeouts.h"
 #include "support/results.h"
@@ -143,6 +144,10 @@ TEST(Catalogs, LetABacklogGoOnUntilMemoryIsFull) {
     EXPECT_GT(node.resident_bytes, node.info.memory_bytes / 4 * 3) << stride;
     EXPECT_LE(node.memory_used(), node.info.memory_bytes);
     EXPECT_GT(rig.state().backlog_loan_bytes, 0);
+    const BufferStatus waiting = core::StatusOf(rig.state()).buffers.back();
+    EXPECT_EQ(waiting.wait_cause, WaitCause::kMemory);
+    EXPECT_NE(waiting.waiting_for.find("the ledger's records"), std::string::npos)
+        << waiting.waiting_for;
     rig.Apply("s", core::Rewind{0, Token{1}});
     EXPECT_EQ(rig.state().backlog_loan_bytes, 0);
   }
