@@ -82,6 +82,7 @@ The backlogs above do not need this, but four steps of the largest job that are 
 
 - I put catalogs away once the ledger was half full. A stream whose steps are numbered 0, 10, 20 must stop at half, so it stalled just below the trigger. The trigger is now three eighths, or any step that waits for the ledger.
 - A repaired catalog waited out its lease before the next could come. On 16 nodes the repair above took 42 s. It now gives way as soon as the ledger shows that its fragments have moved, and repair may use more of the ledger. The two together gave 15 s.
+- Once the backlog's loan had reached three quarters of the arena, its next steps went on borrowing as if each were a stream's second. A backlog of nothing but attributes took nearly all memory. The limit now holds for the loans together.
 - One seed in 8,000 ended with a subscriber that a full ledger refused for good. Unlike a writer, it neither had freed steps forgotten nor borrowed. It now does both.
 
 ## What is left

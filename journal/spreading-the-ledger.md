@@ -9,7 +9,7 @@ metadata and work to fall as nodes are added.
 ## The choice
 
 The ledger is still whole on every node, so **that aim is not met**. Its records are packed to about a third, it
-[borrows](ledger-loan.md) from the arena, and each gateway's commits are combined. Both workloads now run with default settings.
+[borrows](ledger-loan.md) from the arena, and each gateway's commits are combined. Both workloads now run with default settings. The records of a backlog [were spread later](catalogs.md).
 
 Two designs in which most nodes hold a small part were built far enough to run, though not to survive faults. They do cut a node's
 metadata and work, by three times or more. But a step gains only 6 to 10% over combined commits, with five nodes on two cores, because

@@ -11,6 +11,7 @@ set_tests_properties(
   slurm.jobs
   PROPERTIES COST 120)
 set_tests_properties(
+  DeepBacklog.OfNothingButRecordsStopsWithinTheNodesMemory
   Memory.NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
   bindings.examples

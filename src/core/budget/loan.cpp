@@ -43,7 +43,10 @@ std::uint64_t BacklogEighths(const Stream& stream, Step step) {
   return HasGapBefore(stream, step) ? 4 : 7;
 }
 
-bool MayBorrow(const Stream& stream, Step step) {
+bool MayBorrow(const State& state, const Stream& stream, Step step) {
+  if (state.lent_bytes() >= state.lendable_bytes) {
+    return stream.live.size() < 2 || step <= std::next(stream.live.begin())->first;
+  }
   const std::set<Step>& steps = stream.with_catalogs.value;
   return steps.size() < 2 || step <= *std::next(steps.begin());
 }
@@ -58,7 +61,7 @@ std::uint64_t MostLoan(const State& state, std::int64_t need) {
 std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) {
   if (state.lendable_bytes == 0 && state.loan_bytes == 0) return 0;
   const Stream& stream = state.streams.at(buffer.stream);
-  if (!MayBorrow(stream, buffer.step)) {
+  if (!MayBorrow(state, stream, buffer.step)) {
     return Shortfall(state, buffer) == 0 && state.promised_bytes == 0 ? 0 : state.loan_bytes;
   }
   const std::uint64_t most = Shortfall(state, buffer) > 0 ? MostLoan(state, need) : 0;

@@ -18,8 +18,8 @@ namespace sluice::core {
 // How much of the budget a backlog may use: less if an earlier step may yet turn up.
 [[nodiscard]] std::uint64_t BacklogEighths(const Stream& stream, Step step);
 // Only two steps of a stream may: the one that is read next, and one to fill meanwhile. Those whose
-// catalogs are away do not count.
-[[nodiscard]] bool MayBorrow(const Stream& stream, Step step);
+// catalogs are away do not count, until the loans together have reached their limit.
+[[nodiscard]] bool MayBorrow(const State& state, const Stream& stream, Step step);
 // The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
 [[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);
 // The loan with which the ledger should have room to fill this buffer, whose fragments take `need`.

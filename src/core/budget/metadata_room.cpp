@@ -68,7 +68,7 @@ std::uint64_t FinishingLimit(const State& state) { return MetadataBudget(state) 
 // A stream's second step may borrow too, if that leaves the first all that it is likely to need.
 bool FitsBesideOldest(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const Buffer* second = state.FindLive(stream, step);
-  if (second == nullptr || !MayBorrow(stream, step)) return false;
+  if (second == nullptr || !MayBorrow(state, stream, step)) return false;
   const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
   const std::uint64_t larger =
       std::max(second->whole_metadata + growth.whole,
@@ -162,7 +162,7 @@ bool StreamsAreFew(const State& state) {
 // The small first steps of ever more streams are not.
 bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const bool begun = !stream.live.empty() || stream.freed_steps > 0;
-  return MayBorrow(stream, step) &&
+  return MayBorrow(state, stream, step) &&
          (begun || StreamsAreFew(state) || growth.added > OwnBudget(state) / 16);
 }
 
@@ -231,7 +231,7 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
 }
 
 bool NextStepAwaitsMetadata(const State& state, const std::string& name, const Stream& stream) {
-  if (stream.closed() || MayBorrow(stream, stream.End())) return false;
+  if (stream.closed() || MayBorrow(state, stream, stream.End())) return false;
   const Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
   const Interned<Declaration>& declared = state.declarations.at(newest.pooled_as());
   const std::uint64_t own = EmptyBufferMetadata(newest.declaration()) + EmptyTilingMetadata();

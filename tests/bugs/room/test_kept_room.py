@@ -130,7 +130,10 @@ def test_full_ledger_not_in_status(lab: Lab) -> None:
     writer = cluster.connect().writer("s")
     step, error = 0, None
     while not isinstance(error, sluice.errors.BackpressureError):
-        declared = declaration(1, attrs={"history": f"{step:6}" * 20_000})
+        # Unlike attributes, arrays never leave the ledger.
+        names = ["a", *(f"{array}_{step}" for array in range(800))]
+        arrays = [sluice.Array(name, "uint8", (1,)) for name in names]
+        declared = sluice.Declaration(arrays, consumers={"g": 1})
         error = error_of(partial(writer.put, step, filled(1), declared, timeout=2))
         assert error is None or isinstance(error, sluice.errors.RetryableError)
         step += error is None
