@@ -112,3 +112,12 @@ Eight random series of 100 s, with five streams, changing quotas, rewinds, kills
 | A reader kept more steps open than were declared | The put waited to its timeout | It is told what to declare |
 
 A step whose undeclared small puts outgrow its reservation can pass its quota, by 39 MiB under a cap of 30 in one case. Refusing its last puts would break the promise that an admitted step can be finished, so that stays.
+
+## Nodes that fill unevenly
+
+The sums take nodes to fill evenly, and two waits without end came from that.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Seed 11 of `RoomTest`, after other changes had shifted its timing | Tiny puts filled five of ten nodes. A stream's oldest step gave its room up in that shortfall, and with no put yet it had to queue like a newcomer | It gets its room back as a step with puts does |
+| A late rank's undeclared small puts hung in 1 of 12 runs | Thirteen nodes were full, and one had 17 MB free, so the sum said that the put would fit | It is told what to declare if no stripe fits and no other step could be released |

@@ -217,6 +217,7 @@ struct Tags<core::Buffer> {
     field(172, buffer.flash.left_copies);
     field(240, buffer.catalog);
     field(310, buffer.awaits_subscriber);
+    field(361, buffer.gave_way);
   }
 };
 

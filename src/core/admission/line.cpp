@@ -34,6 +34,7 @@ void UpdateLine(State& state, Stream& stream) {
 
 void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> bytes) {
   buffer.reservation = bytes;
+  buffer.gave_way = false;
   if (bytes) ++buffer.progress;
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -106,7 +106,12 @@ Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t by
   const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
   if (least <= room) {
     const std::uint64_t ahead = StoredAhead(state, buffer);
-    if (least + ahead <= room ||
+    // What is free may all be on a node that ranks avoided, and then only a release could help.
+    std::uint64_t of_all_steps = 0;
+    for (const Node& node : state.nodes) of_all_steps += node.stored_bytes;
+    const bool stuck =
+        of_all_steps <= buffer.stored_bytes + ahead && !HasRoomForStripe(state, bytes);
+    if ((least + ahead <= room && !stuck) ||
         *state.streams.at(buffer.stream).unfinished.begin() != buffer.step) {
       return {};
     }

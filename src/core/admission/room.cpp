@@ -199,6 +199,18 @@ Room EmptyLiveRoom(const State& state) {
   return RoomIn(state, PolicyInUse(state), Domains(state, Live, true));
 }
 
+bool HasRoomForStripe(const State& state, std::uint64_t put_bytes) {
+  const std::vector<Domain> domains = Domains(state, Staying, false);
+  const StripePolicy policy = PolicyInUse(state);
+  const Striping striping = Striping::For(put_bytes, NarrowData(policy, domains.size()), policy);
+  const std::uint64_t fragment =
+      StoredBytes(std::min<std::uint64_t>(put_bytes, striping.fragment_bytes));
+  const auto roomy = [&](const Domain& domain) {
+    return std::cmp_less_equal(fragment, domain.free);
+  };
+  return std::ranges::count_if(domains, roomy) >= striping.width();
+}
+
 Load LoadOf(const Declaration& declaration) {
   return {ExpectedBytes(declaration), PutsOf(declaration)};
 }

@@ -28,6 +28,8 @@ struct Room {
 [[nodiscard]] Room EmptyRoom(const State& state);
 // The same without the nodes that are down.
 [[nodiscard]] Room EmptyLiveRoom(const State& state);
+// Whether enough domains have free memory for a put's first stripe, counting those that are down.
+[[nodiscard]] bool HasRoomForStripe(const State& state, std::uint64_t put_bytes);
 [[nodiscard]] inline std::int64_t TotalRoom(const State& state) { return EmptyRoom(state).safe; }
 
 // As many puts as it declares, or one for each participant.

@@ -92,6 +92,7 @@ bool ShareOutShortfall(State& state, Victims& victims) {
     if (goes_on == buffer.reservation.has_value()) continue;
     SetReservation(state, buffer,
                    goes_on ? std::optional<std::uint64_t>(claimant.reservation) : std::nullopt);
+    buffer.gave_way = !goes_on && claimant.due && !claimant.abandoned;
     changed = true;
   }
   return changed;

@@ -10,9 +10,10 @@
 
 namespace sluice::core {
 
-// It lost its reservation after some puts. Only ShareOutShortfall gives that back.
+// It lost its reservation after some puts, or while it was due. Only ShareOutShortfall gives that
+// back.
 [[nodiscard]] inline bool IsSuspended(const Buffer& buffer) {
-  return !buffer.reservation && !buffer.puts.empty();
+  return !buffer.reservation && (!buffer.puts.empty() || (buffer.gave_way && !buffer.expired));
 }
 
 // The reservation that it gets back: no less than a finished step like it took.

@@ -106,7 +106,8 @@ struct Buffer {
   std::optional<Origin> origin;
 
   std::optional<std::uint64_t> reservation;  // Set while it is admitted.
-  std::uint64_t promised_bytes = 0;          // What it has yet to fill: see admission/promise.h.
+  bool gave_way = false;             // It lost that in a shortfall, though readers need it next.
+  std::uint64_t promised_bytes = 0;  // What it has yet to fill: see admission/promise.h.
   bool expired = false;
   std::uint64_t progress = 0;  // Counts the events that restart the fill timeout.
 

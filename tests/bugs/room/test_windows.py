@@ -47,9 +47,12 @@ def test_unforeseen_open_steps_wait(lab: Lab) -> None:
     expect(time.monotonic() - began < 120, "it waited for its timeout")
 
 
-def late_rank_makes_small_puts(lab: Lab, puts_per_rank: int) -> sluice.SluiceError | None:
+def late_rank_makes_small_puts(
+    lab: Lab, puts_per_rank: int, one_misses: range = range(-1, -1)
+) -> sluice.SluiceError | None:
     """Rank 1 has sealed a step of over half of memory, and runs ahead through smaller ones."""
-    client = lab.up("--nodes", 14).connect()
+    cluster = lab.up("--nodes", 14)
+    client = cluster.connect()
     early, late = client.writer("s", 1), client.writer("s", 0)
     piece, pieces, small = 100 * KIB, 850, 40 * MIB
     half = piece * pieces
@@ -60,6 +63,10 @@ def late_rank_makes_small_puts(lab: Lab, puts_per_rank: int) -> sluice.SluiceErr
         if error_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
             break
     for index in range(pieces):
+        if index == one_misses.start:
+            cluster.kill(13)
+        elif index == one_misses.stop:
+            cluster.up()
         put = partial(late.put, 0, filled(piece), first, start=(index * piece,), timeout=600)
         if error := error_of(partial(put, seal=index == pieces - 1)):
             return error
@@ -181,3 +188,8 @@ def test_a_waiting_step_is_refused_by_a_lowered_quota(lab: Lab) -> None:
     client.set_quota("s", memory=MIB)
     error = error_of(partial(writer.put, held, filled(size), declaration(size), timeout=60))
     expect(isinstance(error, TooLargeError), error)
+
+
+def test_small_puts_that_fill_all_nodes_but_one_are_told_what_to_declare(lab: Lab) -> None:
+    error = late_rank_makes_small_puts(lab, 0, one_misses=range(300))
+    expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)
