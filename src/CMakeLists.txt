@@ -34,7 +34,7 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(core sluice_protocol sluice_node_fmt)
   sluice_layer(migration sluice_core sluice_ledger3)
   sluice_layer(consensus sluice_io deps::raft sluice_node_fmt)
-  sluice_layer(store sluice_wire sluice_node_fmt)
+  sluice_layer(store sluice_wire sluice_packing sluice_node_fmt)
   sluice_layer(port sluice_store)
   sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_directory deps::spdlog
                prometheus-cpp::pull)

@@ -112,6 +112,10 @@ struct Placement {
   [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const {
     return LengthOf(striping, lengths, fragment / striping.width(), fragment % striping.width());
   }
+  // For a data fragment.
+  [[nodiscard]] bool IsPacked(std::uint64_t fragment) const {
+    return !lengths.empty() && Length(fragment) < striping.Span(fragment);
+  }
 };
 
 // A node's word that it stored fragments of a put.

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "client/cluster_source.h"
+#include "client/packing_setting.h"
 #include "io/threads.h"
 #include "transfer/parallel_path.h"
 
@@ -61,6 +62,8 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
     }
     options.cluster_file = file;
   }
+  const Result<transfer::Packing> packing = PackingFromEnvironment();
+  if (!packing) return Fail(packing.error());
   auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   const std::string file = options.cluster_file;
@@ -69,6 +72,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
                                  [](Driver* dying) {
                                    if (!dying->Forked()) delete dying;
                                  });
+  driver->session_->SetPacking(*packing);
 
   for (const auto& [thread, body] : {std::pair{&driver->keeper_, &Driver::KeepLeases},
                                      {&driver->background_, &Driver::RunInBackground}}) {

@@ -142,6 +142,17 @@ Status PreparePatch(const Schema& schema, const core::Patch& wanted,
   return {};
 }
 
+// An axis with one index has no neighbours along it.
+packing::Grid GridOf(DType dtype, const Source& piece) {
+  packing::Grid grid{dtype};
+  for (std::size_t axis = 0; axis < piece.box.count.size(); ++axis) {
+    const bool listed = piece.list && axis == piece.axis;
+    const std::uint64_t count = listed ? piece.list.sorted().indices.size() : piece.box.count[axis];
+    if (count > 1) grid.rows = std::exchange(grid.row, count);
+  }
+  return grid;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Schema>> Schema::Of(Declaration declaration) {
@@ -225,6 +236,7 @@ transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array,
                                   geometry::Strided pattern) {
   transfer::PutJob::Part part{static_cast<const std::byte*>(piece.data), std::move(pattern),
                               piece.may_change};
+  part.grid = GridOf(array.dtype, piece);
   if (std::optional<packing::Conversion> conversion =
           packing::Conversion::ToStore(array, piece.dtype)) {
     part.converted = std::make_shared<const transfer::Converted>(

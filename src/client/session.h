@@ -66,6 +66,7 @@ class Session {
   void AlwaysAskDirectory() { always_asks_directory_ = true; }
   // How many tables of index lists it has had to read itself.
   [[nodiscard]] std::uint64_t tables_read() const { return tables_read_; }
+  void SetPacking(transfer::Packing packing) { packing_ = packing; }
 
   // writing.cpp
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
@@ -316,6 +317,7 @@ class Session {
   TurnedAway turned_away_{loop_};
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
+  transfer::Packing packing_ = transfer::Packing::kForSpeed;
   std::unique_ptr<transfer::DataPath> data_;
   std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;

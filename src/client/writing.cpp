@@ -211,6 +211,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
     job.encoded = std::move(encoded);
+    const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
+    job.packing = for_room ? transfer::Packing::kForRoom : packing_;
     auto sending =
         (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
     const Status sent = co_await sending;

@@ -65,6 +65,8 @@ class Channel {
   [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
   // Its numeric address, once connected.
   [[nodiscard]] virtual Address Peer() const = 0;
+  // Once connected: whether its bytes cross no link.
+  [[nodiscard]] virtual bool PeerIsOnThisHost() const { return false; }
 };
 
 using Task = std::function<void()>;

@@ -24,6 +24,10 @@ class TcpChannel : public Channel, private Watcher {
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
   [[nodiscard]] Address Peer() const override { return PeerAddress(socket_); }
+  [[nodiscard]] bool PeerIsOnThisHost() const override {
+    const std::string peer = Peer().host;
+    return peer.starts_with("127.") || peer == LocalAddress(socket_).host;
+  }
 
  protected:
   // Closes the socket. The receiver is told in a later turn.

@@ -32,7 +32,8 @@ ReadAnswer InScratch(const wire::DataRequest& request, const ReplyPlan& plan, By
                      io::ScratchPool::Lease scratch) {
   if (plan.reply_bytes() == 0) return {};
   const ByteSpan reply = scratch->first(plan.reply_bytes());
-  BuildReply(request, plan, body, reply);
+  if (!BuildReply(request, plan, body, reply))
+    return {.outcome = DataOutcome::kFailed, .scratch = std::move(scratch)};
   return {.body = {reply}, .scratch = std::move(scratch)};
 }
 

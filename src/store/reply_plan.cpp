@@ -1,7 +1,10 @@
 #include "store/reply_plan.h"
 
 #include <algorithm>
+#include <array>
 #include <bitset>
+
+#include "packing/packed_fragment.h"
 
 namespace sluice::store {
 namespace {
@@ -37,15 +40,24 @@ std::optional<ReplyPlan> PlanParts(Parts parts, std::uint32_t length) {
   return ReplyPlan{length, blocks, static_cast<std::uint32_t>(selected)};
 }
 
+// A packed fragment is read whole, and its span is known only then.
+std::optional<ReplyPlan> PlanFragment(Parts parts, std::uint32_t length, bool packed) {
+  if (!packed) return PlanParts(parts, length);
+  const std::optional<ReplyPlan> unpacked = PlanParts(parts, kMaxFragmentBytes);
+  if (!unpacked) return std::nullopt;
+  return ReplyPlan{length, {0, length}, unpacked->data_bytes};
+}
+
 // The further fragments' parts are checked against their lengths only as they are read.
 std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
   const Parts parts = read.parts;
-  if (read.further.empty()) return PlanParts(parts, length);
+  if (read.further.empty()) return PlanFragment(parts, length, read.packed);
   if (!std::ranges::is_sorted(read.further, {}, &wire::ReadSelection::Further::first_part) ||
       read.further.back().first_part > parts.size()) {
     return std::nullopt;
   }
-  std::optional<ReplyPlan> plan = PlanParts(parts.first(read.further.front().first_part), length);
+  std::optional<ReplyPlan> plan =
+      PlanFragment(parts.first(read.further.front().first_part), length, read.packed);
   if (!plan) return plan;
   plan->joint = true;
   for (const auto& [pattern, from, to] : parts.subspan(read.further.front().first_part)) {
@@ -77,20 +89,50 @@ void CopyBlocks(const ReplyPlan& plan, ByteView body, ByteSpan reply) {
   std::ranges::copy(sums, std::ranges::copy(data, reply.begin()).out);
 }
 
-// Returns how many bytes it wrote.
-std::uint64_t GatherParts(Parts parts, ByteView body, ByteSpan out) {
+std::uint64_t SelectedBytes(Parts parts) {
   std::uint64_t selected = 0;
-  for (const auto& [pattern, from, to] : parts) {
-    if (from == to) continue;
-    geometry::Gather(body.data(), pattern, from, out.subspan(selected, to - from));
-    selected += to - from;
-  }
+  for (const auto& [pattern, from, to] : parts) selected += to - from;
   return selected;
 }
 
-void Select(const wire::ReadSelection& read, ByteView body, ByteSpan reply) {
-  const std::uint64_t selected = GatherParts(read.parts, body, reply);
-  WriteChecksums(reply.first(selected), reply.subspan(selected));
+void GatherParts(Parts parts, ByteView body, ByteSpan out) {
+  for (const auto& [pattern, from, to] : parts) {
+    if (from < to) geometry::Gather(body.data(), pattern, from, out.first(to - from));
+    out = out.subspan(to - from);
+  }
+}
+
+// Fills those places of `out` whose bytes are in the block, which starts at `origin`.
+void GatherFromBlock(Parts parts, std::int64_t origin, ByteView block, ByteSpan out) {
+  for (const auto& [pattern, from, to] : parts) {
+    if (from == to) continue;
+    const std::uint64_t first = std::max(from, pattern.PositionsBefore(origin));
+    const std::uint64_t end = std::min(to, pattern.PositionsBefore(origin + std::ssize(block)));
+    if (first < end) {
+      geometry::Strided in_block = pattern;
+      in_block.offset -= origin;
+      geometry::Gather(block.data(), in_block, first, out.subspan(first - from, end - first));
+    }
+    out = out.subspan(to - from);
+  }
+}
+
+bool GatherFromPacked(Parts parts, ByteView stored, ByteSpan out) {
+  const auto blocks = packing::PackedFragment::Open(stored);
+  const std::optional<ReplyPlan> unpacked =
+      blocks ? PlanParts(parts, blocks->span()) : std::nullopt;
+  if (!unpacked) return false;
+  std::array<std::byte, packing::kMaxBlockBytes> room;  // NOLINT: written before it is read
+  return blocks->Unpack(
+      unpacked->blocks.begin, unpacked->blocks.end, room,
+      [&](std::uint32_t offset, ByteView block) { GatherFromBlock(parts, offset, block, out); });
+}
+
+// The body has been checked.
+bool Select(Parts parts, bool packed, ByteView fragment, ByteSpan out) {
+  if (packed) return GatherFromPacked(parts, fragment, out);
+  GatherParts(parts, fragment, out);
+  return true;
 }
 
 }  // namespace
@@ -117,18 +159,20 @@ std::optional<ReplyPlan> PlanReply(const wire::DataRequest& request, std::uint32
 
 bool TouchedBlocksMatch(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body) {
   const auto* read = std::get_if<wire::ReadSelection>(&request.what);
-  if (read == nullptr) return BlocksMatch(body, plan.length, plan.blocks);
+  if (read == nullptr || read->packed) return BlocksMatch(body, plan.length, plan.blocks);
   Check(!plan.joint, "a joint read is not answered from one fragment");
   return PartsMatch(read->parts, plan.length, body);
 }
 
-void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
+bool BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
                 ByteSpan reply) {
   if (const auto* read = std::get_if<wire::ReadSelection>(&request.what)) {
-    Select(*read, body, reply);
+    if (!Select(read->parts, read->packed, body.first(plan.length), reply)) return false;
+    WriteChecksums(reply.first(plan.data_bytes), reply.subspan(plan.data_bytes));
   } else if (std::holds_alternative<wire::ReadBlocks>(request.what)) {
     CopyBlocks(plan, body, reply);
   }
+  return true;
 }
 
 bool BuildJointReply(const wire::ReadSelection& read, const FindBody& find_body, ByteSpan reply) {
@@ -139,8 +183,12 @@ bool BuildJointReply(const wire::ReadSelection& read, const FindBody& find_body,
     const std::size_t end = last ? read.parts.size() : read.further[next].first_part;
     const Parts parts = Parts(read.parts).subspan(first_part, end - first_part);
     const auto [length, body] = find_body(id);
-    if (body.empty() || !PlanParts(parts, length) || !PartsMatch(parts, length, body)) return false;
-    selected += GatherParts(parts, body, reply.subspan(selected));
+    if (body.empty() || !PlanFragment(parts, length, read.packed)) return false;
+    const bool sound =
+        read.packed ? BlocksMatch(body, length, {0, length}) : PartsMatch(parts, length, body);
+    if (!sound || !Select(parts, read.packed, body.first(length), reply.subspan(selected)))
+      return false;
+    selected += SelectedBytes(parts);
     if (!last) id = {id.generation, read.further[next].put, read.further[next].index};
     first_part = end;
   }

@@ -33,8 +33,9 @@ struct ReplyPlan {
                                       ByteView body);
 
 // Fills `reply` from the fragment's body, touching only the plan's blocks and their checksums.
-void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
-                ByteSpan reply);
+// False if it is to be unpacked, and that does not give what the producer had.
+[[nodiscard]] bool BuildReply(const wire::DataRequest& request, const ReplyPlan& plan,
+                              ByteView body, ByteSpan reply);
 
 // Fills `reply` for a read whose plan is joint. `find_body` gives a fragment's length and its body
 // in one piece, which lasts until its next call, or else no bytes. False after any trouble.

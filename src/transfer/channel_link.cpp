@@ -147,7 +147,9 @@ std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
 
 void ChannelLink::Deliver(const wire::DataReply& reply) {
   const Entry entry = sent_.extract(reply.id).mapped();
-  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply), reply.stand_in};
+  if (!on_this_host_) on_this_host_ = channel_->PeerIsOnThisHost();
+  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply), reply.stand_in,
+                     *on_this_host_};
   if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, address_, channel_->Peer());
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
@@ -171,6 +173,7 @@ void ChannelLink::Cancel(std::uint64_t id) {
 void ChannelLink::DropConnection() {
   channel_.reset();
   landing_.reset();
+  on_this_host_.reset();
   silence_.ForgetChannel();
   std::erase_if(sent_, [](const auto& entry) { return entry.second.call == nullptr; });
   waiting_.merge(sent_);

@@ -61,6 +61,7 @@ class ChannelLink final : public Link, io::Receiver {
   Entries failed_;                          // About to be told so.
   std::optional<wire::DataReply> landing_;  // Its body is arriving.
   io::Silence silence_;
+  std::optional<bool> on_this_host_;  // Known from the connection's first reply on.
   io::Lifetime lifetime_;
 };
 

@@ -5,6 +5,7 @@
 #include "transfer/growing_scratch.h"
 #include "transfer/lateness.h"
 #include "transfer/links.h"
+#include "transfer/packing_choice.h"
 #include "transfer/placer.h"
 
 namespace sluice::transfer {
@@ -23,6 +24,7 @@ struct Context {
   Links links;
   Placer placer;
   RepeatAllowance repeats;
+  PackingChoice packing;
 };
 
 }  // namespace sluice::transfer

@@ -67,7 +67,7 @@ class GetTransfer final : public Job {
       unjoined_.pop_front();
     } else if (!plan_->empty()) {
       ReadBundles::Bundle bundle = plan_->Next(StepBytes());
-      StartJoints(bundle);
+      for (const bool packed : {false, true}) StartJoints(bundle, packed);
       for (FragmentRead& wanted : bundle) {
         StartRead(reads_.emplace(reads_.begin(), std::move(wanted)));
       }
@@ -84,14 +84,16 @@ class GetTransfer final : public Job {
   }
 
   // Takes the reads that can go together out of the bundle. After any trouble they go one by one.
-  void StartJoints(ReadBundles::Bundle& bundle) {
+  void StartJoints(ReadBundles::Bundle& bundle, bool packed) {
+    if (bundle.empty()) return;
     const NodeId node = bundle.front().placement->nodes[bundle.front().fragment];
     if (context_.links.StandingOf(node) != Standing::kGood) return;
-    for (auto reads = TakeJoint(bundle); !reads.empty(); reads = TakeJoint(bundle)) {
+    for (auto reads = TakeJoint(bundle, packed); !reads.empty();
+         reads = TakeJoint(bundle, packed)) {
       const auto joint = joints_.emplace(joints_.end());
       joint->reads = std::move(reads);
       std::uint64_t bytes = 0;
-      for (const FragmentRead& read : joint->reads) bytes += read.selected_bytes;
+      for (const FragmentRead& read : joint->reads) bytes += read.GatheringCost();
       joint->in_flight = Take(bytes);
       joint->call.emplace(context_, *this, node, JointSelection(job_.generation, joint->reads),
                           [this, joint](const Answer& answer, ByteView selection) {
@@ -132,20 +134,21 @@ class GetTransfer final : public Job {
     const FragmentId id{job_.generation, wanted.placement->put, wanted.fragment};
     read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
-      read->in_flight = Take(wanted.selected_bytes);
-      read->direct.emplace(context_, *this, node, wire::ReadSelection{id, wanted.Selection()},
+      read->in_flight = Take(wanted.GatheringCost());
+      read->direct.emplace(context_, *this, node,
+                           wire::ReadSelection{id, wanted.Selection(), {}, wanted.packed()},
                            [this, read](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
                              read->wanted.CopyFromSelection(selection);
                              Forget(read);
                            });
     } else {
-      read->in_flight = Take(wanted.hull_bytes);
+      read->in_flight = Take(wanted.fetched_bytes());
       read->direct.emplace(context_, *this, node,
-                           wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
+                           wire::ReadBlocks{id, wanted.fetched_offset(), wanted.fetched_bytes()},
                            wanted.HullTarget(), [this, read](const Answer& answer, ByteView hull) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
-                             OnHull(read, hull);
+                             OnFetched(read, hull);
                            });
     }
     read->direct->on_shunned = [this, read, node] {
@@ -194,22 +197,31 @@ class GetTransfer final : public Job {
     const FragmentRead& wanted = read->wanted;
     ByteSpan hull = wanted.HullTarget();
     if (hull.empty()) {
-      read->scratch = context_.scratch.Take(wanted.hull_bytes);
+      read->scratch = context_.scratch.Take(wanted.fetched_bytes());
       hull = read->scratch.bytes;
     }
     read->rebuild = std::make_unique<Rebuild>(context_, *this, job_.generation, *wanted.placement,
-                                              wanted.fragment, wanted.hull_offset, hull);
+                                              wanted.fragment, wanted.fetched_offset(), hull);
     read->in_flight = Take(read->rebuild->cost());
     if (job_.on_absent) read->rebuild->on_absent = [this] { context_.loop.Post(job_.on_absent); };
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
       if (!status) return Finish(std::move(status));
-      OnHull(read, hull);
+      OnFetched(read, hull);
     });
   }
 
-  void OnHull(Reads::iterator read, ByteView hull) {
-    if (read->wanted.HullTarget().empty()) read->wanted.CopyFromHull(hull);
+  void OnFetched(Reads::iterator read, ByteView fetched) {
+    const FragmentRead& wanted = read->wanted;
+    if (!wanted.packed()) {
+      if (wanted.HullTarget().empty()) wanted.CopyFromHull(fetched);
+    } else if (!wanted.CopyFromPacked(fetched,
+                                      context_.scratch.Take(packing::kMaxBlockBytes).bytes)) {
+      return Finish(
+          Fail(Code::kSystem,
+               "a fragment arrived sound, but does not unpack to the bytes that were put: "
+               "Sluice has a bug, or this host or the producer's has faulty memory"));
+    }
     Forget(read);
   }
 

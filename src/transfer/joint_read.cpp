@@ -20,14 +20,14 @@ bool Joinable(const FragmentRead& read) {
          read.RequestBytes() <= wire::kMaxDataHeadBytes / kLeastJoined;
 }
 
-ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle) {
+ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle, bool packed) {
   ReadBundles::Bundle joint;
   if (bundle.size() < kLeastJoined) return joint;
   std::uint64_t reply_bytes = 0;
   std::uint64_t request_bytes = 0;
   for (auto next = bundle.begin(); next != bundle.end();) {
     const auto read = next++;
-    if (!Joinable(*read)) continue;
+    if (read->packed() != packed || !Joinable(*read)) continue;
     reply_bytes += read->selected_bytes;
     request_bytes += read->RequestBytes();
     if (reply_bytes > kMostJointBytes || request_bytes > wire::kMaxDataHeadBytes) break;
@@ -39,6 +39,7 @@ ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle) {
 
 wire::ReadSelection JointSelection(Generation generation, const ReadBundles::Bundle& reads) {
   wire::ReadSelection joint;
+  joint.packed = reads.front().packed();
   joint.parts.reserve(reads.size());
   joint.further.reserve(reads.size());
   for (const FragmentRead& read : reads) {

@@ -10,7 +10,8 @@ namespace sluice::transfer {
 [[nodiscard]] bool Joinable(const FragmentRead& read);
 
 // Moves as many reads as one request can take out of a bundle. None, if too few are joinable.
-[[nodiscard]] ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle);
+// A request is for packed fragments or for raw ones.
+[[nodiscard]] ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle, bool packed);
 
 [[nodiscard]] wire::ReadSelection JointSelection(Generation generation,
                                                  const ReadBundles::Bundle& reads);

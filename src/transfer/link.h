@@ -21,6 +21,7 @@ struct Reply {
   Receipt from;
   std::optional<RoundTrip> round_trip{};  // Unknown if it had to wait for its connection.
   std::uint8_t stand_in = 0;              // As in wire::DataReply.
+  bool from_this_host = false;
 };
 using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 

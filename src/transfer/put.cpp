@@ -119,21 +119,40 @@ class PutTransfer final : public Job {
                             context_.scratch, std::move(job_.encoded));
   }
 
+  // Also adds the fragment to the try's digest and lengths.
+  SharedFragment EncodeNext(std::uint32_t index) {
+    Placement& placement = try_->placement;
+    const Striping& striping = placement.striping;
+    const std::uint32_t span = striping.Span(index);
+    const bool pack = index % striping.width() < striping.data && span > kBlockBytes &&
+                      context_.packing.TryNext(job_.packing);
+    EncodedFragment encoded = try_->encoder->Next(pack);
+    try_->digest = Combine(try_->digest, encoded.digest);
+    if (pack) {
+      Spend(span);
+      context_.packing.NoteTried(encoded.packed());
+    }
+    ShareWithAll(context_.packing.Active(job_.packing));
+    if (encoded.packed()) {
+      placement.lengths.resize(striping.data_fragments());
+      placement.lengths[striping.OffsetOf(index) / striping.fragment_bytes] = encoded.length_code;
+    }
+    return std::move(encoded.stored);
+  }
+
   void SendNext() {
     Try& current = *try_;
     const Striping& striping = current.placement.striping;
     if (!current.encoder) BeginStripe();
     const std::uint32_t index = current.next_fragment++;
     const std::uint32_t column = index % striping.width();
-    SharedFragment fragment = current.encoder->Next();
+    SharedFragment fragment = EncodeNext(index);
     if (column + 1 == striping.width()) current.encoder.reset();
     if (!fragment) return;
-    if (column < striping.data) {
-      current.digest = Combine(current.digest, fragment->DigestAt(striping.OffsetOf(index)));
-    }
 
     const wire::StoreFragment request{{job_.generation, current.placement.put, index},
-                                      striping.Span(index)};
+                                      current.placement.Length(index)};
+    Check(request.length == fragment->bytes.size(), "a placement has its fragments' lengths");
     Store& store = current.stores.try_emplace(index, *this, request).first->second;
     store.route = current.route;
     store.in_flight = Take(request.length);
@@ -204,8 +223,13 @@ class PutTransfer final : public Job {
     const Placement& placement = try_->placement;
     SharedFragment fragment = std::move(store.unsent);
     if (!fragment) {
-      fragment = EncodeFragment(bytes_, placement.striping, store.index, context_.scratch);
+      fragment = EncodeFragment(bytes_, placement, store.index, context_.scratch);
       changed_ |= ChecksumOf(fragment->checksums()) != store.encoded_as;
+    }
+    // Then the put fails at its next answer, but the request needs a body of the length it names.
+    if (const std::uint32_t length = placement.Length(store.index);
+        length != fragment->bytes.size()) {
+      fragment = bytes_.Copy(0, length);
     }
     // Scratch is reused as soon as it is sent. The caller's memory stays until the node answers,
     // unless the put goes around the node, which then refuses whatever has changed since.
@@ -221,7 +245,9 @@ class PutTransfer final : public Job {
                     Fail(Code::kConflict, "the put's bytes changed while they were being sent"));
     }
     const NodeId node = try_->placement.nodes[store.index];
-    NoteAnswer(node, try_->placement.Length(store.index), answer);
+    const std::optional<Delay> delay =
+        NoteAnswer(node, try_->placement.Length(store.index), answer);
+    if (Succeeded(answer) && !answer->from_this_host) NoteTimeOnLink(node, *answer, delay);
     if (!Succeeded(answer)) {
       const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
       if (full) context_.placer.NoteFull(node);
@@ -240,6 +266,13 @@ class PutTransfer final : public Job {
     } else if (2 * lateness_.answers() > try_->placement.striping.width()) {
       lateness_.Start();
     }
+  }
+
+  // A connection's first requests are not timed, but the host's other ranks may know of a queue.
+  void NoteTimeOnLink(NodeId node, const Reply& reply, std::optional<Delay> delay) {
+    if (delay) return context_.packing.NoteQueued(reply.round_trip->whole - delay->path);
+    const Duration seen_by_others = context_.flow.ExpectedWait(node);
+    if (seen_by_others > 0s) context_.packing.NoteQueued(seen_by_others);
   }
 
   void NoteTrouble(NodeId node, Code code) {

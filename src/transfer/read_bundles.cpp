@@ -17,8 +17,8 @@ constexpr std::uint64_t kMostBundleBytes = kMiB;
 constexpr std::uint64_t kLeastCountedBytes = 16 * kKiB;
 
 std::uint64_t CostOf(const FragmentRead& read) {
-  if (Joinable(read)) return std::max(read.selected_bytes, kBlockBytes);
-  return std::max(read.Thin() ? read.selected_bytes : read.hull_bytes, kLeastCountedBytes);
+  if (Joinable(read)) return std::max(read.GatheringCost(), kBlockBytes);
+  return std::max(read.Thin() ? read.GatheringCost() : read.fetched_bytes(), kLeastCountedBytes);
 }
 
 NodeId NodeOf(const FragmentRead& read) { return read.placement->nodes[read.fragment]; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "packing/packed_fragment.h"
+
 namespace sluice::transfer {
 namespace {
 
@@ -42,7 +44,17 @@ void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin,
 
 }  // namespace
 
+std::uint64_t FragmentRead::GatheringCost() const {
+  if (!packed()) return selected_bytes;
+  // About as many bytes as a node unpacks in the time in which one crosses a link that is busy.
+  constexpr std::uint64_t kUnpackedPerSent = 8;
+  const std::uint64_t unpacked = std::min<std::uint64_t>(hull_bytes + packing::kMaxBlockBytes,
+                                                         placement->striping.fragment_bytes);
+  return selected_bytes + unpacked / kUnpackedPerSent;
+}
+
 bool FragmentRead::Thin() const {
+  if (packed()) return GatheringCost() < packed_bytes && RequestBytes() <= wire::kMaxDataHeadBytes;
   // Gathering costs the node a copy. That pays if it spares the link half of the hull, or a tenth
   // that is more than the ragged ends of one run.
   const std::uint64_t hull = hull_bytes;
@@ -86,7 +98,7 @@ std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {
 ByteSpan FragmentRead::HullTarget() const {
   // The kernel reads the memory that it receives into, which costs more than receiving into warm
   // scratch and streaming from there.
-  if (geometry::Scatterer::Streams(get_bytes)) return {};
+  if (packed() || geometry::Scatterer::Streams(get_bytes)) return {};
   // Offsets ascend, so a lone slice as large as its hull is that hull.
   return slices.size() == 1 && selected_bytes == hull_bytes ? TargetRun(slices[0]) : ByteSpan();
 }
@@ -94,6 +106,21 @@ ByteSpan FragmentRead::HullTarget() const {
 void FragmentRead::CopyFromHull(ByteView hull) const {
   const geometry::Scatterer out(get_bytes);
   for (const Slice& slice : slices) CopySlice(slice, hull, start + hull_offset, out);
+}
+
+bool FragmentRead::CopyFromPacked(ByteView stored, ByteSpan room) const {
+  const auto blocks = packing::PackedFragment::Open(stored);
+  if (!blocks || blocks->span() != placement->striping.Span(fragment)) return false;
+  const geometry::Scatterer out(get_bytes);
+  const auto copy = [&](std::uint32_t offset, ByteView block) {
+    const std::int64_t origin = start + offset;
+    for (const auto& [part, from, to] : slices) {
+      const Slice inside{part, std::max(from, part->source.PositionsBefore(origin)),
+                         std::min(to, part->source.PositionsBefore(origin + std::ssize(block)))};
+      if (inside.from < inside.to) CopySlice(inside, block, origin, out);
+    }
+  };
+  return blocks->Unpack(hull_offset, hull_offset + hull_bytes, room, copy);
 }
 
 void FragmentRead::CopyFromSelection(ByteView selection) const {
@@ -150,6 +177,8 @@ FragmentRead ReadPlan::Next() {
   }
   read.hull_offset = lowest - lowest % kBlockBytes;
   read.hull_bytes = std::min(length, RoundUp(highest + 1, kBlockBytes)) - read.hull_offset;
+  if (read.placement->IsPacked(read.fragment))
+    read.packed_bytes = read.placement->Length(read.fragment);
   return read;
 }
 

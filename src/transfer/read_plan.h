@@ -30,6 +30,14 @@ struct FragmentRead {
   // The blocks from the first byte wanted to the last, counted from the fragment's start.
   std::uint32_t hull_offset = 0;
   std::uint32_t hull_bytes = 0;
+  std::uint32_t packed_bytes = 0;  // The fragment's length, if it is packed.
+
+  // What is fetched of the stored fragment, unless the node gathers. A packed one comes whole.
+  [[nodiscard]] std::uint32_t fetched_offset() const { return packed() ? 0 : hull_offset; }
+  [[nodiscard]] std::uint32_t fetched_bytes() const { return packed() ? packed_bytes : hull_bytes; }
+  [[nodiscard]] bool packed() const { return packed_bytes != 0; }
+  // What it costs to have the node gather: the selected bytes, and some for unpacking.
+  [[nodiscard]] std::uint64_t GatheringCost() const;
 
   // Whether to have the node gather the selection, instead of sending the hull.
   [[nodiscard]] bool Thin() const;
@@ -41,6 +49,8 @@ struct FragmentRead {
   [[nodiscard]] ByteSpan HullTarget() const;
 
   void CopyFromHull(ByteView hull) const;
+  // False unless it unpacks to what the producer had. `room` is as for PackedFragment::Unpack.
+  [[nodiscard]] bool CopyFromPacked(ByteView stored, ByteSpan room) const;
   void CopyFromSelection(ByteView selection) const;
 };
 

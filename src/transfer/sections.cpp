@@ -61,6 +61,11 @@ Status Join(StoredPut& others, const StoredPut& section) {
   std::ranges::transform(
       nodes, section.placement.nodes, nodes.begin(),
       [](NodeId mine, NodeId theirs) { return mine == kNoNode ? theirs : mine; });
+  Bytes& lengths = others.placement.lengths;
+  const Bytes& more = section.placement.lengths;
+  lengths.resize(std::max(lengths.size(), more.size()));
+  std::ranges::transform(more, lengths, lengths.begin(),
+                         std::bit_or());  // The other has a 0 there.
   others.digest = Combine(others.digest, section.digest);
   return {};
 }

@@ -13,6 +13,7 @@
 #include "base/striping.h"
 #include "geometry/strided.h"
 #include "io/loop.h"
+#include "packing/block_codec.h"
 #include "transfer/errand.h"
 #include "wire/handshake.h"
 #include "wire/shunning.h"
@@ -31,6 +32,14 @@ class Transfer {
 struct Converted;
 struct EncodedPut;
 
+// When a put's fragments are packed, if they can be.
+enum class Packing : std::uint8_t {
+  kNever,
+  kForSpeed,  // As far as the link is what holds the put up.
+  kForRoom,   // On any link, but few are tried while none packs.
+  kAlways,
+};
+
 struct PutJob {
   struct Part {
     const std::byte* base = nullptr;
@@ -38,6 +47,7 @@ struct PutJob {
     bool may_change = false;
     // If set, this says where the values are, and `pattern` only how many bytes they make.
     std::shared_ptr<const Converted> converted{};
+    packing::Grid grid{};  // Of the bytes to be stored.
 
     // Whether positions [from, to) can be sent from where they are.
     [[nodiscard]] bool Lends(std::uint64_t from, std::uint64_t to) const {
@@ -65,6 +75,7 @@ struct PutJob {
   // What DataPath::EncodeAhead made of these parts.
   std::shared_ptr<const EncodedPut> encoded{};
   std::shared_ptr<Errand> errand{};
+  Packing packing = Packing::kNever;
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -127,6 +127,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   [[nodiscard]] Instant LastArrival() const override { return inner_->LastArrival(); }
   [[nodiscard]] Address Peer() const override { return inner_->Peer(); }
+  [[nodiscard]] bool PeerIsOnThisHost() const override { return inner_->PeerIsOnThisHost(); }
 
   [[nodiscard]] std::uint64_t ReceivedBytes() const override {
     return pending_ ? 0 : inner_->ReceivedBytes() - received_before_proof_;

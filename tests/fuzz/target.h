@@ -80,13 +80,14 @@ FuzzTarget WorkloadTarget();
 FuzzTarget ClusterFileTarget();
 FuzzTarget QuantityTarget();
 FuzzTarget BlockTarget();
+FuzzTarget PackedFragmentTarget();
 
 inline std::vector<FuzzTarget> AllTargets() {
-  return {LedgerTarget(),   ControlTarget(),   ReplyTarget(),       PlanTarget(),
-          TableTarget(),    HandshakeTarget(), DataTarget(),        LogTarget(),
-          RecoveryTarget(), WorkloadTarget(),  ClusterFileTarget(), QuantityTarget(),
-          SnapshotTarget(), ConsensusTarget(), PeerTarget(),        FrameTarget(),
-          BlockTarget()};
+  return {LedgerTarget(),         ControlTarget(),   ReplyTarget(),       PlanTarget(),
+          TableTarget(),          HandshakeTarget(), DataTarget(),        LogTarget(),
+          RecoveryTarget(),       WorkloadTarget(),  ClusterFileTarget(), QuantityTarget(),
+          SnapshotTarget(),       ConsensusTarget(), PeerTarget(),        FrameTarget(),
+          PackedFragmentTarget(), BlockTarget()};
 }
 
 }  // namespace sluice::fuzz

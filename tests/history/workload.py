@@ -179,6 +179,7 @@ class Workload:
     def _run_process(self, path: Path, command: list[str]) -> int:
         random = Random(path.stem)
         environment = os.environ | {"SLUICE_CLUSTER": str(self._settings.cluster)}
+        environment["SLUICE_PACKING"] = Random(path.name).choice(["on", "on", "auto", "off"])
         with (
             path.open("x") as output,
             subprocess.Popen(command, stdout=output, env=environment) as process,

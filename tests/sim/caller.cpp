@@ -37,6 +37,11 @@ Caller::Caller(const Stage& stage, FakeLoop& loop, std::string name)
       session_(
           loop, [&stage]() -> Result<wire::ClusterFile> { return stage.cluster_file; }, name_) {
   if (ChecksumOf(std::as_bytes(std::span(name_))) % 2 == 0) session_.AlwaysAskDirectory();
+  using enum transfer::Packing;
+  // By the time, so that a rank's next process may repeat a put with another setting.
+  Rng aside(HashOf(ChecksumOf(std::as_bytes(std::span(name_))),
+                   loop.Now().time_since_epoch().count(), stage.plan.arena_bytes));
+  session_.SetPacking(aside.OneOf({kNever, kForSpeed, kAlways, kAlways}));
 }
 
 Script Caller::Connect() {

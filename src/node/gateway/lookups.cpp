@@ -1,6 +1,7 @@
 #include "node/gateway/lookups.h"
 
 #include "base/text.h"
+#include "core/admission/backlog.h"
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/membership/salvage.h"
@@ -163,6 +164,7 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
   if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
                         core::LacksLease(StreamOf(buffer), begin.participant);
+  grant.backlogged = !grant.repeat_only && !begin.parcel && core::JoinsBacklog(state_, buffer);
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
 }

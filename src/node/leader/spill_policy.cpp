@@ -113,11 +113,13 @@ struct DeviceTimes {
 };
 
 // Those of the node that has most of the buffer, for which readers wait. They read no parity.
-DeviceTimes TimesOf(const core::Buffer& buffer, const FlashSpeed& speed) {
+DeviceTimes TimesOf(const core::State& state, const core::Buffer& buffer, const FlashSpeed& speed) {
   const std::uint64_t most =
       std::ranges::max(std::views::values(buffer.shares), {}, &core::Share::bytes).bytes;
+  // A packed step's written bytes say nothing of its parity, so its stripes are taken to be full.
   const double data_share =
-      static_cast<double>(buffer.written_bytes) / static_cast<double>(buffer.stored_bytes);
+      std::min(static_cast<double>(buffer.written_bytes) / static_cast<double>(buffer.stored_bytes),
+               static_cast<double>(state.policy.data) / (state.policy.data + state.policy.parity));
   return {TimeFor(most, speed.write_bytes_per_s),
           std::chrono::ceil<Duration>(TimeFor(most, speed.read_bytes_per_s) * data_share)};
 }
@@ -176,7 +178,7 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
     std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
     for (const core::Buffer* buffer : candidates) {
       if (needed ||
-          (speed && watch->account.Pay(DelayOf(TimesOf(*buffer, *speed), spare), paused))) {
+          (speed && watch->account.Pay(DelayOf(TimesOf(state_, *buffer, *speed), spare), paused))) {
         commands.push_back({buffer->generation, core::StartSpill{}});
         continue;
       }

@@ -38,7 +38,7 @@ TEST_F(JointReads, TakeOneRequestForEachNode) {
   std::size_t requests = 0;
   for (ReadBundles plan(job_, 7); !plan.empty();) {
     ReadBundles::Bundle bundle = plan.Next(kMiB);
-    while (!TakeJoint(bundle).empty()) ++requests;
+    while (!TakeJoint(bundle, false).empty()) ++requests;
     requests += bundle.size();
   }
   EXPECT_EQ(requests, rig_.map().nodes.size());
