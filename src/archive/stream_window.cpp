@@ -15,12 +15,23 @@ bool MayHold(const ClusterStatus& status, const ExportSize& size) {
     reserve = std::max(reserve, status.domains_are_hosts ? by_host[node.host] += memory : memory);
   }
   std::uint64_t others = 0;
+  double written = 0;
+  double stored = 0;
   for (const BufferStatus& buffer : status.buffers) {
-    if (size.streams.contains(buffer.stream)) continue;
-    others += std::max(buffer.memory_bytes, buffer.flash_bytes);
+    const std::uint64_t held = std::max(buffer.memory_bytes, buffer.flash_bytes);
+    if (size.streams.contains(buffer.stream)) {
+      written += static_cast<double>(buffer.written_bytes);
+      stored += static_cast<double>(held);
+    } else {
+      others += held;
+    }
   }
+  // The rest is taken to pack as well as the steps that are there.
+  const double raw =
+      1 + static_cast<double>(status.parity_fragments) / std::max(status.data_fragments, 1U);
+  const double for_a_byte = written > 0 ? std::min(raw, stored / written) : raw;
   const auto with = [&](std::uint64_t bytes) {
-    return others + bytes + bytes / std::max(status.data_fragments, 1U) * status.parity_fragments;
+    return others + static_cast<std::uint64_t>(static_cast<double>(bytes) * for_a_byte);
   };
   return with(size.bytes) <= capacity &&
          with(size.bytes - size.one_step_of_each) + reserve <= capacity;

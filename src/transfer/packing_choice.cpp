@@ -7,9 +7,9 @@ namespace {
 
 // Nothing is packed below the first, and everything above the second. Flow control aims for 5 ms or
 // more, so it lets further ranks work before any of them goes back to raw fragments.
-constexpr Duration kShortQueue = 1ms;
-constexpr Duration kLongQueue = 2500us;
-constexpr int kAnswersAveraged = 8;
+constexpr Duration kShortQueue = 600us;
+constexpr Duration kLongQueue = 1600us;
+constexpr int kAnswersAveraged = 16;
 
 // After each so many misses, one more fragment is passed over between tries.
 constexpr std::uint32_t kMissesPerPass = 4;
@@ -18,7 +18,7 @@ constexpr std::uint32_t kMostPasses = 31;
 }  // namespace
 
 void PackingChoice::NoteQueued(Duration queued) {
-  queued = std::min(queued, 2 * kLongQueue);  // One pause of a node says nothing of the link.
+  queued = std::min(queued, 4 * kLongQueue);  // One pause of a node says nothing of the link.
   const Duration before = queued_.value_or(queued);
   queued_ = before + (queued - before) / kAnswersAveraged;
 }

@@ -162,6 +162,6 @@ shell(f"""
 if any(case.startswith("stream") for case in sys.argv[2:]):
     shell(f"""g++ -std=c++20 -O2 -DFMT_HEADER_ONLY -shared -fPIC -Isrc -Iinclude \
         {Path(__file__).with_name("stream.cpp")} build/*/libsluice_{{packing,base}}.a \
-        -o /dev/shm/stream.so""")
+        -lfmt -o /dev/shm/stream.so""")
 for numbered in enumerate(sys.argv[2:]):
     run_case(*numbered, THERE)
