@@ -27,9 +27,9 @@ def fill(cluster: LocalCluster) -> int:
         for step in range(1000):
             put = partial(writer.put, step, {"t": ocean(step)}, DECLARED, timeout=3)
             while error := error_of(put):
-                if error.code == "backpressure":
+                if isinstance(error, sluice.errors.BackpressureError):
                     return step
-                assert error.code == "unavailable"
+                assert isinstance(error, sluice.errors.RetryableError)
     raise AssertionError("memory never filled")
 
 
