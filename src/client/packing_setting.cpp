@@ -19,7 +19,7 @@ Result<transfer::Packing> PackingFromEnvironment() {
   if (among({"on", "1", "true", "yes", "always"})) return transfer::Packing::kAlways;
   if (among({"off", "0", "false", "no", "never"})) return transfer::Packing::kNever;
   return Fail(Code::kInvalidArgument, "SLUICE_PACKING is {}, and must be auto, on or off",
-              Quoted(given));
+              Quoted(word));
 }
 
 }  // namespace sluice::client

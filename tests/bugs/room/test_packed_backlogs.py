@@ -1,6 +1,7 @@
 """Steps whose values pack: what memory then holds, and that every way of reading them is exact."""
 
 from functools import partial
+from typing import Any
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from lab import Lab, LocalCluster
 from lab.steps import error_of
 
 SHAPE = (8, 256, 256)
+PARTS: list[Any] = [np.s_[:, :, :], np.s_[:, :, 200], np.s_[3, 7:9, 90:]]
 DECLARED = sluice.Declaration([sluice.Array("t", "float32", SHAPE)], consumers={"g": 1})
 
 
@@ -37,7 +39,7 @@ def check(cluster: LocalCluster, steps: range) -> None:
     observer = cluster.connect().observer("s")
     for number in steps:
         with observer.open(number) as step:
-            for part in np.s_[:, :, :], np.s_[:, :, 200], np.s_[3, 7:9, 90:]:
+            for part in PARTS:
                 assert step["t"][part].tobytes() == ocean(number)[part].tobytes()
 
 

@@ -1,0 +1,78 @@
+# Packing in the data path
+
+A put ran at the speed of its host's link while the cores idled, so the only way to a shorter stall was to send fewer bytes. This entry is about where packing sits, and when it is used.
+[The manual](../docs/packing.md) has the result.
+
+## Figures
+
+[links.py](trials/packing/links.py) has one host put 772 MB of MITgcm's float32 fields to ten nodes, over veth and tbf, and checks every value. A lone rank puts 193 MB. Each row is one run: the median of five steps, in
+milliseconds, for the slowest rank. The build was -O1 apart from the codec and checksums, on 32 cores with AVX-512 that ranks and nodes shared, and that were nearly idle otherwise.
+
+| Ranks, link | Values, mode | Stall | First | Whole get | One column | Stored smaller by |
+|---|---|---|---|---|---|---|
+| 16, 12.5 Gbit/s | land, off | 568 | 579 | 504 | 60 | 1.00 |
+| | land, auto | 246 | 268 | 223 | 83 | 2.33 |
+| | land, one stream | 240 | 248 | 210 | 243 | 2.51 |
+| | sea, auto | 334 | 354 | 353 | 150 | 1.80 |
+| | noise, auto | 571 | 569 | 505 | 73 | 1.00 |
+| 4, 25 Gbit/s | land, off | 293 | 296 | 277 | 52 | 1.00 |
+| | land, auto | 121 | 194 | 158 | 61 | 2.42 |
+| 1, uncapped | land, off | 33 | 80 | 63 | 38 | 1.00 |
+| | land, auto | 31 | 72 | 59 | 33 | 1.00 |
+| 4, uncapped | land, off | 46 | 135 | 89 | 43 | 1.00 |
+| | land, auto | 42 | 110 | 103 | 52 | 1.06 |
+| 16, uncapped | land, off | 38 | 47 | 32 | 65 | 1.00 |
+| | land, auto | 44 | 56 | 40 | 70 | 1.40 |
+
+So the stall is 0.43 of that of noise with land, and 0.58 at sea. The link is still the limit: the stored bytes need 239 and 309 ms of it. Four ranks' first step is slower, probably because a first transfer has one thread.
+
+**The last row is a loss of 16%.** The likely cause is that the queue there is for the cores, which packing then takes from the nodes. A rank cannot tell that queue from a link's. Its own wait for a core might, and was not tried.
+
+By arithmetic, 2 TB into 128 nodes at 100 Gbit/s takes 1.41 s raw, and 0.82 s at the ratio for open sea, if the ranks have as many links. From 32 hosts it takes four times as long.
+
+## The layout
+
+| | Each fragment packed alone (chosen) | One packed stream, cut evenly |
+|---|---|---|
+| Where a raw byte is | Arithmetic, as before | In an index, which a reader fetches first |
+| Parity | As long as the stripe's longest fragment | An eighth |
+| The ledger | One more byte for each data fragment | Fewer fragments than before |
+| A thin get | The node unpacks and gathers | Blocks straddle nodes, so the reader fetches them all |
+
+The stream was built on top of raw puts with the same codec, as `Stream` in links.py and [stream.cpp](trials/packing/stream.cpp). It stalls 2% less and stores 7% less. Some of that is because it always packs:
+with `SLUICE_PACKING=on` the chosen layout stored 2.43 times less. But its get of one column costs as much as the whole array, three times the other's, and readers that cut across the producers' tiles are the main job.
+It also cannot decide fragment by fragment, or divide a put among threads before it is packed.
+
+A fragment's length is kept in 256ths of its span, which wastes 0.2% of the span. None is under 4 KiB, since a store's index is sized for that.
+
+## When to pack
+
+| Option | Verdict |
+|---|---|
+| Always | Not measured on fast links. Packing costs a rank about as much again as sending, and readers too |
+| By the card's speed | Not built. The nodes' links may be the narrow ones, and virtual cards report anything |
+| By a measured rate | Not built. A rank that packs measures itself and not the link, so it would have to go back to raw to find out |
+| By the queue (chosen) | It needs no rate, works within the first put, and gives a mixture where neither extreme is best |
+
+The first version took flow control's own figure for the queue. On a simulated slow link a first put then stored 0.80 of its raw size, where under 0.35 was possible. That figure leaves out up to five times the quickest round trip, which on a new connection
+is itself measured in the queue. The choice now takes all the time beyond the quickest trip.
+
+It also began with thresholds of 1 and 2.5 ms, averaged over 8 answers. With 65 runnable processes on the 32 cores that packed 1.96 times and stalled 305 ms, where packing everything gave 2.43 and 277. They are now 0.6 and 1.6 ms, over 16.
+That case was not measured again, and the change may be part of the loss above.
+
+Ranks used to take turns at the host's budget. A rank that packs cannot fill the link alone, so the last in line would leave it half empty. Such ranks now take even shares. That was there from the start, so its own gain is not known.
+
+A backlog packs on any link, because steps stay as they were put. If a share s of memory is filled raw and the rest at 2.2, it holds s + 2.2 (1 - s) times as much. To reach 1.9, packing must begin before a quarter is full. It begins at an eighth.
+
+## Safety
+
+- The codec reads a copy of the fragment. From the caller's memory, a value that changed meanwhile could make an acknowledged block that fails its own checksum.
+- A put's digest stays that of its raw bytes, so a repeat may be packed differently.
+- A fragment that is sent again is packed again, as its length in the placement says, and must have the same checksums.
+- The producer does not unpack what it has packed. That would catch a codec's bug before the acknowledgement, and not at the get, for nearly twice the time.
+- An export holds unpacked values, and may be twice what the cluster holds raw. So imports always pack, and judge what will fit by the steps that they have put.
+
+## The benchmark's values
+
+Its ramps did not pack at all as floats. A wave with 18 bits of noise packed 2.23 times with land and 1.57 without under the first prototype of the codec, which gave 2.27 and 1.63 for real fields. In 8 bytes, 46 bits
+gave 1.93 and 1.32, against 1.92 and 1.32. Making and checking them runs at 20 to 26 GB/s out of cache, as ramps nearly do, and at a quarter to a third of the ramps' speed within it.
