@@ -27,6 +27,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A thousand nodes](scale.md) | All traffic with the leader goes through the tree |
 | [What a put costs a replica](cost-of-a-put.md) | Flat arrays for a step, and clients kept off the voters |
 | [Whether to shard it](spreading-the-ledger.md) | Not sharded, though groups and excerpts were built. Its records are packed, and commits combined |
+| [A backlog's records](catalogs.md) | They leave the ledger as pages on five nodes each, and come back through the log |
 | [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
 | [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
@@ -50,6 +51,9 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [One owner for a rank, and one run for a step](one-owner-and-one-run.md) | An open fences earlier writers, and a fenced writer that still calls shows a second copy |
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
+| [Finding a reader's cells](directory-of-lists.md) | The nodes keep a directory of a step's lists, which they can always make again |
+| [Puts that only wait](waiting-puts.md) | One asks for all of its client's |
+| [Groups that the model does not name](subscriptions.md) | A stream keeps its subscriptions, and a monitor skips steps without stalling it |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
 | [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
 | [A window and a cap for each stream](windows.md) | One rule for room. A program declares its window, or one function estimates it |
@@ -60,9 +64,13 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | Decision | Outcome |
 |---|---|
 | [The data path](data-path.md) | Fragments are made again instead of kept, and patience with a node follows its peers |
+| [Where packing sits](packing.md) | Each fragment is packed alone, and the client decides when that pays |
+| [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
+| [Less precision](precision.md) | Where values are rounded, and which stay |
+| [The worst puts](worst-puts.md) | Timeouts measure silence, small streams go first, and small puts get parity |
 | [Flow control](flow-control.md) | One budget of bytes in flight for each host, in shared memory |
 | [The first step](first-step.md) | Connections start with a wide window, are made just in time, and share their lookups |
-| [A rank host whose cores are taken](noisy-hosts.md) | Its budget collapses. Two remedies showed no clear gain, so that stands |
+| [A rank host whose cores are taken](noisy-hosts.md) | Its budget shrinks only for a delay that most requests meet |
 | [A window for each rank](bytes-in-flight.md) | Superseded by [flow control](flow-control.md) |
 | [Pacing replies](pacing-replies.md) | Superseded by [flow control](flow-control.md) |
 | [The client's threads](client-threads.md) | A blocked caller runs the loop, and a huge transfer gets up to four threads |
@@ -102,6 +110,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Slow nodes](sick-nodes.md) | Nodes judge each other, and all work avoids the ones that are shunned |
 | [When to report "not protected"](late-reports.md) | A survey waits for a node as long as the leader would |
 | [How fast to repair](repair-pace.md) | Up to 64 fragments at a time, ahead of other reads of flash |
+| [Nodes of real size](full-nodes.md) | Arenas are verified while they serve, repairs are planned with cursors, and all nodes rebuild |
 | [Repair at full load](repair-under-load.md) | It aims for a shorter queue than ranks do, and so yields to them |
 | [Losing most of the logs](salvage.md) | Go on from the best copy, and report the doubt. Partly superseded by [reboots](reboots.md) |
 | [Rebooting every host](reboots.md) | A copy of the ledger on disk keeps the steps that are on flash |
@@ -127,6 +136,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [One check before deleting](one-check-before-deleting.md) | What cannot be seen is a doubt, for every command alike |
 | [An arena that outlives its node, but not its job](arena-and-job.md) | A process of its own holds it for the job |
 | [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
+| [Following a stream to disk](archive.md) | One Zarr store, whose steps are released only once they are synced |
 | [Changing addresses, NFS and shared hosts](real-sites.md) | A node lists itself again when it has moved, and counts its neighbours by machine |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
