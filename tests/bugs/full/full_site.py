@@ -80,10 +80,13 @@ class FullSite:
         init: Sequence[object] = (),
         network: Network | None = None,
         nodes_per_host: int = 1,
+        flash: int = 0,
     ) -> None:
         shell(f"mount -o remount,size={2 * sum(memory)} /dev/shm")
         self.count = len(memory)
-        self.cluster = lab.nodes(self.count, "--threads", 4, init=init, network=network)
+        self.cluster = lab.nodes(
+            self.count, "--threads", 4, "--flash", flash, init=init, network=network
+        )
         for node, size in enumerate(memory):
             self.cluster.start(node, "--memory", size, "--host", f"h{node // nodes_per_host}")
         self.await_protected()

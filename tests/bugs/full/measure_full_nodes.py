@@ -49,14 +49,16 @@ def test_restart(lab: Lab, gib: int, small: bool) -> None:
     )
 
 
-@pytest.mark.parametrize("mib", [512, 2048, 3800])
-def test_planning(lab: Lab, mib: int) -> None:
+@pytest.mark.parametrize(
+    ("nodes", "mib", "flash_gib"), [(10, 512, 0), (10, 2048, 0), (10, 3800, 0), (4, 2048, 14)]
+)
+def test_planning(lab: Lab, nodes: int, mib: int, flash_gib: int) -> None:
     turns = Turns(lab)
-    site = FullSite(lab, [mib * MIB] * 10, SMALL_FRAGMENTS)
-    site.fill(6 * mib * MIB, 6)
-    fragments = site.cluster.status()["nodes"][9]["received_bytes"] // 4096
+    site = FullSite(lab, [mib * MIB] * nodes, SMALL_FRAGMENTS, flash=flash_gib * GIB)
+    site.fill(*((flash_gib * GIB * 3 // 2, 21) if flash_gib else (72 * mib * MIB // 10, 6)))
+    fragments = site.cluster.status()["nodes"][-1]["received_bytes"] // 4096
     turns.begin()
-    site.cluster.wipe(9)
+    site.cluster.wipe(nodes - 1)
     began = time.monotonic()
     site.await_protected()
     took, spent = time.monotonic() - began, turns.milliseconds()
@@ -71,9 +73,11 @@ def test_planning(lab: Lab, mib: int) -> None:
 @pytest.mark.parametrize("nodes", [10, 32])
 def test_return(lab: Lab, nodes: int, percent: int) -> None:
     """Fragments take as long on these links as the usual ones do at 1 Gbit/s."""
-    link_bytes_per_s = 250e6 / 8
+    link_bytes_per_s = 125e6 / 8
     network = Network()
-    site = FullSite(lab, [GIB * 3 // 4] * nodes, ("--max-fragment", "64KiB"), network)
+    site = FullSite(
+        lab, [GIB * 3 // 4] * nodes, ("--min-fragment", "32KiB", "--max-fragment", "32KiB"), network
+    )
     room = site.cluster.status()["nodes"][0]["memory_capacity"] * (nodes - 1) * 8 // 9
     site.fill(room * percent // 100, 16)
     for node in range(nodes):
@@ -97,6 +101,7 @@ def test_return(lab: Lab, nodes: int, percent: int) -> None:
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "silent"])
 @pytest.mark.parametrize("with_leader", [False, True], ids=["others", "leader"])
 def test_blade(lab: Lab, how: signal.Signals, with_leader: bool) -> None:
+    turns = Turns(lab)
     site = FullSite(lab, [GIB // 2] * 40, SMALL_FRAGMENTS, nodes_per_host=4)
     site.fill(10 * GIB, 10)
 
@@ -116,6 +121,7 @@ def test_blade(lab: Lab, how: signal.Signals, with_leader: bool) -> None:
         return found
 
     before = stalls(5)[1:]
+    turns.begin()
     for node in range(4 * host, 4 * host + 4):
         site.cluster.processes.pop(node).send_signal(how)
     began, after, leaders = time.monotonic(), stalls(8), {first_leader}
@@ -125,6 +131,7 @@ def test_blade(lab: Lab, how: signal.Signals, with_leader: bool) -> None:
     show(
         f"{how.name}, {'with' if with_leader else 'without'} the leader: worst stall "
         f"{max(before):.2f} s before and {max(after):.2f} s after, {len(leaders | {leader()}) - 1} "
-        f"new leaders, protected after {time.monotonic() - began:.0f} s"
+        f"new leaders, protected after {time.monotonic() - began:.0f} s, "
+        f"longest turns {turns.milliseconds()[:3]} ms"
     )
     site.check()
