@@ -60,8 +60,14 @@ PlacementView PlacementView::Of(const PackedPlacement& placement) {
 
 Stripe PlacementView::StripeAt(std::uint64_t stripe) const {
   Stripe members(striping.width(), boost::container::default_init);
+  const std::uint64_t first = stripe * members.size();
   for (std::size_t column = 0; column < members.size(); ++column) {
-    members[column] = nodes[stripe * members.size() + column];
+    members[column] = nodes.packed[first + column];
+  }
+  if (nodes.moves == nullptr) return members;
+  for (auto move = nodes.moves->lower_bound(first);
+       move != nodes.moves->end() && move->first < first + members.size(); ++move) {
+    members[move->first - first] = move->second;
   }
   return members;
 }

@@ -17,7 +17,7 @@ constexpr Duration kAdoptionRound = 5s;
 // What a sweep does takes about as long as counting so many fragments.
 constexpr std::size_t kStepCost = 16;
 constexpr std::size_t kPutCost = 2;
-constexpr std::size_t kStripeCost = 2;
+constexpr std::size_t kStripeCost = 3;
 constexpr std::size_t kAdopterCost = 6;
 constexpr std::size_t kStartCost = 12;
 
