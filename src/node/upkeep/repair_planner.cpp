@@ -25,6 +25,7 @@ constexpr std::size_t kStartCost = 12;
 // moved share one step's time.
 constexpr Duration kRestPerCost = 400ns;
 constexpr Duration kLongestSweepRest = 10s;
+constexpr int kSweepsUntilStuck = 2;
 
 }  // namespace
 
@@ -38,7 +39,7 @@ void RepairPlanner::StartOver(const core::Buffer& buffer) {
   Plan& plan = PlanFor(buffer);
   plan.may_move = true;
   plan.sweep.reset();
-  plan.last_cost = 0;
+  plan.last = {};
 }
 
 void RepairPlanner::Review(const core::Buffer& buffer, const Findings& findings) {
@@ -64,16 +65,23 @@ RepairPlanner::Own RepairPlanner::OwnOf(Generation generation) const {
 }
 
 // Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
-// memory takes a moment, and must not wait for what has to come from flash.
+// memory takes a moment, and must not wait for what has to come from flash. Steps that are stuck
+// come last, by turns, or their sweeps could use up all the time.
 void RepairPlanner::BeginTurn() {
   std::array<std::deque<Generation>, 2> lines;  // From flash, and from memory.
+  queue_.clear();
   for (const auto& [generation, plan] : plans_) {
     const core::Buffer* buffer = steps_.Find(generation);
     if (buffer == nullptr || !IsDue(*buffer, plan)) continue;
+    if (plan.last.in_vain == kSweepsUntilStuck && buffer->moved_at == plan.round.moved_at) {
+      queue_.push_back(generation);
+      continue;
+    }
     std::deque<Generation>& line = lines[plan.from_flash ? 0 : 1];
     MeetsAdopters(*buffer, plan) ? line.push_front(generation) : line.push_back(generation);
   }
-  queue_.clear();
+  std::ranges::stable_sort(queue_, std::greater(),
+                           [this](Generation stuck) { return plans_.at(stuck).last.ended_at; });
   for (const auto& line : lines) queue_.insert(queue_.end(), line.begin(), line.end());
   left_ = 2 * self_.upkeep.fragments_a_turn;
 }
@@ -81,8 +89,8 @@ void RepairPlanner::BeginTurn() {
 bool RepairPlanner::IsDue(const core::Buffer& buffer, const Plan& plan) const {
   if (plan.awaits_scan || !buffer.catalog.present()) return false;
   const std::size_t sharing = buffer.moved_at == plan.round.moved_at ? plans_.size() : 1;
-  const Duration rest = kRestPerCost * plan.last_cost * sharing;
-  return plan.sweep || self_.loop.Now() >= plan.swept_at + std::min(rest, kLongestSweepRest);
+  const Duration rest = kRestPerCost * plan.last.cost * sharing;
+  return plan.sweep || self_.loop.Now() >= plan.last.ended_at + std::min(rest, kLongestSweepRest);
 }
 
 bool RepairPlanner::MeetsAdopters(const core::Buffer& buffer, const Plan& plan) const {
@@ -106,6 +114,7 @@ void RepairPlanner::Spend(std::size_t cost, Sweep& sweep) {
 void RepairPlanner::Begin(const core::Buffer& buffer, Plan& plan) {
   const Instant now = self_.loop.Now();
   Round& round = plan.round;
+  if (round.moved_at != buffer.moved_at) plan.last.in_vain = 0;
   if (!plan.may_move) {
     round = {0, std::nullopt, buffer.moved_at};
   } else if (!round.began_at || round.moved_at != buffer.moved_at) {
@@ -191,8 +200,10 @@ bool RepairPlanner::Start(const core::Buffer& buffer, const core::PlacementView&
 
 void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
   const Sweep sweep = std::exchange(plan.sweep, std::nullopt).value();
-  plan.swept_at = self_.loop.Now();
-  plan.last_cost = sweep.cost;
+  const bool in_vain =
+      buffer.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
+  plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes,
+               in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0};
   if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
   if (plan.own == Own::kNotSought) {
     if (plan.may_move) return;
@@ -200,7 +211,7 @@ void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
     return on_swept_(buffer.generation);
   }
   if (!sweep.for_own) {
-    plan.last_cost = 0;
+    plan.last = {};
     return;
   }
   const bool settled = !sweep.any_unproven && sweep.proofs_from == write_offs_.ProofsFrom(buffer) &&

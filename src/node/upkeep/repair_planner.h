@@ -79,6 +79,12 @@ class RepairPlanner {
     std::optional<Instant> began_at;
     LogIndex moved_at = 0;  // The step's, as the last sweep began.
   };
+  struct LastSweep {
+    Instant ended_at{};
+    std::size_t cost = 0;
+    std::uint64_t held_bytes = 0;
+    int in_vain = 0;  // So many in a row have seen nothing rebuilt or moved.
+  };
   struct Plan {
     Own own = Own::kNotSought;
     bool may_move = false;
@@ -86,8 +92,7 @@ class RepairPlanner {
     bool awaits_scan = false;
     Round round;
     std::optional<Sweep> sweep;
-    Instant swept_at;
-    std::size_t last_cost = 0;
+    LastSweep last;
   };
 
   Plan& PlanFor(const core::Buffer& buffer);
