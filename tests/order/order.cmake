@@ -4,6 +4,7 @@ set_tests_properties(
   HotPut.IsServedByNodesThatDoNotHoldIt
   VanishedMachine.CostsLittleAmong1000
   bugs.deleting.no_command_loses_a_step_without_discard
+  bugs.full.a_growing_arena_outlasts_a_full_memory_folder
   bugs.mounts.a_new_job_needs_no_mount_of_the_last
   bugs.mounts.random_series_of_mounts
   bugs.mounts.rolling_reboot_strands_flash

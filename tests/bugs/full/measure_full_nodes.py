@@ -8,7 +8,7 @@ import signal
 import time
 
 import pytest
-from full_site import SMALL_FRAGMENTS, FullSite, Model, Turns
+from full_site import RANKS, SMALL_FRAGMENTS, FullSite, Model, Turns
 
 from lab import MIB, Lab, Network, shell
 
@@ -55,7 +55,7 @@ def test_restart(lab: Lab, gib: int, small: bool) -> None:
 def test_planning(lab: Lab, nodes: int, mib: int, flash_gib: int) -> None:
     turns = Turns(lab)
     site = FullSite(lab, [mib * MIB] * nodes, SMALL_FRAGMENTS, flash=flash_gib * GIB)
-    site.fill(*((flash_gib * GIB * 3 // 2, 21) if flash_gib else (72 * mib * MIB // 10, 6)))
+    site.fill(*((flash_gib * GIB * 3 // 2, 21) if flash_gib else (6 * mib * MIB, 6)))
     fragments = site.cluster.status()["nodes"][-1]["received_bytes"] // 4096
     turns.begin()
     site.cluster.wipe(nodes - 1)
@@ -69,9 +69,10 @@ def test_planning(lab: Lab, nodes: int, mib: int, flash_gib: int) -> None:
     site.check()
 
 
+@pytest.mark.parametrize("clients", [128, 768])
 @pytest.mark.parametrize("percent", [40, 85])
 @pytest.mark.parametrize("nodes", [10, 32])
-def test_return(lab: Lab, nodes: int, percent: int) -> None:
+def test_return(lab: Lab, nodes: int, percent: int, clients: int) -> None:
     """Fragments take as long on these links as the usual ones do at 1 Gbit/s."""
     link_bytes_per_s = 125e6 / 8
     network = Network()
@@ -79,7 +80,7 @@ def test_return(lab: Lab, nodes: int, percent: int) -> None:
         lab, [GIB * 3 // 4] * nodes, ("--min-fragment", "32KiB", "--max-fragment", "32KiB"), network
     )
     room = site.cluster.status()["nodes"][0]["memory_capacity"] * (nodes - 1) * 8 // 9
-    site.fill(room * percent // 100, 16)
+    site.fill(room * percent // 100, clients // RANKS)
     for node in range(nodes):
         cap = f"root tbf rate {link_bytes_per_s:.0f}bps burst 80kb limit 2mb"
         there = " ".join(map(str, network.on(node)))
