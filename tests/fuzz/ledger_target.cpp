@@ -143,7 +143,9 @@ Declaration TwoArrays() {
 Command On(StreamCommand::Action action, Epoch epoch = 0) {
   return StreamCommand{"s", epoch, std::move(action)};
 }
-Command OnFirstBuffer(BufferCommand::Action action) { return BufferCommand{Generation{1}, action}; }
+Command OnFirstBuffer(BufferCommand::Action action) {
+  return BufferCommand{Generation{1}, std::move(action)};
+}
 
 Declare Declaring(Step step, Declaration declaration = TwoArrays()) {
   return {step, Named<Declaration>{{}, std::move(declaration)}};

@@ -231,7 +231,7 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
 }
 
 bool NextStepAwaitsMetadata(const State& state, const std::string& name, const Stream& stream) {
-  if (stream.closed() || MayBorrow(state, stream, stream.End())) return false;
+  if (stream.closed() || stream.live.size() < 2) return false;
   const Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
   const Interned<Declaration>& declared = state.declarations.at(newest.pooled_as());
   const std::uint64_t own = EmptyBufferMetadata(newest.declaration()) + EmptyTilingMetadata();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/catalog_rules.h"
@@ -77,7 +78,8 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
 // In the order of reading, so it is the steps that will be read last which leave.
 void CatalogPolicy::Review(const std::string& name, const core::Stream& stream, Round& round) {
   const bool starved =
-      round.starved || (round.tight && core::NextStepAwaitsMetadata(state_, name, stream));
+      round.starved || (round.tight && !core::MayBorrow(state_, stream, stream.End()) &&
+                        core::NextStepAwaitsMetadata(state_, name, stream));
   Demand demand = Demand::kNone;
   for (const auto& [step, generation] : stream.live) {
     const core::Buffer& buffer = state_.buffers.at(generation);
