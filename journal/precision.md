@@ -33,6 +33,11 @@ The fill value alone is not enough. Many models mark land by a CF attribute, and
 A fill value of 1e20 is another number in each type. If whatever rounds to the float32 counted as land, a true value could vanish; with a fill value of 0, every tiny one would. If only
 the exact number did, a model's land would become 1.0000001e20 and be averaged. So the float64 with the same shortest digits counts too.
 
+A finite float64 beyond float32's range first became the largest float32, in silence. That broke the promise of a bounded error, and hid a model that had blown up. Infinity, which a cast gives, has no bound either.
+So the call now fails. Looking for such values beforehand would cost a pass over the model's memory. They already take the conversion's slow path, which notes them, and the put asks before it commits.
+
+Two marks came out wrong at first. A fill value of `tiny(1d0)` narrowed to 0, so every float32 zero that was put became land. And a float32 fill value hid the float64 `_FillValue` beside it from a get.
+
 Conversions use integers. The client's threads inherit the model's floating-point mode, and models are built to trap on overflow, or to flush subnormal numbers to zero.
 
 A converting get reads 16 MiB, converts it, and reads on. Converting as fragments arrive would overlap the two, but an element can lie on two nodes, and lists are shuffled in place after they land.

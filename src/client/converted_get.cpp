@@ -72,13 +72,13 @@ std::vector<Target> ConvertedGet::NextBatch() {
   return targets;
 }
 
-void ConvertedGet::Deliver() const {
+Status ConvertedGet::Deliver() const {
   std::array<std::byte, 16 * kKiB> chunk;  // NOLINT: written before it is read
   for (const Slab& slab : batch_) {
     const auto& [array, wanted, offset] = slab;
     const transfer::Converted values{
         PatternOf(SelectionOf(AsStored(slab), array->shape).spreads(), SizeOf(array->dtype)),
-        packing::Conversion::ToRead(*array, wanted.dtype)};
+        packing::Conversion::ToRead(*array, wanted.dtype), array->name};
     const geometry::Selection selection = SelectionOf(wanted, array->shape);
     const geometry::Strided target = PatternOf(selection.spreads(), SizeOf(wanted.dtype));
     for (std::uint64_t done = 0, bytes = target.bytes(); done < bytes; done += chunk.size()) {
@@ -87,8 +87,10 @@ void ConvertedGet::Deliver() const {
       values.Gather(&buffer_[offset], done, some);
       geometry::Scatter(some, static_cast<std::byte*>(wanted.data), target, done);
     }
+    if (Status fits = values.TakeOverflow(); !fits) return fits;
     CopyRepeats(wanted, selection);
   }
+  return {};
 }
 
 }  // namespace sluice::client

@@ -17,7 +17,7 @@ class ConvertedGet {
   // What to get next, as it is stored.
   [[nodiscard]] std::vector<Target> NextBatch();
   // Once that has come, converts it into the caller's memory.
-  void Deliver() const;
+  [[nodiscard]] Status Deliver() const;
   [[nodiscard]] std::uint64_t UnitsToDeliver() const { return buffer_.size() / 16; }
 
  private:

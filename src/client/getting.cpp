@@ -20,10 +20,7 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
     auto getting = Get(tries, step, converted.NextBatch());
     const Status got = co_await getting;
     if (!got) co_return got;
-    const auto deliver = [&] {
-      converted.Deliver();
-      return Status();
-    };
+    const auto deliver = [&] { return converted.Deliver(); };
     auto delivering = sideline_.Run(deliver, converted.UnitsToDeliver());
     const Status delivered = co_await delivering;
     if (!delivered) co_return delivered;

@@ -240,7 +240,7 @@ transfer::PutJob::Part StoredPart(const Source& piece, const ArraySpec& array,
   if (std::optional<packing::Conversion> conversion =
           packing::Conversion::ToStore(array, piece.dtype)) {
     part.converted = std::make_shared<const transfer::Converted>(
-        transfer::Converted{std::move(part.pattern), std::move(*conversion)});
+        std::move(part.pattern), std::move(*conversion), array.name);
     part.pattern = {.run_bytes = part.converted->bytes()};
   }
   return part;

@@ -4,6 +4,7 @@
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
+#include "transfer/converted.h"
 
 namespace sluice::client {
 namespace {
@@ -18,8 +19,9 @@ Status Take(const Source& piece, const ArraySpec& array, Bytes& value) {
     return RefuseValue(array, "it must be put whole, and with no index list");
   }
   value.resize(core::ArrayBytes(array));
-  StoredPart(piece, array).Gather(0, value);
-  return {};
+  const transfer::PutJob::Part part = StoredPart(piece, array);
+  part.Gather(0, value);
+  return part.converted ? part.converted->TakeOverflow() : Status();
 }
 
 // `value` is null if nobody put it.

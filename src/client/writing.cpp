@@ -11,6 +11,7 @@
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
 #include "transfer/commit.h"
+#include "transfer/converted.h"
 
 namespace sluice::client {
 namespace {
@@ -63,12 +64,25 @@ Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
   });
 }
 
+// Of all its parts, since the writer's next put may use them again.
+Status TakeOverflows(const PutContents& contents) {
+  Status all;
+  for (const transfer::PutJob::Part& part : contents.parts) {
+    if (!part.converted) continue;
+    if (Status fits = part.converted->TakeOverflow(); !fits) all = std::move(fits);
+  }
+  return all;
+}
+
 // Sets the call's contents, if it has none and its schema is known.
 Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer, PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
   call.contents = writer.past_put.Find(*call.schema, call.pieces);
-  if (call.contents) co_return Status();
+  if (call.contents) {
+    std::ignore = TakeOverflows(*call.contents);  // Those of a put that failed in another way.
+    co_return Status();
+  }
   Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
   if (!contents) co_return Fail(contents.error());
   contents->packed = core::Pack(contents->layout);
@@ -171,6 +185,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     call.offered->shared = call.shared;
   };
   if (parcel) {
+    if (Status fits = TakeOverflows(*sources); !fits) co_return fits;
     parcel->shared = call.shared;
     offer({{parcel->layout}}, parcel->contents);
   }
@@ -217,6 +232,10 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
     const Status sent = co_await sending;
     if (!sent) co_return sent;
+  }
+  if (Status fits = TakeOverflows(*sources); !fits) {
+    if (commit.placement) disown(commit.placement->put);
+    co_return fits;
   }
   offer(commit.layout, commit.contents);
   const Status committed = co_await Commit(tries, writer, call, commit, *sources);

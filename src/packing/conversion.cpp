@@ -89,11 +89,16 @@ Conversion::Conversion(const ArraySpec& array, DType from, DType to, std::uint32
     : from_(from), to_(to), dropped_bits_(keep_bits > 0 ? MantissaBits(to) - keep_bits : 0) {
   for (const std::uint64_t mark : DeclaredMarks(array)) {
     if ((mark & ~Float64::kSign) >= Float64::kInfinity) continue;  // Nothing else becomes that.
-    const std::uint32_t narrow = Narrowed(mark);
-    marks_.push_back({mark, narrow});
-    if (from == DType::kFloat64 && array.dtype == DType::kFloat32) {
-      marks_.push_back({AsWrittenInFloat64(narrow), narrow});
-    }
+    const std::uint32_t nearest = Narrowed(mark);
+    const bool vanishes = nearest << 1U == 0 && mark << 1U != 0;  // Zeros would pass for it.
+    marks_.push_back({mark, vanishes ? nearest + 1 : nearest});
+  }
+  // A float32 becomes its first mark, which must be the one that was declared in float64.
+  std::ranges::stable_partition(marks_,
+                                [](Mark mark) { return mark.wide != Widened(mark.narrow); });
+  if (from != DType::kFloat64 || array.dtype != DType::kFloat32) return;
+  for (const Mark mark : std::vector(marks_)) {
+    marks_.push_back({AsWrittenInFloat64(mark.narrow), mark.narrow});
   }
 }
 
@@ -115,7 +120,7 @@ inline std::uint64_t Conversion::Resized(std::uint32_t value) const {
 }
 
 template <class Bits>
-void Conversion::Resize(ByteView in, std::byte* __restrict out) const {
+bool Conversion::Resize(ByteView in, std::byte* __restrict out) const {
   const std::size_t count = in.size() / sizeof(Bits);
   constexpr bool kNarrows = sizeof(Bits) == sizeof(double);
   if constexpr (kNarrows) {
@@ -128,11 +133,17 @@ void Conversion::Resize(ByteView in, std::byte* __restrict out) const {
       }
     }
   }
+  bool fits = true;
   for (std::size_t index = 0; index < count; ++index) {
     if (kNarrows && Load<std::uint32_t>(out + 4 * index) != kUnusual) continue;
-    const auto resized = Resized(Load<Bits>(&in[index * sizeof(Bits)]));
+    const auto value = Load<Bits>(&in[index * sizeof(Bits)]);
+    const auto resized = Resized(value);
     Store(out + index * sizeof resized, resized);
+    if (kNarrows && ExceedsFloat32(value) && std::ranges::count(marks_, value, &Mark::wide) == 0) {
+      fits = false;
+    }
   }
+  return fits;
 }
 
 template <class Bits>
@@ -156,22 +167,27 @@ void Conversion::Round(ByteView values, std::byte* __restrict out) const {
 }
 
 template <class Other, class Bits>
-void Conversion::ApplyAs(ByteView in, ByteSpan out) const {
-  if (from_ == to_) return Round<Bits>(in, out.data());
+bool Conversion::ApplyAs(ByteView in, ByteSpan out) const {
+  if (from_ == to_) {
+    Round<Bits>(in, out.data());
+    return true;
+  }
   if (dropped_bits_ == 0) return Resize<Other>(in, out.data());
   std::array<std::byte, 4 * kKiB> resized;  // NOLINT: written before it is read
+  bool fits = true;
   for (std::size_t at = 0; at < out.size(); at += resized.size()) {
     const std::size_t count = std::min(resized.size(), out.size() - at) / sizeof(Bits);
-    Resize<Other>(in.subspan(at / sizeof(Bits) * sizeof(Other), count * sizeof(Other)),
-                  resized.data());
+    fits &= Resize<Other>(in.subspan(at / sizeof(Bits) * sizeof(Other), count * sizeof(Other)),
+                          resized.data());
     Round<Bits>(ByteView(resized).first(count * sizeof(Bits)), &out[at]);
   }
+  return fits;
 }
 
-void Conversion::Apply(ByteView in, ByteSpan out) const {
+bool Conversion::Apply(ByteView in, ByteSpan out) const {
   Check(in.size() * out_bytes() == out.size() * in_bytes(), "a conversion keeps every element");
   if (to_ == DType::kFloat32) return ApplyAs<std::uint64_t, std::uint32_t>(in, out);
-  ApplyAs<std::uint32_t, std::uint64_t>(in, out);
+  return ApplyAs<std::uint32_t, std::uint64_t>(in, out);
 }
 
 }  // namespace sluice::packing

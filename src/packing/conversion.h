@@ -23,7 +23,8 @@ class Conversion {
   [[nodiscard]] std::size_t out_bytes() const { return SizeOf(to_); }
 
   // Both have the same number of whole elements, at any alignment, and they do not overlap.
-  void Apply(ByteView in, ByteSpan out) const;
+  // False if a value that is no mark was too large for float32, and has become the largest.
+  bool Apply(ByteView in, ByteSpan out) const;
 
  private:
   Conversion(const ArraySpec& array, DType from, DType to, std::uint32_t keep_bits);
@@ -37,11 +38,11 @@ class Conversion {
   [[nodiscard]] std::uint32_t Resized(std::uint64_t value) const;
   [[nodiscard]] std::uint64_t Resized(std::uint32_t value) const;
   template <class Bits>
-  void Resize(ByteView in, std::byte* out) const;
+  bool Resize(ByteView in, std::byte* out) const;
   template <class Bits>
   void Round(ByteView values, std::byte* out) const;
   template <class Other, class Bits>
-  void ApplyAs(ByteView in, ByteSpan out) const;
+  bool ApplyAs(ByteView in, ByteSpan out) const;
 
   DType from_;
   DType to_;

@@ -38,6 +38,13 @@ constexpr Bits Rounded(Bits value, unsigned dropped_bits) {
 inline constexpr unsigned kWiderMantissa = Float64::kMantissaBits - Float32::kMantissaBits;
 inline constexpr std::uint64_t kWiderBias = 1023 - 127;
 
+// Whether it is finite, and too large to have a float32 within the usual error.
+constexpr bool ExceedsFloat32(std::uint64_t value) {
+  const std::uint64_t magnitude = value & ~Float64::kSign;
+  return magnitude >= std::bit_cast<std::uint64_t>(0x1.ffffffp127) &&
+         magnitude < Float64::kInfinity;
+}
+
 // The nearest float32. Only an infinity becomes one: other numbers stop at the largest.
 constexpr std::uint32_t Narrowed(std::uint64_t value) {
   constexpr std::uint64_t kBias = kWiderBias << Float64::kMantissaBits;

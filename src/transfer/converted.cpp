@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/text.h"
+
 namespace sluice::transfer {
 
 void Converted::Gather(const std::byte* base, std::uint64_t from, ByteSpan out) const {
@@ -12,7 +14,7 @@ void Converted::Gather(const std::byte* base, std::uint64_t from, ByteSpan out) 
   const auto convert = [&](std::uint64_t element, ByteSpan elements) {
     const ByteSpan in = ByteSpan(chunk).first(elements.size() / stored * given);
     geometry::Gather(base, source, element * given, in);
-    conversion.Apply(in, elements);
+    if (!conversion.Apply(in, elements)) overflowed = true;
   };
   for (std::size_t made = 0; !out.empty(); from += made, out = out.subspan(made)) {
     if (from % stored == 0 && out.size() >= stored) {
@@ -25,6 +27,15 @@ void Converted::Gather(const std::byte* base, std::uint64_t from, ByteSpan out) 
       std::ranges::copy(ByteView(element).subspan(from % stored, made), out.begin());
     }
   }
+}
+
+Status Converted::TakeOverflow() const {
+  if (!overflowed.exchange(false)) return {};
+  return Fail(
+      Code::kInvalidArgument,
+      "array {} has a value that is too large for float32, which ends at 3.4e38: use "
+      "float64, or declare it as the fill value or `missing_value` if it marks missing data",
+      Quoted(array));
 }
 
 }  // namespace sluice::transfer

@@ -9,6 +9,8 @@ import sluice
 from sluice.errors import ConflictError, InvalidArgumentError
 from support import Values, peak_growth
 
+TOO_LARGE = float.fromhex("0x1.ffffffp127")  # The least float64 that a cast makes infinite.
+
 
 def declared(*arrays: sluice.Array, **options: Any) -> sluice.Declaration:
     return sluice.Declaration(arrays, consumers={"g": 1}, **options)
@@ -178,13 +180,77 @@ def test_only_a_mark_becomes_a_mark_and_only_infinity_becomes_infinity(
     client: sluice.Client, stream: str, stored: str
 ) -> None:
     fill, most = np.float32(1e20), np.finfo("f4").max
-    values = np.array([1e20, 1e20 - 1e5, -1e300, np.inf, np.nan, -0.0, 1e-300])
+    values = np.array([1e20, 1e20 - 1e5, -np.nextafter(TOO_LARGE, 0), np.inf, np.nan, -0.0, 1e-300])
     beside = np.nextafter(fill, np.float32(0))
     expected = np.array([fill, beside, -most, np.inf, np.nan, -0.0, 1.4e-45], "f4")
     array = sluice.Array("t", stored, 7, fill=1e20, attrs={"missing_value": 0}, convertible=True)
     client.writer(stream).put(0, {"t": values}, declared(array))
     step = client.reader(stream, "g").next()
     assert step["t"].read(out=np.empty(7, "f4")).tobytes() == expected.tobytes()
+    step.release()
+
+
+@pytest.mark.parametrize("bits", [None, 12])
+@pytest.mark.parametrize(
+    ("form", "length"),
+    [("box", 4), ("box", 2_000_000), ("rows", 64), ("rows", 640_000), ("list", 99), ("shared", 4)],
+)
+def test_a_put_of_a_value_beyond_float32_is_refused(
+    client: sluice.Client, stream: str, form: str, length: int, bits: int | None
+) -> None:
+    """A writer's later puts from the same memory take shorter paths."""
+    values = np.ones(length)
+    pieces = [sluice.Piece("t", values)]
+    if form == "list":
+        pieces = [sluice.Piece("t", values, sluice.IndexList(np.arange(length)))]
+    if form == "rows":
+        rows = enumerate(values.reshape(64, -1))
+        pieces = [sluice.Piece("t", row, (number * len(row),)) for number, row in rows]
+    array = sluice.Array(
+        "t", "f4", length, convertible=True, keep_bits=bits, shared=form == "shared"
+    )
+    writer, reader = client.writer(stream), client.reader(stream, "g")
+    for number, large in enumerate([TOO_LARGE, -1e300, np.finfo("f8").max]):
+        values[-2] = large
+        with pytest.raises(InvalidArgumentError, match="'t' has a value that is too large"):
+            writer.put(number, pieces, declared(array))
+        values[-2] = number
+        writer.put(number, pieces, declared(array))
+        step = reader.next()
+        np.testing.assert_array_equal(step["t"], values)
+        step.release()
+
+
+def test_so_is_a_get_but_not_for_a_mark(client: sluice.Client, stream: str) -> None:
+    values, most = np.array([1e300, 1e39]), np.finfo("f4").max
+    wide = sluice.Array("wide", "f8", 2, fill=1e300, convertible=True)
+    narrow = sluice.Array("narrow", "f4", 1, attrs={"missing_value": 1e300}, convertible=True)
+    client.writer(stream).put(0, {"wide": values, "narrow": values[:1]}, declared(wide, narrow))
+    step = client.reader(stream, "g").next()
+    with pytest.raises(InvalidArgumentError, match="too large for float32"):
+        step["wide"].read(out=np.empty(2, "f4"))
+    assert step["wide"].read(slice(1), out=np.empty(1, "f4")) == step["narrow"].read() == most
+    assert step["narrow"].read(out=np.empty(1)) == values[0]
+    step.release()
+
+
+def test_a_mark_comes_back_as_the_float64_that_was_declared(
+    client: sluice.Client, stream: str
+) -> None:
+    array = sluice.Array("t", "f4", 1, fill=1e20, attrs={"_FillValue": 1e20}, convertible=True)
+    client.writer(stream).put(0, {"t": np.array([1e20])}, declared(array))
+    step = client.reader(stream, "g").next()
+    assert step["t"].read(out=np.empty(1)).tolist() == [1e20]
+    step.release()
+
+
+def test_zero_does_not_pass_for_a_tiny_mark(client: sluice.Client, stream: str) -> None:
+    tiny = np.finfo("f8").tiny
+    array = sluice.Array("t", "f8", 2, fill=tiny, convertible=True)
+    client.writer(stream).put(0, [sluice.Piece("t", np.zeros(1, "f4"), (0,))], declared(array))
+    step = client.reader(stream, "g").next()
+    assert step["t"].read().tolist() == [0, tiny]
+    assert step["t"].read(out=np.empty(2, "f4")).view("u4").tolist() == [0, 1]
     step.release()
 
 

@@ -16,9 +16,10 @@ def test_keep_bits_rounds_arrays_and_their_extremes(lab: Lab) -> None:
 
 def test_doubles_that_are_stored_as_float32_are_still_read_as_doubles(lab: Lab) -> None:
     client = lab.up().connect()
-    puts = "put a 2 0 1e300 19.5; put b 1 0 1e300"
+    puts = "put a 2 0 3.4028235e38 19.5; put b 1 0 1e300"
     assert adios(f"write s; begin; {puts}; end; close", Float32="a", KeepBits="a:3") == []
     step = client.observer("s").next()
     assert (step["a"].dtype.name, step["b"].dtype.name) == ("float32", "float64")
     said = adios("read s; begin; get a; extremes a; get b; end; close")
     assert said == ["3.40282e+38 20", "20", "3.40282e+38", "1e+300"]
+    assert throws(adios("write t; begin; put a 1 0 1e300; end", Float32="a"), "too large")
