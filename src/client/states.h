@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/cut_short_put.h"
 #include "client/past_plans.h"
 #include "client/past_put.h"
 #include "client/pieces.h"
@@ -50,6 +51,7 @@ struct WriterState {
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
   PastPut past_put{};
+  CutShortPut cut_short{};
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
 

@@ -225,6 +225,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
+    if (!grant->repeat_only) writer.cut_short.Attach(job, commit, tries, loop_, lifetime_);
     job.encoded = std::move(encoded);
     const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
     job.packing = for_room ? transfer::Packing::kForRoom : packing_;

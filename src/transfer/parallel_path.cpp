@@ -4,8 +4,10 @@
 #include <map>
 #include <thread>
 
+#include "io/shortage.h"
 #include "io/threads.h"
 #include "transfer/lane.h"
+#include "transfer/partial_put.h"
 #include "transfer/sections.h"
 
 namespace sluice::transfer {
@@ -31,7 +33,11 @@ class DividedPut final : public Sections {
  public:
   DividedPut(DataPath& path, PutJob job, PutId put, DataPath::Done<StoredPut> done)
       : path_(path), job_(std::move(job)), put_(put), done_(std::move(done)) {}
-  ~DividedPut() override { Abandon(); }
+  // It has nothing to keep. But its repeat then goes in one piece, which can be kept.
+  ~DividedPut() override {
+    if (put_ && job_.on_cut_short) io::Survive([this] { job_.on_cut_short({}); });
+    Abandon();
+  }
 
   void OnSection(Result<StoredPut> section) {
     if (!section || (stored_ && !Join(*stored_, *section))) {
@@ -117,7 +123,7 @@ class ParallelPath final : public DataPath {
 
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     const std::uint64_t bytes = job.bytes();
-    if (!Large(bytes)) return own_->Put(std::move(job), std::move(done));
+    if (!Large(bytes) || job.resumes) return own_->Put(std::move(job), std::move(done));
     Team& team = OwnTeam();
     const std::size_t threads = Muster(team, team.put_threads, bytes);
     const Result<Striping> striping = StripingFor(bytes);

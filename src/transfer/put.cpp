@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "io/shortage.h"
 #include "transfer/encoder.h"
+#include "transfer/partial_put.h"
 #include "transfer/roll_call.h"
 
 namespace sluice::transfer {
@@ -31,8 +33,16 @@ class PutTransfer final : public Job {
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
-        done_(std::move(done)) {}
-  ~PutTransfer() override { Abandon(); }
+        done_(std::move(done)) {
+    if (job_.resumes && job_.resumes->sent == 0) job_.resumes.reset();
+  }
+  ~PutTransfer() override {
+    bool kept = false;
+    if (job_.on_cut_short && HasStoredSome()) {
+      io::Survive([&] { kept = job_.on_cut_short(SoFar()); });
+    }
+    if (!kept) Abandon();
+  }
 
  private:
   // One fragment on its way. Its bytes are let go once sent, and made again if they must go again.
@@ -63,6 +73,7 @@ class PutTransfer final : public Job {
     Instant began_at{};
     Placer::Route route{};                   // of the stripe being sent
     std::optional<StripeEncoder> encoder{};  // likewise
+    Checksum encoded_as = 0;                 // likewise, as a sum
     Digest digest{};
     std::map<std::uint32_t, Store> stores{};  // By fragment.
     std::map<NodeId, Incarnation> receipts{};
@@ -75,6 +86,7 @@ class PutTransfer final : public Job {
   }
 
   void Step() override {
+    if (job_.resumes) return Retrace();
     if (!try_) return Begin();
     if (try_->next_fragment < try_->end_fragment) return SendNext();
     Sleep();
@@ -103,6 +115,57 @@ class PutTransfer final : public Job {
                      static_cast<std::uint32_t>(first * striping.width()),
                      static_cast<std::uint32_t>(end * striping.width()),
                      context_.loop.Now()});
+  }
+
+  [[nodiscard]] bool HasStoredSome() const {
+    return job_.resumes || (try_ && !try_->receipts.empty());
+  }
+
+  [[nodiscard]] PartialPut SoFar() const {
+    if (job_.resumes) return *job_.resumes;
+    PartialPut partial{try_->placement, try_->next_fragment, try_->digest, {}, try_->receipts};
+    partial.open_stripe = try_->encoded_as;
+    for (const auto& [index, store] : try_->stores) partial.unanswered[index] = store.encoded_as;
+    return partial;
+  }
+
+  // Reads one more of the fragments that the earlier try sent. Those of a stripe that it did not
+  // finish are encoded again, for their parity.
+  void Retrace() {
+    const PartialPut& earlier = *job_.resumes;
+    const Striping& striping = earlier.placement.striping;
+    if (striping.bytes != bytes_.size()) return Abandon();
+    if (!try_) {
+      BeginTry({earlier.placement.put, striping, 0, striping.stripes()});
+      try_->placement = earlier.placement;
+    }
+    if (try_->next_fragment == earlier.sent) {
+      const bool same = try_->digest == earlier.digest && try_->encoded_as == earlier.open_stripe;
+      return same ? Resume() : Abandon();
+    }
+    const bool is_open = try_->next_fragment / striping.width() == earlier.sent / striping.width();
+    if (is_open && !try_->encoder) BeginStripe();
+    const std::uint32_t index = try_->next_fragment++;
+    const std::uint32_t span = striping.Span(index);
+    Spend(span);
+    if (is_open) {
+      const bool was_packed = earlier.placement.Length(index) != span;
+      const EncodedFragment again = try_->encoder->Next(was_packed);
+      try_->digest = Combine(try_->digest, again.digest);
+      if (again.stored) try_->encoded_as += ChecksumOf(again.stored->checksums());
+    } else if (index % striping.width() < striping.data && span > 0) {
+      const std::uint64_t offset = striping.OffsetOf(index);
+      try_->digest = Combine(try_->digest, bytes_.Cut(offset, span)->DigestAt(offset));
+    }
+  }
+
+  void Resume() {
+    const std::shared_ptr<const PartialPut> earlier = std::exchange(job_.resumes, nullptr);
+    try_->receipts = earlier->receipts;
+    try_->route = context_.placer.NextRoute(job_, try_->placement.striping);
+    for (const auto& [index, encoded_as] : earlier->unanswered) {
+      if (try_) Place(AddStore(index, encoded_as));
+    }
   }
 
   // With too few nodes left there is no way around the suspects, so they get time to answer.
@@ -140,6 +203,16 @@ class PutTransfer final : public Job {
     return std::move(encoded.stored);
   }
 
+  Store& AddStore(std::uint32_t index, Checksum encoded_as) {
+    const wire::StoreFragment request{{job_.generation, try_->placement.put, index},
+                                      try_->placement.Length(index)};
+    Store& store = try_->stores.try_emplace(index, *this, request).first->second;
+    store.route = try_->route;
+    store.in_flight = Take(request.length);
+    store.encoded_as = encoded_as;
+    return store;
+  }
+
   void SendNext() {
     Try& current = *try_;
     const Striping& striping = current.placement.striping;
@@ -147,16 +220,17 @@ class PutTransfer final : public Job {
     const std::uint32_t index = current.next_fragment++;
     const std::uint32_t column = index % striping.width();
     SharedFragment fragment = EncodeNext(index);
-    if (column + 1 == striping.width()) current.encoder.reset();
+    const Checksum encoded_as = fragment ? ChecksumOf(fragment->checksums()) : 0;
+    current.encoded_as += encoded_as;
+    if (column + 1 == striping.width()) {
+      current.encoder.reset();
+      current.encoded_as = 0;
+    }
     if (!fragment) return;
 
-    const wire::StoreFragment request{{job_.generation, current.placement.put, index},
-                                      current.placement.Length(index)};
-    Check(request.length == fragment->bytes.size(), "a placement has its fragments' lengths");
-    Store& store = current.stores.try_emplace(index, *this, request).first->second;
-    store.route = current.route;
-    store.in_flight = Take(request.length);
-    store.encoded_as = ChecksumOf(fragment->checksums());
+    Check(current.placement.Length(index) == fragment->bytes.size(),
+          "a placement has its fragments' lengths");
+    Store& store = AddStore(index, encoded_as);
     store.unsent = std::move(fragment);
     context_.repeats.NoteRequest();
     Place(store);
@@ -281,9 +355,10 @@ class PutTransfer final : public Job {
   }
 
   void Abandon() {
-    if (try_ && !try_->receipts.empty() && job_.on_abandoned) {
-      job_.on_abandoned(try_->placement.put);
+    if (HasStoredSome() && job_.on_abandoned) {
+      job_.on_abandoned((job_.resumes ? job_.resumes->placement : try_->placement).put);
     }
+    job_.resumes.reset();
     try_.reset();
   }
 

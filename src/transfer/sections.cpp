@@ -42,6 +42,7 @@ std::vector<PutJob> Divide(const PutJob& job, PutId put, const Striping& stripin
   for (std::uint64_t first = 0; first < stripes; first += each) {
     PutJob& section = sections.emplace_back(job);
     section.on_abandoned = nullptr;
+    section.on_cut_short = nullptr;
     section.section = {put, striping, first, std::min(first + each, stripes)};
   }
   return sections;

@@ -31,6 +31,7 @@ class Transfer {
 
 struct Converted;
 struct EncodedPut;
+struct PartialPut;
 
 // When a put's fragments are packed, if they can be.
 enum class Packing : std::uint8_t {
@@ -76,6 +77,10 @@ struct PutJob {
   std::shared_ptr<const EncodedPut> encoded{};
   std::shared_ptr<Errand> errand{};
   Packing packing = Packing::kNever;
+  // Offered a cancelled try first. If it returns true, the try is the caller's to abandon.
+  std::function<bool(PartialPut)> on_cut_short{};
+  // Such a try, to go on with. It is abandoned if the bytes have changed.
+  std::shared_ptr<const PartialPut> resumes{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

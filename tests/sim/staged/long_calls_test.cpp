@@ -58,7 +58,8 @@ TEST_P(LongCallsTest, TheDefaultTimeoutSparesAPutAndAGetThatMove) {
   SetSpeed("user", kSlowBytesPerS / 4);  // From each node.
   std::vector<std::uint32_t> got(values_);
   const std::vector<Target> whole{{"a", {{0}, {values_}}, DType::kUint32, got.data()}};
-  EXPECT_TRUE(Ok(Finish(user().Start(kDefaultTimeout, &client::Session::Get, Must(Open(0)), whole))));
+  EXPECT_TRUE(
+      Ok(Finish(user().Start(kDefaultTimeout, &client::Session::Get, Must(Open(0)), whole))));
   EXPECT_GT(took_, 65s);
   EXPECT_TRUE(got == source_);
 }
@@ -70,9 +71,9 @@ TEST_P(LongCallsTest, ItSparesCallsBehindTheirHostsAndTheirWritersPuts) {
   SetSpeed("user", kSlowBytesPerS);
   const Call<void> ahead = StartPut(neighbour, other, 0);
   world().RunFor(1s);
-  const std::array calls{
-      StartPut(user(), writer_, 0), StartPut(user(), writer_, 1),
-      user().Start(kDefaultTimeout, &client::Session::EndWriter, writer_, core::Attachment::kClosed)};
+  const std::array calls{StartPut(user(), writer_, 0), StartPut(user(), writer_, 1),
+                         user().Start(kDefaultTimeout, &client::Session::EndWriter, writer_,
+                                      core::Attachment::kClosed)};
   EXPECT_TRUE(Ok(Finish(ahead)));
   for (const Call<void>& call : calls) EXPECT_TRUE(Ok(Finish(call)));
 }
@@ -82,6 +83,44 @@ TEST_P(LongCallsTest, ACallersOwnMinuteEndsAPutThatMoves) {
   SetSpeed("user", kSlowBytesPerS);
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 0, 1min)), Code::kUnavailable));
   EXPECT_LT(took_, 62s);
+}
+
+TEST_P(LongCallsTest, ARepeatGoesOnFromWhereItsPutWasCutOff) {
+  StartWithStepsOf(8s);
+  SetSpeed("user", kSlowBytesPerS);
+  int repeats = 0;
+  while (!Finish(StartPut(user(), writer_, 0, 3s))) ASSERT_LT(++repeats, 8);
+  EXPECT_GE(repeats, 2);
+  SetSpeed("user", users_->plan.link.bytes_per_s);
+  EXPECT_TRUE(Ok(Read(0)));
+  for (const NodeId node : All()) {
+    CutPower({node});
+    EXPECT_TRUE(Ok(Read(0)));
+    PowerUp();
+    world().RunFor(10s);
+  }
+  EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0)))) << "its digest is that of its bytes";
+}
+
+TEST_P(LongCallsTest, ARepeatWithOtherBytesKeepsNothing) {
+  StartWithStepsOf(8s);
+  SetSpeed("user", kSlowBytesPerS);
+  ++source_[5000];
+  ASSERT_FALSE(Finish(StartPut(user(), writer_, 0, 6s)));
+  --source_[5000];
+  EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));
+  EXPECT_TRUE(Ok(Read(0)));
+}
+
+TEST_P(LongCallsTest, ARepeatDoesNotCountOnANodeThatHasLostItsFragments) {
+  StartWithStepsOf(8s);
+  SetSpeed("user", kSlowBytesPerS);
+  ASSERT_FALSE(Finish(StartPut(user(), writer_, 0, 6s)));
+  Reboot({1});
+  world().RunFor(5s);
+  EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));
+  CutPower({2});
+  EXPECT_TRUE(Ok(Read(0)));
 }
 
 TEST_P(LongCallsTest, AMinuteOfSilenceEndsAPut) {
