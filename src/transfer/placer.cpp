@@ -140,7 +140,7 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
       columns([this](NodeId node) { return Reachable(node) && !Full(node) && !Shunned(node); });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
-  const Striping striping = Cut(bytes, width - policy.parity);
+  const Striping striping = Cut(bytes, width, unshunned);
   if (!striping.Valid()) return Fail(Code::kTooLarge, "a put of {} bytes is too large", bytes);
   if (striping.width() > usable) {
     return Fail(Code::kBackpressure, "no room on {}",
@@ -150,14 +150,15 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
 }
 
 // Between hosts a mirror's bytes cost more than two further messages do. On one host they cost
-// less.
-Striping Placer::Cut(std::uint64_t bytes, std::uint32_t max_data) const {
+// less. The ledger's room holds the usual cut, so a finer one needs no node that is full or slow.
+Striping Placer::Cut(std::uint64_t bytes, std::size_t width, std::size_t good_columns) const {
   StripePolicy policy = links_.map().policy;
-  const Striping usual = Striping::For(bytes, max_data, policy);
-  if (!spans_hosts_ || usual.data >= kSmallPutData) return usual;
+  const Striping usual = Striping::For(bytes, width - policy.parity, policy);
+  if (!spans_hosts_ || usual.data >= kSmallPutData || good_columns <= usual.width()) return usual;
+  const auto max_data = std::min<std::uint32_t>(good_columns - policy.parity, kSmallPutData);
   policy.min_fragment_bytes = std::max(policy.min_fragment_bytes / 8 * 3,
                                        std::min(policy.min_fragment_bytes, kLeastFinerBytes));
-  return Striping::For(bytes, std::min(max_data, kSmallPutData), policy);
+  return Striping::For(bytes, max_data, policy);
 }
 
 std::size_t Placer::Columns(std::size_t domains) const {

@@ -55,7 +55,8 @@ class Placer {
   [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
   // How wide a stripe so many domains can hold.
   [[nodiscard]] std::size_t Columns(std::size_t domains) const;
-  [[nodiscard]] Striping Cut(std::uint64_t bytes, std::uint32_t max_data) const;
+  [[nodiscard]] Striping Cut(std::uint64_t bytes, std::size_t width,
+                             std::size_t good_columns) const;
   // Whether its fragments cost the network more by their bytes than by their number. Only then is
   // it worth more connections to spread them out.
   [[nodiscard]] bool Heavy(const Striping& striping) const;

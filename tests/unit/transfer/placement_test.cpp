@@ -171,6 +171,23 @@ TEST(Placement, FullNodesNarrowAStripeByOneFragmentAtMost) {
   EXPECT_EQ(rig.MustPut(contents).striping.data, 4);
 }
 
+TEST(Placement, ASmallPutIsCutFinerOnlyOverNodesThatHaveRoom) {
+  Rig rig({.policy = {}});
+  const Bytes contents = rig.RandomBytes(80 * kKiB);
+  EXPECT_EQ(rig.MustPut(contents).striping.data, 3);
+  for (const NodeId node : {0, 1, 2, 3}) rig.Fill(node);
+  const Result<StoredPut> stored = rig.Put(contents);
+  ASSERT_TRUE(stored) << "the ledger counts on a mirror, which needs only two nodes";
+  EXPECT_TRUE(Holds(rig.GetAll(stored->placement), contents));
+}
+
+TEST(Placement, ASmallPutIsNotCutFinerOverShunnedNodes) {
+  Rig rig({.policy = {}});
+  for (const NodeId node : {0, 1, 2}) rig.SetAilment(node, Ailment::kStarved);
+  const Placement placement = rig.MustPut(rig.RandomBytes(80 * kKiB));
+  for (const NodeId node : {0, 1, 2}) EXPECT_FALSE(NodesOf(placement).contains(node));
+}
+
 TEST(Placement, UnreachableNodesNarrowAStripeAsFarAsAMirrorAndNoFurther) {
   Rig rig;
   const Bytes contents = rig.RandomBytes(200'000);
