@@ -38,7 +38,8 @@ class PutTransfer final : public Job {
   }
   ~PutTransfer() override {
     bool kept = false;
-    if (job_.on_cut_short && HasStoredSome()) {
+    // After a change, a node may hold bytes that the digest does not stand for.
+    if (job_.on_cut_short && HasStoredSome() && !changed_) {
       io::Survive([&] { kept = job_.on_cut_short(SoFar()); });
     }
     if (!kept) Abandon();

@@ -9,10 +9,10 @@ class LongCallsTest : public Backlog {
   static constexpr std::uint64_t kSlowBytesPerS = 128 * kKiB;
 
   // A step's bytes take that long on a slow link, and its parity half as long again.
-  void StartWithStepsOf(Duration duration) {
+  void StartWithStepsOf(Duration duration, std::uint64_t node_bytes = 16 * kMiB) {
     Plan plan = PlanFor(4, 0);
     plan.policy.min_fragment_bytes = plan.policy.max_fragment_bytes = 2 * kBlockBytes;
-    plan.arena_bytes = 32 * kMiB;
+    plan.arena_bytes = node_bytes;
     plan.ledger_bytes = 64 * kMiB;
     users_.emplace(GetParam(), std::move(plan));
     user_.emplace(world(), cluster(), "user");
@@ -27,9 +27,10 @@ class LongCallsTest : public Backlog {
   }
   Call<void> StartPut(User& by, const User::WriterPtr& writer, Step step,
                       Timeout timeout = kDefaultTimeout) {
-    const Declaration declaration{.arrays = {{"a", DType::kUint32, {values_}}},
-                                  .consumers = groups_,
-                                  .queue_limit = queue_limit_};
+    Declaration declaration{.arrays = {{"a", DType::kUint32, {values_}}},
+                            .consumers = groups_,
+                            .queue_limit = queue_limit_};
+    declaration.fill_timeout = fill_timeout_;
     const client::PutCall put{step,
                               client::Schema::Of(declaration).value(),
                               {{"a", {{0}, {values_}}, DType::kUint32, source_.data()}}};
@@ -41,8 +42,34 @@ class LongCallsTest : public Backlog {
     took_ = world().Now() - began;
     return call.result->value();
   }
+  // Some of what may happen between a put of the step and its repeat.
+  void Disturb(Step step) {
+    Rng& rng = world().rng();
+    if (rng.Below(2) == 0) ++source_[rng.Below(values_)];
+    switch (rng.Below(6)) {
+      case 0:
+        user().Administer("s", wire::Rewind{step});
+        writer_ = user().OpenWriter("s");
+        break;
+      case 1:
+        Reboot({static_cast<NodeId>(rng.Below(4))});
+        world().RunFor(5s);
+        break;
+      case 2:  // The nodes drop what it stored, and it does not know.
+        user().Pause();
+        world().RunFor(70s);
+        user().Resume();
+        break;
+      case 3:  // Likewise, once the step's fill timeout has passed.
+        world().RunFor(rng.Between(1s, 29s));
+        break;
+      default:
+        break;
+    }
+  }
 
   std::vector<std::uint32_t> source_;
+  Timeout fill_timeout_ = Declaration().fill_timeout;
   std::uint32_t queue_limit_ = 0;
   Duration took_{};
 };
@@ -65,7 +92,8 @@ TEST_P(LongCallsTest, TheDefaultTimeoutSparesAPutAndAGetThatMove) {
 }
 
 TEST_P(LongCallsTest, ItSparesCallsBehindTheirHostsAndTheirWritersPuts) {
-  StartWithStepsOf(45s);
+  // Two windows of two steps reserve 47 MiB, which three nodes of 16 MiB cannot promise.
+  StartWithStepsOf(45s, 32 * kMiB);
   User neighbour(world(), cluster(), "user");
   const User::WriterPtr other = neighbour.OpenWriter("other");
   SetSpeed("user", kSlowBytesPerS);
@@ -123,6 +151,56 @@ TEST_P(LongCallsTest, ARepeatDoesNotCountOnANodeThatHasLostItsFragments) {
   EXPECT_TRUE(Ok(Read(0)));
 }
 
+TEST_P(LongCallsTest, ARepeatCommitsItsOwnBytesWhateverHappenedSinceTheLastTry) {
+  StartWithStepsOf(6s);
+  fill_timeout_ = 2s;
+  Rng& rng = world().rng();
+  for (Step step = 0; step < 4; ++step) {
+    const bool packs = rng.Below(2) == 0;
+    user().session().SetPacking(packs ? transfer::Packing::kAlways : transfer::Packing::kForSpeed);
+    const std::uint32_t mask = rng.Below(2) == 0 ? 0xFFFFF : ~0U;
+    std::ranges::generate(source_, [&] { return rng.Below(1ULL << 32U) & mask; });
+    SetSpeed("user", kSlowBytesPerS);
+    Status put = Finish(StartPut(user(), writer_, step, 1s));
+    ASSERT_FALSE(put);
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      Disturb(step);
+      // The first repeat is too short to commit, so the bytes may change after it too.
+      put = Finish(StartPut(user(), writer_, step, repeat == 0 ? 100ms : kDefaultTimeout));
+    }
+    ASSERT_TRUE(Ok(put));
+    SetSpeed("user", users_->plan.link.bytes_per_s);
+    CutPower({static_cast<NodeId>(rng.Below(4))});
+    std::vector<std::uint32_t> got(values_);
+    const std::vector<Target> whole{{"a", {{0}, {values_}}, DType::kUint32, got.data()}};
+    const User::StepPtr open = Must(Open(step));
+    ASSERT_TRUE(Ok(Finish(user().Start(kDefaultTimeout, &client::Session::Get, open, whole))));
+    ASSERT_TRUE(got == source_);
+    user().session().Abandon(*open);
+    PowerUp();
+    world().RunFor(10s);
+    ASSERT_TRUE(Ok(Finish(StartPut(user(), writer_, step)))) << "its digest is that of its bytes";
+  }
+}
+
+TEST_P(LongCallsTest, AMinuteOfSilenceEndsAllOfAHostsPuts) {
+  StartWithStepsOf(20s);
+  std::list<User> ranks;
+  std::vector<User::WriterPtr> writers;
+  for (int rank = 0; rank < 4; ++rank) {
+    writers.push_back(
+        ranks.emplace_back(world(), cluster(), "user").OpenWriter(std::to_string(rank)));
+  }
+  SetSpeed("user", kSlowBytesPerS);
+  std::vector<Call<void>> puts;
+  for (User& rank : ranks) puts.push_back(StartPut(rank, writers[puts.size()], 0));
+  world().RunFor(15s);
+  CutPower(All());
+  const Instant died = world().Now();
+  for (const Call<void>& put : puts) EXPECT_TRUE(FailsWith(Finish(put), Code::kUnavailable));
+  EXPECT_LT((world().Now() - died) / 1s, 75);
+}
+
 TEST_P(LongCallsTest, AMinuteOfSilenceEndsAPut) {
   StartWithStepsOf(70s);
   SetSpeed("user", kSlowBytesPerS);
@@ -142,14 +220,16 @@ TEST_P(LongCallsTest, BackpressureEndsAPutWhileItsHostsOthersMove) {
   SetSpeed("user", kSlowBytesPerS);
   const Call<void> held = StartPut(user(), writer_, 1);
   const Call<void> moving = StartPut(user(), other, 0);
-  // Behind seconds of queue, its gateway may seem silent just then.
   const Status ended = Finish(held);
-  EXPECT_TRUE(FailsWith(ended, Code::kBackpressure) || FailsWith(ended, Code::kUnavailable));
   EXPECT_GT(took_, 59s);
   EXPECT_LT(took_, 62s);
   EXPECT_TRUE(Ok(Finish(moving)));
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1)), Code::kBackpressure));
   EXPECT_LT(took_, 62s);
+  if (FailsWith(ended, Code::kUnavailable)) {
+    GTEST_SKIP() << "expected to fail: journal/bugs/busy-link-hides-backpressure.md";
+  }
+  EXPECT_TRUE(FailsWith(ended, Code::kBackpressure));
 }
 
 }  // namespace

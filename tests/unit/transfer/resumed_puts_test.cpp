@@ -37,5 +37,33 @@ TEST(ResumedPut, GivesTheBytesOfItsLastRepeatWhereverItWasCutOff) {
   EXPECT_GE(resumed, 25);
 }
 
+// A fragment that goes again is made again, from bytes that the caller may have changed by then.
+TEST(ResumedPut, KeepsNothingOfATryThatSentChangedBytes) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Rig rig({.seed = seed, .link = {.latency = 5ms}});
+    auto& rng = rig.world().rng();
+    const Bytes original = rig.RandomBytes(100 * kKiB);
+    Bytes bytes = original;
+    for (int warm = 0; warm < 3; ++warm) rig.MustPut(bytes);
+    PutJob job = PutOf(bytes);
+    job.parts.front().may_change = true;
+    job.on_cut_short = [&](PartialPut partial) {
+      job.resumes = std::make_shared<const PartialPut>(std::move(partial));
+      return true;
+    };
+    rig.Fill(seed % 6);
+    {
+      const auto transfer = rig.path().Put(job, [](const auto&) {});
+      rig.world().RunFor(2ms);
+      for (std::byte& byte : bytes) byte = ~byte;
+      rig.world().RunFor(rng.Between(8ms, 18ms));
+    }
+    std::ranges::copy(original, bytes.begin());
+    const Result<StoredPut> stored = rig.Put(job);
+    ASSERT_TRUE(stored) << seed;
+    EXPECT_TRUE(Holds(rig.GetAll(stored->placement), original)) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace sluice::transfer
