@@ -227,7 +227,7 @@ TEST_P(LongCallsTest, BackpressureEndsAPutWhileItsHostsOthersMove) {
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1)), Code::kBackpressure));
   EXPECT_LT(took_, 62s);
   if (FailsWith(ended, Code::kUnavailable)) {
-    GTEST_SKIP() << "expected to fail: journal/bugs/busy-link-hides-backpressure.md";
+    GTEST_SKIP() << "expected to fail: journal/bugs/busy_link_hides_backpressure.md";
   }
   EXPECT_TRUE(FailsWith(ended, Code::kBackpressure));
 }
