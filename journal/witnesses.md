@@ -37,5 +37,11 @@ waits for the dead only if as many disks are lost as rule 2 asked for.
 | Only stop waiting where three domains are awaited | Of five hosts, two long dead could return and go on with one of the three. Its lost disk would hide that |
 | Ask whether the dead still had votes | The ledger does not name the voters, and the log that does is gone after a reboot |
 
-A node also stops being awaited when it is removed, or dies and returns. If that happens to a node that is stopped or whose disk hangs,
-while the dead return, the remaining disk is then lost, and the returned nodes are over 3 s late, only rule 4 applies. This is by argument; no test has shown it.
+## So are a removal and a return
+
+A node also stopped being awaited as soon as it was removed, or died and returned. That gap was known by argument, and `NewsThatTheDisksLackSparesNoneOfThem` then showed it with one lost disk.
+Of three nodes, one's disk hangs, another is removed or restarts with a full folder, and a fourth joins. A release was acknowledged on the disks of the first and the new node. After a power cut that
+cost the first its disk, the other two went on without asking the new one, and the released step was back.
+
+Now a return is news only after a death that reached disk. A removed node's domain counts towards the number of disks that are needed until the removal is on disk.
+That number never exceeds the domains that remain, since removing the dead is an operator's way out. So the gap stays for one who removes all but one of the awaited domains, and then starts the removed nodes again.

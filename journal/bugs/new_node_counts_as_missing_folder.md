@@ -12,5 +12,6 @@ as a stranger that may have lost its disk.
 
 **The missing rule.** A stranger's disk can have counted only if its join reached enough other disks. If fewer than that are missing, the furthest copy would know of the join, so strangers do not count.
 The old code had that rule only for no disk missing. Never counting strangers would be wrong: among two living hosts one disk is enough for a join, and that may be the one that is lost.
+The rule needs that number to be no lower in the lost entries than in the furthest copy. [A removal or a return could lower it](../witnesses.md#so-are-a-removal-and-a-return), which a second reader found.
 
 **Tests.** `test_new_node_counts_as_missing_folder`. The join must reach the leader before it steps down, so the test tries five clusters.

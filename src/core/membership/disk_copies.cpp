@@ -50,14 +50,19 @@ LogIndex OnKnownDisksIn(std::size_t domains, const Overview& state, const auto& 
 
 // A node that has joined or returned is news to the disks, and a salvage hears of it only through
 // those that it awaits. So that news must outlast their losses too. Where they are too few to spare
-// any, one will do, and the salvage makes up for it: see MayHaveBeenLeftBehind.
+// any, one will do, and the salvage makes up for it: see MayHaveBeenLeftBehind. It can do so
+// only if the disks know that they are so few, so a removal spares none until they do.
 LogIndex OnDiskOfTheAwaited(const Overview& state) {
   const auto awaited = [&](const Node& node) { return !node.dead && Awaited(state, node); };
   std::set<NodeId> domains;
+  std::set<NodeId> with_leavers;
   for (const Node& node : state.nodes) {
+    const bool just_left = node.removed_at > state.on_disk && !LongDead(state, node);
     if (Awaited(state, node)) domains.insert(node.domain);
+    if (Awaited(state, node) || just_left) with_leavers.insert(node.domain);
   }
-  const std::size_t needed = DisksNeeded(state, domains.size());
+  const std::size_t needed =
+      std::clamp<std::size_t>(domains.size(), 1, DisksNeeded(state, with_leavers.size()));
   if (needed == 1 && std::ranges::none_of(state.nodes, awaited)) {
     return OnDiskIn(1, state, [&](const Node& node) {
       return !node.dead && !node.removed && node.joined_at <= state.on_disk;

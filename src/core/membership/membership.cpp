@@ -64,7 +64,8 @@ void Enrol(State& state, NodeInfo info) {
   if (info.disk == kNoDisk && !node.removed) info.disk = node.info.disk;
   node.domain = DomainFor(state, info);
   if (node.removed) node.joined_at = state.index;
-  if (node.dead) node.returned_at = state.index;
+  // The disks that have not heard of its death still count on it.
+  if (LongDead(state, node)) node.returned_at = state.index;
   if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
   if (node.info.disk != info.disk) NoteNewDisk(state, node);
   node.info = std::move(info);

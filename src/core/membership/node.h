@@ -22,7 +22,7 @@ struct Node {
   LogIndex repair_reported_at = 0;
   LogIndex on_disk = 0;      // As it last reported.
   LogIndex joined_at = 0;    // For the first time, or after its removal.
-  LogIndex returned_at = 0;  // After it was last declared dead.
+  LogIndex returned_at = 0;  // After its last death that reached disk.
   LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
   LogIndex removed_at = 0;
   LogIndex disk_since = 0;  // When it came with its present disk in place of another.

@@ -51,6 +51,10 @@ def reboot_followers(cluster: Nodes, new_node: bool) -> Status:
 def join(cluster: Nodes) -> None:
     """It may never be protected, as the power cut can cost a step that was being spilled."""
     cluster.start(NEW)
+    await_joined(cluster)
+
+
+def await_joined(cluster: Nodes) -> None:
     cluster.await_status(lambda now: any(one["id"] == NEW and one["up"] for one in now["nodes"]))
 
 
@@ -63,6 +67,7 @@ def test_new_node_counts_as_missing_folder(lab: Lab, attempt: int) -> None:
     status = reboot_followers(cluster, new_node=True)
     expect(status["quorum"], status["awaiting"])
     expect(cluster.gives(ON_FLASH, STEP), "a step on flash is gone")
+    await_joined(cluster)
 
 
 def test_a_new_node_that_starts_after_the_salvage_holds_nothing_up(lab: Lab) -> None:

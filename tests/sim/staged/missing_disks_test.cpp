@@ -68,6 +68,34 @@ TEST_P(MissingDisksTest, AStepThatOnlyTheySawEndDoesNotComeBack) {
   ExpectKept(evicted, ended);
 }
 
+// The disks of nodes 1 and 2 would go on without node 0's, and know nothing of the new node.
+TEST_P(MissingDisksTest, NewsThatTheDisksLackSparesNoneOfThem) {
+  for (const bool is_removed : {false, true}) {
+    SCOPED_TRACE(is_removed ? "node 2 is removed" : "node 2 returns from the dead");
+    const Steps evicted = StartWithBacklogOnDisk(3);
+    const User::StepPtr open = Must(Open(*evicted.begin()));
+    HangDisks({1});
+    LeaveRoomForNotesOnly({2});
+    cluster().Kill(machine(2));
+    world().RunFor(15s);
+    cluster().Start(cluster().Add("late"));
+    if (is_removed) {
+      Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, 2U, false)));
+    } else {
+      cluster().Start(machine(2));
+    }
+    world().RunFor(15s);
+    EndKeepingFiles([&] {
+      if (user().TryRelease(open)) return;
+      ResumeDisks({1});
+      user().Release(open);
+    });
+    MendDisks({2});
+    RebootSwapping({0}, {0, 1, 2});
+    ExpectNeverRead({*evicted.begin()});
+  }
+}
+
 TEST_P(MissingDisksTest, AReleaseOfAStepThatWasOpenAllAlongCounts) {
   const Steps evicted = StartWithBacklogOnDisk(3);
   const User::StepPtr open = Must(Open(*evicted.begin()));
