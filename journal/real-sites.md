@@ -17,6 +17,9 @@ a resolver is down. So a node tests numeric addresses, which costs one `bind`, a
 **The model's memory.** A node usually starts before the model, so it cannot measure what that will need. What it can see is whose limit it is under. One that binds only its own group is a container's or a service's, and the node takes three quarters.
 One that an ancestor has is a job's, and it takes half. Subtracting all memory in use was rejected: neighbours' arenas count in that, so nodes that start together would get different sizes. Only private memory is subtracted.
 
+**Nested launchers.** MPI's variables first came before Slurm's in all cases. A shell that is itself a launcher's one task hands its rank 0 down through `srun`, so every node took id 0.
+A launcher with one task is now passed over. `PMIX_RANK` has no size beside it, so it comes after Slurm's.
+
 **ADIOS2 2.13** was not on conda-forge, which had 2.12.1. Its private classes differ, so the build refuses it by name.
 
 **Not shown.** The NFS test uses a mock that follows nfs(5), and no real server. Flux, PBS and MPICH were tested only by setting their variables. Nodes behind NAT, and the choice of the fastest shared network, are not done.

@@ -19,6 +19,10 @@ the cluster file, or if its host has been up since `sluice init`, because its me
 | The file's time of modification | A copy renews it, as does a secret that is mounted at each boot |
 | **A time in the file, against the host's uptime** | A new job on running hosts needs nobody. Machines that first boot after `sluice init` ask once |
 
-**What no rule can tell.** Memory that is deleted with no reboot, with all disks unmounted and no writable note, leaves exactly what a new job finds. The manual says so.
+At first a folder counted as writable by its permissions, though it was full, and a clock that a power cut had set back passed for a long uptime. Now a node tries a write, and distrusts a clock that is before the file's time.
+
+**Still open.** Memory that is deleted with no reboot, with all disks unmounted and no writable note, leaves exactly what a new job finds. The manual says so.
+No node can tell the two apart, but that does not rule out a fix: always asking would close it, at the price in the table. So would an option by which a job's script says that its cluster is new.
+`test_it_is_named_if_memory_was_deleted_with_no_reboot` is the earlier test, and is expected to fail.
 
 **Test.** `test_founding_beneath_mounts_unnamed`. It used to expect the second founding to be named afterwards, and now expects that there is none. Its reboot now resets the uptime too, in a time namespace.

@@ -8,10 +8,21 @@
 namespace sluice::launch {
 namespace {
 
-std::chrono::system_clock::time_point LastBoot() {
+// A clock that has yet to reach that time may have been reset by the very boot.
+bool HasBeenUpSince(std::chrono::sys_seconds time) {
+  constexpr std::chrono::minutes kMostSkew(5);
   struct sysinfo host {};
   ::sysinfo(&host);
-  return std::chrono::system_clock::now() - std::chrono::seconds(host.uptime);
+  const auto now = std::chrono::system_clock::now();
+  return now - std::chrono::seconds(host.uptime) <= time && time <= now + kMostSkew;
+}
+
+// A folder that may be written can still be full, or over its quota.
+bool HasRoomBeside(std::filesystem::path note) {
+  note += ".trial";
+  const bool written = wire::WriteText(note, "\n").has_value();
+  ::unlink(note.c_str());
+  return written;
 }
 
 }  // namespace
@@ -31,9 +42,10 @@ node::Past FoundingNotes::Recall(const wire::ClusterFile& cluster, const NodeRec
   const FoundingId noted = wire::ReadFounding(founded_file_, cluster_id_);
   const bool writable = ::access(founded_file_.parent_path().c_str(), W_OK) == 0;
   // Until its host reboots, a node has its memory to recall a founding by.
-  const bool remembers = cluster.made_at >= LastBoot();
+  const bool remembers = HasBeenUpSince(cluster.made_at);
   node::Past past{.known = is_own_,
-                  .would_recall = is_own_ || writable || remembers,
+                  .would_recall = is_own_ || remembers ||
+                                  (writable && (noted != 0 || HasRoomBeside(founded_file_))),
                   .foundings = {record.founding, noted},
                   // A note that cannot be removed may have outlasted a later run.
                   .ended = !is_own_ && writable ? ReadEnd() : wire::FoundingEnd(),
@@ -81,7 +93,7 @@ wire::FoundingEnd FoundingNotes::ReadEnd() const {
   const auto interpret = [&](const nlohmann::json& note) -> Result<wire::FoundingEnd> {
     if (note.at("cluster_id") != cluster_id_) return {};
     return wire::FoundingEnd{note.at("founding").get<FoundingId>(),
-                             note.at("discarded_steps").get<bool>()};
+                             note.value("discarded_steps", false)};
   };
   return wire::ReadJson(ended_file_, interpret, wire::Trust::kOwn).value_or(wire::FoundingEnd());
 }

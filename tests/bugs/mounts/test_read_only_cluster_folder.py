@@ -2,7 +2,7 @@
 
 from mounting import Hosts
 
-from lab import Lab, eventually, expect
+from lab import Lab, eventually, expect, open_bug
 
 
 def found_anew_beneath_the_mount_points(lab: Lab) -> tuple[Hosts, str, list[int], list[int]]:
@@ -66,6 +66,13 @@ def test_founding_beneath_mounts_unnamed(lab: Lab) -> None:
     hosts.power_off(*hosts.all)
     hosts.boot(*hosts.all)
     expect(hosts.gives(earlier), "a further reboot hides the steps")
+
+
+@open_bug("founding_beneath_mounts_unnamed")
+def test_it_is_named_if_memory_was_deleted_with_no_reboot(lab: Lab) -> None:
+    hosts, later, *_ = found_anew_beneath_the_mount_points(lab)
+    hosts.power_off(*hosts.all)
+    expect_refusal(hosts, later)
 
 
 def test_hosts_that_first_boot_after_init_found_with_consent(lab: Lab) -> None:

@@ -1,5 +1,6 @@
 """The notes by which empty nodes know that their cluster had been founded."""
 
+import json
 import shutil
 import signal
 
@@ -97,3 +98,41 @@ def test_discarded_job_holds_up_the_next(lab: Lab, discards: bool) -> None:
         cluster.start(node)
     expect(cluster.reaches(lambda now: now["quorum"], 15 if discards else 60), "it waits")
     expect(cluster.status()["may_lack_streams"] == discards, "it misreports the last job's end")
+
+
+def test_a_job_may_follow_one_of_an_earlier_release(lab: Lab) -> None:
+    """The notes of its end have only the keys that release 0.3.0 wrote."""
+    cluster = lab.nodes(3)
+    note = {"cluster_id": json.loads(cluster.file.read_text())["cluster_id"], "founding": 12345}
+    for node in range(3):
+        for kind in ("founded", "ended"):
+            (cluster.folder / f"cluster.{kind}-{node}").write_text(json.dumps(note))
+        cluster.start(node)
+    expect(cluster.reaches(lambda now: now["quorum"]), "it waits")
+    expect(not cluster.status()["may_lack_streams"], "it misreports the last job's end")
+
+
+def test_a_full_folder_is_no_proof_that_the_cluster_is_new(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    disk = lab.device("home", "1m")
+    run("mv", cluster.folder, disk).must()
+    cluster.folder.symlink_to(disk / cluster.folder.name)
+    run("cp", "/dev/zero", disk / "other-files")
+    cluster.start_all()
+    cluster.put(0, b"acknowledged")
+    cluster.wipe(0, 1, 2)
+    cluster.reset_uptime()
+    cluster.found_anew()
+    cluster.put(2, b"later")
+    expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
+
+
+def test_nor_is_a_clock_that_a_power_cut_has_set_back(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    settings = json.loads(cluster.file.read_text())
+    settings["made_at"] += 24 * 3600
+    cluster.file.write_text(json.dumps(settings))
+    run("mount", "--bind", "-o", "ro", cluster.folder, cluster.folder).must()
+    for node in range(3):
+        cluster.start(node)
+    cluster.await_refusal(0, 1, 2)

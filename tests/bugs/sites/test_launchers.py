@@ -33,6 +33,23 @@ def test_the_innermost_launcher_gives_the_id(lab: Lab, variable: str, of_the_job
     cluster.sluice("wait", "--dir", cluster.folder, "--wait", 60).must()
 
 
+@pytest.mark.parametrize(
+    "outer",
+    [
+        {"PMIX_RANK": "0"},
+        {"PMI_RANK": "0", "PMI_SIZE": "1"},
+        {"OMPI_COMM_WORLD_RANK": "0", "OMPI_COMM_WORLD_SIZE": "1", "PMIX_RANK": "0"},
+    ],
+)
+def test_srun_may_be_called_by_a_task_of_another_launcher(lab: Lab, outer: dict[str, str]) -> None:
+    """Such as the shell of `srun --pty`, where the site has an MPI plugin by default."""
+    cluster = Cluster(lab.folder / "shared")
+    for task in range(NODES):
+        words = node_words(cluster, "--memory=64MiB", "--interface=lo")
+        lab.spawn(*words, env=os.environ | outer | {"SLURM_PROCID": str(task)})
+    cluster.sluice("wait", "--dir", cluster.folder, "--wait", 60).must()
+
+
 @pytest.mark.skipif(not shutil.which("mpiexec.openmpi"), reason="it needs Open MPI")
 def test_mpiexec_starts_a_cluster(lab: Lab) -> None:
     cluster = Cluster(lab.folder / "shared")
