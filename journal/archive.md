@@ -46,7 +46,17 @@ Periods go by step numbers. Counting steps would be simpler, but one aborted ste
 
 The archive acts on the news that any consumer gets, and confirms it only once the rows are gone from the disk. The first version took every rewind at its word. But a running reader is told of all
 rewinds, and a new one only of those that discard what its group read. So a rewind in a new cluster erased an earlier run's rows or spared them, depending on which command started first.
-Now rows go only if the group had read a discarded step. A number that comes twice with no such rewind is refused until the user gives `--replace`.
+The second version removed rows only if the group had read a discarded step. But that one step then stood for all rows from the rewind's number on, which erased the only copy in four ways:
+
+| Case | Why the rewind counted |
+|---|---|
+| Another run, refused at its first step, was rewound | The archive had opened that step |
+| The next job went on at step 6, and was rewound to 0 | It had read steps 6 to 8 |
+| Another run's cluster was salvaged and rewound | After a salvage, every group may have read anything |
+| An export that still owed news of a rewind was imported | The archive had since acted on it, and saved later steps |
+
+Now the archive asks at each start, before it reads, whether the stream's record vouches for the log. If not, the log notes its steps as inherited, and no rewind takes them back.
+An identity in each stream's record would be more exact. Without one, a stream that the same group has read into another folder passes for this folder's. A number that comes twice with no such rewind is refused until the user gives `--replace`.
 
 ## Speed
 

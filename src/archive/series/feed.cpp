@@ -34,6 +34,23 @@ Status Feed::Join() {
   return joined || is_declared ? Restart() : Fail(joined.error());
 }
 
+Result<bool> Feed::Continues(const StepLog::Source& source, const std::string& cluster) const {
+  const auto image = client::Porter(client_).Read({recipe_.stream}, options_.patience);
+  if (!image) return Fail(image.error());
+  if (image->record.empty()) return false;
+  return core::OpenRecord(image->record).map([&](const core::Stream& record) {
+    const auto group = record.groups.find(group_);
+    if (group == record.groups.end()) return false;
+    const std::optional<core::Behind> behind = group->second.behind.Find(0);
+    if (group->second.reached == 0 && !behind) return false;
+    if (cluster == source.cluster) return true;
+    // An import has brought that progress, unless a loss has left only a guess at it. An export
+    // that is older than the log would tell of a rewind again, after the steps that followed it.
+    const bool is_guessed = record.loss || record.groups_lost_in;
+    return !is_guessed && (behind ? behind->heard : record.attempt) >= source.attempt;
+  });
+}
+
 Status Feed::Restart() {
   spared_.clear();
   ranks_ = 1;  // A rewind ends retirements.
@@ -170,7 +187,7 @@ Result<Feed::News> Feed::MeetRewind(Step first) const {
       .Read({recipe_.stream}, options_.patience)
       .and_then([](const wire::StreamImage& image) { return core::OpenRecord(image.record); })
       .map([&](const core::Stream& record) -> News {
-        return Rewound{first, core::LastReadIn(record, {group_, 0}).has_value()};
+        return Rewound{first, record.attempt};
       });
 }
 

@@ -6,6 +6,7 @@
 #include "archive/crew.h"
 #include "archive/live_step.h"
 #include "archive/series/recipe.h"
+#include "archive/series/step_log.h"
 
 namespace sluice::archive {
 
@@ -14,9 +15,7 @@ class Feed {
   using Steps = std::vector<LiveStep>;
   struct Rewound {
     Step first = 0;
-    // The group had read a discarded step. Otherwise the archive's steps of those numbers, if it
-    // has any, came from another cluster.
-    bool was_read = false;
+    core::Attempt attempt = 0;
   };
   struct Ended {
     Status verdict;
@@ -28,6 +27,10 @@ class Feed {
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join();
+  // Whether the stream's record shows that it is the one whose steps the log has. Reading a step
+  // changes the answer.
+  [[nodiscard]] Result<bool> Continues(const StepLog::Source& source,
+                                       const std::string& cluster) const;
   // Starts again at the oldest step that is not released.
   [[nodiscard]] Status Restart();
   // Waits for a step, and adds those that are ready behind it, up to `most` and a round's worth of

@@ -42,6 +42,7 @@ class LeadingPart {
         choices_(choices),
         options_(options),
         client_(connected.client),
+        cluster_(connected.cluster),
         orders_(folder, options),
         crew_(options),
         store_({folder, options, connected, orders_, crew_, choices.restart_points}),
@@ -51,6 +52,8 @@ class LeadingPart {
     Status status = orders_.TakeOver().and_then([&] { return store_.Open(recipe_); }).and_then([&] {
       return feed_.Join();
     });
+    status = status.and_then([&] { return feed_.Continues(store_.log().source(), cluster_); })
+                 .and_then([&](bool continues) { return store_.MeetStream(continues); });
     while (status && !has_ended_) status = Advance();
     // If only this part was stopped, the others wait for it to be started again.
     if (!status && status.error().code == Code::kCancelled) return status;
@@ -71,8 +74,9 @@ class LeadingPart {
   }
 
   Status Meet(const Feed::Rewound& rewound) {
-    if (!rewound.was_read && !choices_.replace) return feed_.Confirm();
-    return store_.TakeBack(rewound.first).and_then([&] { return feed_.Confirm(); });
+    return store_.MeetRewind(rewound.first, rewound.attempt).and_then([&] {
+      return feed_.Confirm();
+    });
   }
 
   Status Meet(const Feed::Ended& ended) {
@@ -155,6 +159,7 @@ class LeadingPart {
   const FollowChoices& choices_;
   const Options& options_;
   const Client& client_;
+  const std::string& cluster_;
   Orders orders_;
   Crew crew_;
   SeriesStore store_;

@@ -27,6 +27,7 @@ Status StepLog::Load() {
   ever_lacking_.clear();
   const Result<Line> last = ReadRecord(folder_, [&](const Json& json) {
     rows_ = json.at("rows");
+    source_ = {json.at("cluster"), json.at("attempt"), json.at("inherited")};
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -74,12 +75,18 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
 Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
   steps_.resize(steps);
   lines_.resize(steps);
+  source_.inherited = std::min(source_.inherited, steps);
   std::set<const Lacking*> left;
   for (const Line& line : lines_) left.insert(line.lacking);
   ever_lacking_.clear();
   for (const Lacking* lacking : left) ever_lacking_.insert(lacking->begin(), lacking->end());
   return Commit(rows).map(
       [&] { std::ignore = ::truncate(file_.c_str(), static_cast<off_t>(LastLine().end)); });
+}
+
+Status StepLog::NoteSource(Source source) {
+  source_ = std::move(source);
+  return Commit(rows_);
 }
 
 void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking& lacking) {
@@ -93,8 +100,12 @@ void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking&
 
 Status StepLog::Commit(std::uint64_t rows) {
   rows_ = rows;
-  return WriteRecord(
-      folder_, {{"length", LastLine().end}, {"checksum", LastLine().checksum}, {"rows", rows}});
+  return WriteRecord(folder_, {{"length", LastLine().end},
+                               {"checksum", LastLine().checksum},
+                               {"rows", rows},
+                               {"cluster", source_.cluster},
+                               {"attempt", source_.attempt},
+                               {"inherited", source_.inherited}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {

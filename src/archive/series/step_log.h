@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "archive/record_json.h"
+#include "protocol/terms.h"
 
 namespace sluice::archive {
 
@@ -35,6 +36,13 @@ class StepLog {
     Json attributes{};  // Those that differ from what the store shows.
   };
 
+  // A rewind discards only its own stream's steps, and a folder may outlive many streams.
+  struct Source {
+    std::string cluster{};      // The last that it has followed.
+    core::Attempt attempt = 0;  // Which the last rewind that it has met there began.
+    std::size_t inherited = 0;  // So many of the first steps are not known to be that stream's.
+  };
+
   explicit StepLog(const std::filesystem::path& archive);
 
   [[nodiscard]] Status Create();
@@ -44,7 +52,9 @@ class StepLog {
   // only Load tells which.
   [[nodiscard]] Status Append(const std::vector<Addition>& additions, std::uint64_t rows);
   [[nodiscard]] Status Shorten(std::size_t steps, std::uint64_t rows);
+  [[nodiscard]] Status NoteSource(Source source);
 
+  [[nodiscard]] const Source& source() const { return source_; }
   // In order of their numbers.
   [[nodiscard]] const std::vector<LoggedStep>& steps() const { return steps_; }
   // Those that are in the chunks. The last steps may be of one more, which is still being summed.
@@ -75,6 +85,7 @@ class StepLog {
   std::set<Lacking> lackings_;  // A stream has few different ones.
   std::set<std::uint32_t> ever_lacking_;
   std::uint64_t rows_ = 0;
+  Source source_;
 };
 
 }  // namespace sluice::archive

@@ -194,6 +194,28 @@ Status SeriesStore::TakeBack(Step first) {
   return DeleteVoidChunks();
 }
 
+Status SeriesStore::MeetStream(bool continues) {
+  StepLog::Source source = log_.source();
+  if (!continues) source = {.inherited = log_.steps().size()};
+  source.cluster = context_.connected.cluster;
+  return log_.NoteSource(std::move(source));
+}
+
+Status SeriesStore::MeetRewind(Step first, core::Attempt attempt) {
+  if (const std::size_t inherited = log_.source().inherited; log_.CountBelow(first) < inherited) {
+    const Step last = log_.steps()[inherited - 1].step;
+    context_.options.tell(fmt::format(
+        "The rewind to step {} leaves the steps up to {}, which an earlier run archived", first,
+        last));
+    first = last + 1;
+  }
+  return TakeBack(first).and_then([&] {
+    StepLog::Source source = log_.source();
+    source.attempt = attempt;
+    return log_.NoteSource(std::move(source));
+  });
+}
+
 // A period that loses steps goes back to the last of its sums that are left.
 Status SeriesStore::KeepOnly(std::size_t steps) {
   const std::vector<LoggedStep>& all = log_.steps();

@@ -37,6 +37,9 @@ class SeriesStore {
   [[nodiscard]] Status EndPeriod();
   // Removes that step and all later ones.
   [[nodiscard]] Status TakeBack(Step first);
+  // Before the stream is read. Unless it `continues` the log's steps, its rewinds will spare them.
+  [[nodiscard]] Status MeetStream(bool continues);
+  [[nodiscard]] Status MeetRewind(Step first, core::Attempt attempt);
 
  private:
   using Additions = std::vector<StepLog::Addition>;

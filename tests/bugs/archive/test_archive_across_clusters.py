@@ -1,0 +1,98 @@
+"""A rewind takes back the steps that it has discarded, and none that only have their numbers."""
+
+import pytest
+from following import Archiver, Model, reducing
+
+from lab import Lab
+
+
+def finished_run(lab: Lab, *options: object) -> Model:
+    model = Model(lab.up("--nodes", 3, name="first"))
+    model.put(*range(6))
+    model.writer.close()
+    Archiver(lab, *options).finish()
+    return model
+
+
+def test_rewind_of_refused_run_takes_back_nothing(lab: Lab) -> None:
+    earlier = finished_run(lab)
+    other = Model(lab.up("--nodes", 3, name="second"))
+    other.put(0)
+    Archiver(lab).finish(1)
+    other.restart(0)
+    other.put(0)
+    other.writer.close()
+    Archiver(lab).finish(1)
+    earlier.check()
+
+
+@pytest.mark.parametrize("options", [[], ["--replace"]])
+def test_rewind_of_next_job_spares_earlier_jobs(lab: Lab, options: list[str]) -> None:
+    model = finished_run(lab)
+    model.move_to(lab.up("--nodes", 3, name="second"))
+    archiver = Archiver(lab, *options)
+    model.put(6, 7, 8)
+    model.await_release()
+    model.cluster.sluice("rewind", "s", 0).must()
+    model.forget(6)
+    model.move_to(model.cluster)
+    model.put(6, 7)
+    model.writer.close()
+    archiver.finish()
+    model.check()
+
+
+def test_next_job_goes_on_from_checkpoint_inside_period(lab: Lab) -> None:
+    model = finished_run(lab, *reducing(4))
+    model.move_to(lab.up("--nodes", 3, name="second"))
+    archiver = Archiver(lab, *reducing(4), "--replace")
+    for checkpoint in 5, 2:
+        model.restart(checkpoint)
+        model.put(*range(checkpoint, 9))
+        model.await_release()
+    model.writer.close()
+    archiver.finish()
+    model.check_periods(model.periods(4))
+
+
+def test_old_export_does_not_repeat_its_rewind(lab: Lab) -> None:
+    model = finished_run(lab)
+    model.restart(2)
+    model.put(2)
+    model.cluster.sluice("export", "--to", "saved").must()
+    model.put(3, 4)
+    model.writer.close()
+    Archiver(lab).finish()
+    second = lab.up("--nodes", 3, name="second")
+    second.sluice("import", "--from", "saved").must()
+    model.move_to(second)
+    model.restart(5)
+    model.put(5)
+    model.writer.close()
+    Archiver(lab).finish()
+    model.check()
+
+
+@pytest.mark.parametrize("is_its_own", [True, False])
+def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
+    earlier = None if is_its_own else finished_run(lab)
+    nodes = lab.nodes(3)
+    nodes.start_all()
+    model = Model(nodes)
+    model.put(*range(4))
+    if is_its_own:
+        archiver = Archiver(lab)
+        model.await_release()
+        archiver.kill()
+    model.put(4)
+    nodes.power_off(0, 1, 2)
+    nodes.start_all()
+    nodes.await_protected()
+    model.client = nodes.connect()
+    model.restart(2)
+    model.put(2)
+    model.writer.close()
+    Archiver(lab).finish(6)
+    nodes.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
+    Archiver(lab).finish(0 if is_its_own else 1)
+    (earlier or model).check()
