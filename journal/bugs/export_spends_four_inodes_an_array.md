@@ -13,4 +13,7 @@ A step axis would have saved as much, and kept one group. But an export's steps 
 
 **Test.** `test_export_spends_four_inodes_an_array` in tests/bugs/export.
 
-**Cost.** Such a step's group no longer shows its small arrays. A reader opens the zip files that its attribute `sluice_small_arrays` lists. Earlier releases refuse the new exports.
+**A wrong first layout.** The step's folder stayed a group of its large arrays. A program that followed 0.3.0's manual then saw 1 of 41 arrays, with no error. A folder with no `.zgroup`
+would be passed over by whoever walks the stream. So its `.zgroup` now has a sentence for a version, which zarr-python 2 and 3 both refuse and quote.
+
+**Cost.** A program that reads such a step must open `large` and the zip files. Earlier releases refuse the new exports.

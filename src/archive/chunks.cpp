@@ -119,13 +119,16 @@ std::vector<Batch> BatchesOf(const Manifest& manifest, std::size_t most_chunks) 
   auto zipped = chunks.end();
   if (manifest.is_compact && std::ranges::count_if(chunks, is_small) > kFewSmallArrays) {
     zipped = std::ranges::stable_partition(chunks, std::not_fn(is_small)).begin();
+    for (Chunk& chunk : std::span(chunks.begin(), zipped)) {
+      chunk.path = fmt::format("{}/{}", kLargeArrays, chunk.path);
+    }
   }
   std::vector<Batch> batches;
   AddBatches({chunks.begin(), zipped}, most_chunks, batches);
   const std::size_t loose = batches.size();
   AddBatches({zipped, chunks.end()}, kChunksToPut, batches);
   for (std::size_t number = loose; number < batches.size(); ++number) {
-    for (Chunk& chunk : batches[number]) chunk.zip = fmt::format(".small-{}.zip", number - loose);
+    for (Chunk& chunk : batches[number]) chunk.zip = fmt::format("small-{}.zip", number - loose);
   }
   return batches;
 }

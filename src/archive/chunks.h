@@ -11,6 +11,9 @@
 
 namespace sluice::archive {
 
+// In a step that has zip files: the group of its other arrays.
+inline constexpr const char* kLargeArrays = "large";
+
 inline constexpr std::size_t kBatchBytes = 32 * kMiB;
 // A chunk's widened integers then take no more memory than a batch.
 inline constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);

@@ -21,6 +21,13 @@ constexpr const char* kReports = ".reports";
 // The leading part may have finished before this one began.
 constexpr Timeout kStampPatience = 3s;
 
+// Zarr's readers would show a group without the arrays in its zip files, and pass over a folder
+// that is no group. This they refuse, and quote.
+Status WriteSignpost(const fs::path& step_folder) {
+  const char* const text = "this step is split into the stores large and small-*.zip: open those";
+  return WriteNode(step_folder, {".zgroup", {{"zarr_format", text}}, Json::object()});
+}
+
 }  // namespace
 
 StepExport::StepExport(Context& context, LiveStep live)
@@ -233,22 +240,20 @@ Status StepExport::CollectOrSave(const Part& part) {
 
 Status StepExport::WriteRecords() {
   std::set<std::size_t> zipped;
-  std::vector<std::string> zips;
   for (const Batch& batch : batches_) {
     if (batch.front().zip.empty()) continue;
-    zips.push_back(batch.front().zip);
     for (const Chunk& chunk : batch) zipped.insert(chunk.array);
   }
-  std::vector<Attribute> attributes = manifest_.declaration.attributes;
-  if (!zips.empty()) attributes.push_back(Attribute::Of("sluice_small_arrays", zips));
+  const fs::path group = zipped.empty() ? place_ : place_ / kLargeArrays;
   const auto describe_array = [&](std::size_t array, const Client&, ByteSpan) {
     if (zipped.contains(array)) return Status();
     Touch(context_.folder);
-    return WriteArray(place_, manifest_, array);
+    return WriteArray(group, manifest_, array);
   };
   return WriteGroup(home_.parent_path())
       .and_then([&] { return context_.crew.Run(manifest_.coverage_of.size(), describe_array); })
-      .and_then([&] { return WriteGroup(place_, attributes); })
+      .and_then([&] { return WriteGroup(group, manifest_.declaration.attributes); })
+      .and_then([&] { return zipped.empty() ? Status() : WriteSignpost(place_); })
       .and_then([&] { return manifest_.Write(place_); });
 }
 

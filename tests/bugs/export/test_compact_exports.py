@@ -4,6 +4,7 @@ import zipfile
 from pathlib import Path
 
 import numpy as np
+import pytest
 import xarray
 import zarr
 from moves import DATA_LOST, INCOMPLETE, load, moved, save
@@ -42,8 +43,10 @@ def test_small_arrays_open_are_mended_and_come_back(lab: Lab) -> None:
     assert "part 0 did" not in save(first, "--part", "0/2").must().text
     assert helper.wait() == 0
 
-    step = xarray.open_dataset("saved/s/0", engine="zarr", consolidated=False)
-    zips = [Path("saved/s/0", name) for name in step.sluice_small_arrays]
+    with pytest.raises(zarr.errors.MetadataError, match="split into the stores"):
+        xarray.open_dataset("saved", group="s/0", engine="zarr", consolidated=False)
+    step = xarray.open_dataset("saved/s/0/large", engine="zarr", consolidated=False)
+    zips = sorted(Path("saved/s/0").glob("small-*.zip"))
     assert (list(step), len(zips)) == (["large"], 2)
     for path in zips:
         assert zipfile.ZipFile(path).testzip() is None
