@@ -290,6 +290,14 @@ class RealMapping final : public MappedFile {
     return true;
   }
 
+  void LeaveFree(std::uint64_t bytes) override { left_free_ = bytes; }
+
+  [[nodiscard]] bool CanSpare(std::uint64_t bytes) const override {
+    struct statvfs info {};
+    const bool has_limit = fstatvfs(descriptor(), &info) == 0 && info.f_blocks > 0;
+    return !has_limit || info.f_bavail * info.f_frsize >= left_free_ + bytes;
+  }
+
   [[nodiscard]] std::vector<ByteSpan> Holes() const override {
     std::vector<ByteSpan> holes;
     const auto size = static_cast<off_t>(size_);
@@ -362,6 +370,7 @@ class RealMapping final : public MappedFile {
     madvise(part.data(), part.size(), kPopulateRead);
   }
 
+  std::uint64_t left_free_ = 0;
   Descriptor file_;
   Descriptor locked_;
   std::size_t size_;

@@ -35,6 +35,8 @@ class MappedFile : public Pages {
   virtual ~MappedFile() = default;
   [[nodiscard]] virtual ByteSpan bytes() const = 0;
   [[nodiscard]] virtual int descriptor() const = 0;
+  // How much of its file system CanSpare keeps free. It comes before any other thread's call.
+  virtual void LeaveFree(std::uint64_t bytes) = 0;
 };
 
 }  // namespace sluice::io

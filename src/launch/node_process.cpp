@@ -311,7 +311,7 @@ class NodeProcess {
           Wake(record_.memory_folder);  // The last process may have been killed at rest.
           return DataFolder{record_.memory_folder}.Sign(folder_.path());
         })
-        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });
+        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_); });
   }
 
   // Records the folder before creating it, so that no crash can hide it from `sluice down`.

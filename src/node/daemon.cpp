@@ -136,7 +136,8 @@ Result<Daemon> Daemon::Bind(const Address& control) {
   return daemon;
 }
 
-Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes) {
+Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares) {
+  const std::uint64_t arena_bytes = shares.arena_bytes;
   auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
   if (!log) return Fail(log.error());
   const Result<std::uint64_t> kept = ArenaBytes(folder);
@@ -145,6 +146,8 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t are
     ::unlink(ArenaIn(folder).c_str());  // It may be a link to a holder that has ended.
   auto arena = io::MappedFile::Open(ArenaIn(folder), arena_bytes, FirstBytesOf(arena_bytes));
   if (!arena) return Fail(arena.error());
+  // For the log. A node starts only with twice that to spare, so one that just fits gets its arena.
+  (*arena)->LeaveFree(shares.ledger_bytes / 2);
   if (Status noted = NoteBoot(**log); !noted) return noted;
   log_ = std::move(*log);
   arena_ = std::move(*arena);

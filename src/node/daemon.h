@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "io/files.h"
 #include "node/holdings.h"
+#include "node/memory_shares.h"
 #include "node/node.h"
 
 namespace sluice::node {
@@ -60,7 +61,7 @@ class Daemon {
   [[nodiscard]] std::uint16_t control_port() const { return control_listener_->port(); }
 
   // Each takes back what an earlier process left in `folder`.
-  [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
+  [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares);
   [[nodiscard]] static Result<std::unique_ptr<io::Directory>> OpenFlash(
       const std::filesystem::path& folder);
   void UseDisk(std::unique_ptr<io::Directory> disk) { disk_ = std::move(disk); }  // See DiskCopy.

@@ -10,6 +10,11 @@ namespace {
 constexpr std::uint64_t kPieceBytes = kMiB;
 constexpr std::uint64_t kBytesLentAtOnce = 32 * kPieceBytes;
 
+// It asks again afterwards, since other threads and nodes take pages at the same time.
+bool TakeIfSpare(io::Pages& pages, ByteSpan part) {
+  return pages.CanSpare(part.size()) && pages.TakeBack(part) && pages.CanSpare(0);
+}
+
 }  // namespace
 
 Status Loan::Resume() {
@@ -103,7 +108,7 @@ bool Loan::TakeBack(std::uint64_t most_bytes) {
     if (last.empty()) pieces_.pop_back();
     bytes_ -= part.size();
   }
-  if (pages_ != nullptr && !pages_->TakeBack(part)) {
+  if (pages_ != nullptr && !TakeIfSpare(*pages_, part)) {
     refused_ = true;
     Lend(part);
     return false;

@@ -1,5 +1,9 @@
 #include "node/upkeep/room_account.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/text.h"
+
 namespace sluice::node {
 namespace {
 
@@ -11,6 +15,10 @@ constexpr Duration kRepairReportPeriod = 250ms;
 void RoomAccount::Lend() {
   withheld_bytes_ = store_.LendToLedger(state_.lent_bytes(), state_.index_bytes);
   lent_bytes_ = state_.lent_bytes();
+  if (withheld_bytes_ > 0 && warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
+    spdlog::warn("it lacks {} of its memory, because the file system of --memory-dir is full",
+                 FormatSize(withheld_bytes_));
+  }
 }
 
 void RoomAccount::Report(core::RepairLoad load) {

@@ -38,6 +38,7 @@ class RoomAccount {
   std::optional<Instant> refused_at_;
   bool reporting_ = false;
   Pace reports_;
+  Pace warnings_;
 };
 
 }  // namespace sluice::node

@@ -1,11 +1,14 @@
 """Starts, restarts and repairs of nodes that hold much. measure_full_nodes.py times them."""
 
 import contextlib
+import shutil
 from pathlib import Path
 
+import numpy as np
 from full_site import SMALL_FRAGMENTS, FullSite, Turns
 
-from lab import MIB, Lab, Nodes, eventually, expect, noise
+import sluice
+from lab import MIB, Lab, Nodes, eventually, expect, noise, shell
 
 GIB = 1024 * MIB
 
@@ -41,6 +44,26 @@ def test_a_growing_arena_outlasts_a_full_memory_folder(lab: Lab) -> None:
     (device / "ballast").unlink()
     expect(eventually(lambda: allocated(arena) == arena.stat().st_size), "it does not grow")
     expect(all(cluster.gives(step, data) for step in range(steps)), "a step is wrong")
+
+
+def test_growing_arenas_starve_the_logs(lab: Lab) -> None:
+    """Each node finds room as it starts, since none grows before the cluster is founded."""
+    shell("mount -o remount,size=3500m /dev/shm")
+    cluster = lab.nodes(3, "--memory", "1300MiB", "--threads", 2)
+    cluster.start_all()
+    assert eventually(lambda: shutil.disk_usage("/dev/shm").free < 32 * MIB)
+    declaration = sluice.Declaration(
+        [sluice.Array("a", "uint8", (1,))], participants=1, consumers={"g": 1}, queue_limit=0
+    )
+    writer, steps = cluster.connect().writer("s", participant=0), 5000
+    for step in range(steps):
+        writer.put(step, {"a": np.zeros(1, np.uint8)}, declaration)
+    cluster.kill(0, 1, 2)
+    cluster.start_all()
+    expect(len(cluster.steps()) == steps, f"only {len(cluster.steps())} steps are left")
+    logs = "".join(cluster.log_file(node).read_text() for node in range(3))
+    expect("No space left" not in logs, "a log had no room")
+    expect("--memory-dir is full" in logs, "no node says that it runs with less")
 
 
 def test_damage_to_a_stopped_node_is_mended_before_it_protects(lab: Lab) -> None:

@@ -29,6 +29,7 @@ class LoanTest : public testing::Test, io::Pages {
     const std::size_t first = part.data() - arena_.data();
     Mark(DivideUp(first, kBlockBytes), (first + part.size()) / kBlockBytes, true);
   }
+  [[nodiscard]] bool CanSpare(std::uint64_t /*bytes*/) const override { return true; }
   bool TakeBack(ByteSpan part) override {
     const std::size_t first = part.data() - arena_.data();
     if (!full_) Mark(first / kBlockBytes, DivideUp(first + part.size(), kBlockBytes), false);
