@@ -344,14 +344,14 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
       seen.in_memory.emplace(held.id, held.in_memory);
       if (held.on_flash) seen.on_flash.insert(held.id);
       if (held.unverified) seen.unverified.insert(held.id);
-      if (machine.data_losses > 0 && unverified_before.contains(held.id)) continue;
       if (held.in_memory || restarted || evicted_.contains(generation)) continue;
       const auto was = before.find(held.id);
       const bool live = std::ranges::count(std::views::values(buffers_), generation,
                                            &core::Buffer::generation) > 0;
-      report_.Require(!live || was == before.end() || !was->second || !IsPlacedOn(machine, held.id),
-                      "eviction rule: {} gave up memory of a buffer that was not evicted",
-                      machine.address);
+      if (!live || was == before.end() || !was->second || !IsPlacedOn(machine, held.id)) continue;
+      report_.Require(
+          unverified_before.contains(held.id) && ++seen.found_bad <= machine.arena_flips,
+          "eviction rule: {} gave up memory of a buffer that was not evicted", machine.address);
     }
   }
   const bool same_disk =

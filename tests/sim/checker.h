@@ -49,6 +49,7 @@ class Checker {
   struct Sighting {
     std::uint32_t starts = 0;
     std::uint32_t data_losses = 0;
+    std::uint32_t found_bad = 0;  // Unverified copies that left its memory, and not its flash.
     LogIndex index = 0;
     std::array<std::uint64_t, 3> usage{};
     std::map<FragmentId, bool> in_memory;  // All its fragments.

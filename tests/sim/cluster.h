@@ -38,6 +38,7 @@ struct Machine {
   std::uint32_t starts = 0;
   std::uint32_t reboots = 0;
   std::uint32_t data_losses = 0;  // Other than by a reboot.
+  std::uint32_t arena_flips = 0;  // Each may spoil one record.
   // To read, since it started. Its store may then not know yet of all that it holds.
   bool flash_has_failed = false;
   bool disk_is_absent = false;  // For its next start.

@@ -83,7 +83,10 @@ void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
     case DiskLoss::kTorn:
       report_.Count("fault: torn log, damaged arena", machine.address);
       machine.disk.log.TearAppends();
-      for (int flips = 0; flips < 20; ++flips) rng_.Pick(machine.disk.arena) ^= std::byte{4};
+      for (int flips = 0; flips < 20; ++flips) {
+        rng_.Pick(machine.disk.arena) ^= std::byte{4};
+        ++machine.arena_flips;
+      }
       return;
   }
 }
