@@ -11,4 +11,6 @@ recipes, make a new cluster file for each run, and do not wait.
 **Fix.** A node that discards its steps at a stop notes its end too, and that it did so. The founding goes ahead, and is marked as one that may lack streams. The plain note would pass over the discarded steps in silence.
 After SIGKILL nothing can tell a cleared disk from an unmounted one, so such jobs need `--accept-loss-after` in any case.
 
-**Tests.** `test_discarded_job_holds_up_the_next`.
+The first fix could not read the notes of 0.3.0, which lack the new key. It also left the next job waiting for devices that had been mounted only for the last.
+
+**Tests.** `test_discarded_job_holds_up_the_next`, `test_a_job_may_follow_one_of_an_earlier_release` and `test_nor_if_that_discarded_its_data`.

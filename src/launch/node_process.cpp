@@ -506,8 +506,11 @@ class NodeProcess {
     record_.has_left |= record_.removed;
     if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current) {
       const bool unreleased = ending.holdings.Unreleased();
-      if (!unreleased) record_.left_nothing = !ending.needs_flash;
-      if (!unreleased || options_.discard_on_exit) Notes().NoteEnd({record_.founding, unreleased});
+      if (!unreleased || options_.discard_on_exit) {
+        record_.left_nothing = !ending.needs_flash || options_.discard_on_exit;
+        Notes().NoteEnd({record_.founding, unreleased});
+        if (!OwnsClusterFile()) WriteRecordNote(record_);
+      }
     }
     const bool is_over =
         ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed);

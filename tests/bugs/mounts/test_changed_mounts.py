@@ -42,6 +42,24 @@ def test_a_new_job_needs_no_mount_of_the_last(
     expect(hosts.gives(hosts.backlog()), "a step is gone")
 
 
+@pytest.mark.parametrize("unreleased", [False, True])
+def test_nor_if_that_discarded_its_data(lab: Lab, unreleased: bool) -> None:
+    hosts = Hosts(lab, "state")
+    hosts.mount(*hosts.all)
+    for host in hosts.all:
+        folder = hosts.mount_point(host) / "sluice"
+        hosts.cluster.start(host, "--state-dir", folder, flags=["--discard-on-exit"])
+    hosts.await_protected()
+    if unreleased:
+        hosts.cluster.put(0, b"saved")
+    hosts.await_protected()
+    hosts.cluster.kill(*hosts.all, how=signal.SIGTERM)
+    hosts.unmount(*hosts.all)
+    hosts.start(*hosts.all)
+    expect(hosts.cluster.reaches(lambda status: status["protected"]), "it waits")
+    expect(hosts.cluster.status()["may_lack_streams"] == unreleased, "it misreports that")
+
+
 def test_a_kept_step_is_awaited_longer_than_an_empty_device(lab: Lab) -> None:
     hosts = Hosts(lab, "state")
     cluster = hosts.cluster
