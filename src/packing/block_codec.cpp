@@ -112,8 +112,11 @@ DType TypeToPackAs(ByteView raw, const Grid& grid) {
   return repeats > kPlaces / 2 ? DType::kUint64 : grid.dtype;
 }
 
-Section& SectionOfThread(const Kernels& kernels, NumberKind kind) {
-  thread_local const auto section = std::make_unique<Section>();
+Section& SectionFor(const Kernels& kernels, NumberKind kind, Section* section = nullptr) {
+  if (section == nullptr) {
+    thread_local const auto of_thread = std::make_unique<Section>();
+    section = of_thread.get();
+  }
   section->kernels = &kernels;
   section->kind = kind;
   return *section;
@@ -161,7 +164,7 @@ std::size_t PackBlock(ByteView raw, const Grid& grid, ByteSpan out, const Kernel
         LooksLikeNoise<Number, kStride>(&raw[kStride - sizeof(Number)], elements, kind, grid.row)) {
       return false;
     }
-    Section& section = SectionOfThread(kernels, kind);
+    Section& section = SectionFor(kernels, kind);
     return AllSections<Number, kStride>(section, elements, [&](std::size_t offset) {
       LoadNumbers<Number, kStride>(&raw[offset], section);
       end = PackSection(section, grid.row, grid.rows, end);
@@ -171,13 +174,13 @@ std::size_t PackBlock(ByteView raw, const Grid& grid, ByteSpan out, const Kernel
   return packed ? end - out.data() : 0;
 }
 
-bool UnpackBlock(ByteView packed, ByteSpan raw, const Kernels& kernels) {
+bool UnpackBlock(ByteView packed, ByteSpan raw, const Kernels& kernels, Section* work) {
   if (packed.empty() || raw.empty() || raw.size() > kMaxBlockBytes) return false;
   ByteView in = packed.subspan(1);
   const auto unpack = [&]<class Number>(Number, NumberKind kind, auto each) {
     constexpr std::size_t kStride = sizeof(Number) * decltype(each)::value;
     if (raw.size() % kStride != 0) return false;
-    Section& section = SectionOfThread(kernels, kind);
+    Section& section = SectionFor(kernels, kind, work);
     return AllSections<Number, kStride>(section, raw.size() / kStride, [&](std::size_t offset) {
       if (!UnpackSection(section, in)) return false;
       StoreNumbers<Number, kStride>(section, &raw[offset]);

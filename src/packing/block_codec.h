@@ -19,6 +19,8 @@ struct Grid {
   std::uint64_t rows = 0;  // Rows in a level, or 0.
 };
 
+struct Section;
+
 // The inner loops, for one instruction set.
 struct Kernels;
 // Those that this processor has, the fastest first.
@@ -33,8 +35,10 @@ constexpr std::size_t RoomToPack(std::size_t raw_bytes) { return 5 * raw_bytes +
                                     const Kernels& kernels = *UsableKernels().front());
 
 // Safe on any bytes. It fails unless `packed` is exactly a block of the size of `raw`. But a block
-// has no checksum, so a damaged one may well unpack to other values.
+// has no checksum, so a damaged one may well unpack to other values. If it is given `work`, the
+// thread keeps no memory of its own.
 [[nodiscard]] bool UnpackBlock(ByteView packed, ByteSpan raw,
-                               const Kernels& kernels = *UsableKernels().front());
+                               const Kernels& kernels = *UsableKernels().front(),
+                               Section* work = nullptr);
 
 }  // namespace sluice::packing

@@ -101,7 +101,7 @@ std::optional<PackedFragment> PackedFragment::Open(ByteView stored) {
 }
 
 bool PackedFragment::Unpack(std::uint32_t begin, std::uint32_t end, ByteSpan room,
-                            const Visit& visit) const {
+                            const Visit& visit, Section* work) const {
   if (end > span_) return false;
   ByteView entries = directory_;
   ByteView blocks = blocks_;
@@ -110,7 +110,8 @@ bool PackedFragment::Unpack(std::uint32_t begin, std::uint32_t end, ByteSpan roo
     if (offset + raw_bytes > begin) {
       ByteView block = blocks.first(stored_bytes);
       if (stored_bytes < raw_bytes) {
-        if (!UnpackBlock(block, room.first(raw_bytes))) return false;
+        if (!UnpackBlock(block, room.first(raw_bytes), *UsableKernels().front(), work))
+          return false;
         block = room.first(raw_bytes);
       }
       if (ChecksumOf(block) != of_raw) return false;

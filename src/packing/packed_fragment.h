@@ -37,10 +37,10 @@ class PackedFragment {
 
   // Visits the blocks that have any of the unpacked bytes [begin, end), in order, each with its
   // offset. It takes kMaxBlockBytes of `room`. False at the first that is not as the producer had
-  // it.
+  // it. `work` is as for UnpackBlock.
   using Visit = std::function<void(std::uint32_t offset, ByteView block)>;
   [[nodiscard]] bool Unpack(std::uint32_t begin, std::uint32_t end, ByteSpan room,
-                            const Visit& visit) const;
+                            const Visit& visit, Section* work = nullptr) const;
 
  private:
   ByteView directory_;

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bitset>
+#include <mutex>
 
 #include "packing/packed_fragment.h"
+#include "packing/section.h"
 
 namespace sluice::store {
 namespace {
@@ -117,15 +120,32 @@ void GatherFromBlock(Parts parts, std::int64_t origin, ByteView block, ByteSpan 
   }
 }
 
+struct UnpackingMemory {
+  std::mutex mutex;
+  packing::Section work;
+  std::array<std::byte, packing::kMaxBlockBytes> room;
+};
+
+// A small node cannot afford one for each of 64 threads, so those past the first ones share.
+UnpackingMemory& UnpackingMemoryOfThread() {
+  constexpr std::size_t kMostAtOnce = 12;
+  static constinit std::array<UnpackingMemory, kMostAtOnce> all{};  // Untouched until it is used.
+  static std::atomic<std::size_t> threads = 0;
+  thread_local const std::size_t own = threads++ % all.size();
+  return all[own];
+}
+
 bool GatherFromPacked(Parts parts, ByteView stored, ByteSpan out) {
   const auto blocks = packing::PackedFragment::Open(stored);
   const std::optional<ReplyPlan> unpacked =
       blocks ? PlanParts(parts, blocks->span()) : std::nullopt;
   if (!unpacked) return false;
-  std::array<std::byte, packing::kMaxBlockBytes> room;  // NOLINT: written before it is read
+  UnpackingMemory& memory = UnpackingMemoryOfThread();
+  const std::scoped_lock lock(memory.mutex);
   return blocks->Unpack(
-      unpacked->blocks.begin, unpacked->blocks.end, room,
-      [&](std::uint32_t offset, ByteView block) { GatherFromBlock(parts, offset, block, out); });
+      unpacked->blocks.begin, unpacked->blocks.end, memory.room,
+      [&](std::uint32_t offset, ByteView block) { GatherFromBlock(parts, offset, block, out); },
+      &memory.work);
 }
 
 // The body has been checked.

@@ -1,6 +1,7 @@
 """Steps whose values pack: what memory then holds, and that every way of reading them is exact."""
 
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -88,3 +89,17 @@ def test_packing_is_set_by_the_environment(lab: Lab, monkeypatch: pytest.MonkeyP
 
     monkeypatch.setenv("SLUICE_PACKING", "zstd")
     assert "auto, on or off" in str(error_of(cluster.connect))
+
+
+def test_the_most_threads_unpack_within_memory(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each new client is served by the next thread."""
+    monkeypatch.setenv("SLUICE_PACKING", "on")
+    cluster = lab.up("--memory", "64MiB", "--threads", 64)
+    fill(cluster)
+    for _ in range(128):
+        with cluster.connect() as client, client.observer("s").open(0) as step:
+            step["t"][:, :, 200]
+    for node in cluster.nodes():
+        words = Path(f"/proc/{node['pid']}/status").read_text().split()
+        peak_kib = int(words[words.index("VmHWM:") + 1])
+        assert peak_kib < (64 - 8) * 1024, "it must leave the ledger's share, which is hardly used"
