@@ -16,6 +16,9 @@ My first form of that check went by raw capacity alone. A model that tested it s
 other steps, then took the whole reserve, and its consumer's first result had no room (`import_takes_results_room`). Now the cluster's other streams count,
 and all but one step of each exported stream must fit outside the reserve.
 
+Packing brought the bug back. The importer judged before it had put anything, and so by raw sizes, by which a packed backlog never fits. It now judges again whenever it begins to wait
+for room, and tells the ledger for the step that waits. One ratio for the whole export still failed the test, because a stream of noise spoiled it, so each stream has its own.
+
 **Test:** `test_import_lacks_the_reserve` and `test_an_export_that_cannot_fit_leaves_the_reserve`, in `tests/bugs/export/test_full_clusters.py`.
 
 **Cost:** An import reads all its manifests before it begins. After one that fills memory, repair may wait for a release, as in the first cluster.

@@ -267,9 +267,7 @@ class Importer {
     const Timeout patience = context_.options.patience;
     for (const auto& [name, saved] : index_.streams) {
       const Sizes& sizes = sizes_[name] = SizesOf(context_.folder, name, saved);
-      whole_.streams.insert(name);
-      whole_.bytes += sizes.all_steps;
-      whole_.one_step_of_each += sizes.largest_step.bytes;
+      whole_[name] = {sizes.all_steps, sizes.largest_step.bytes};
       (saved.steps.empty() ? stepless_ : waiting_).push_back(name);
     }
     if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
@@ -327,6 +325,8 @@ class Importer {
 
   Status Advance() {
     Status advanced = AdvanceAny(active_);
+    // Only the steps that have been put tell how well the export packs, and so whether it may fit.
+    surveyed_in_wait_ = LacksRoom(advanced) && (surveyed_in_wait_ || Survey());
     if (advanced || !IsRetryable(advanced.error().code)) return advanced;
     // Consumers may have read a finished stream, and be waiting for one that has not begun.
     if (HasMore() && Survey() && BeginMore()) return {};
@@ -342,6 +342,7 @@ class Importer {
   StepImport::Context& context_;
   const Index& index_;
   const ImportChoices& choices_;
+  bool surveyed_in_wait_ = false;  // Since it last began to wait for room.
   std::deque<std::string> waiting_;
   // The ledger may lack room for all the names, so these go last, or when the others lack room.
   std::deque<std::string> stepless_;

@@ -68,6 +68,7 @@ Status StepImport::SendDeclaration() const {
 
 Status StepImport::Declare() {
   return SendDeclaration().map([&] {
+    declared_to_fit_ = context_.export_may_fit;
     beat_.emplace(context_.pulse, stream_, epoch_,
                   wire::ContinueImport{step_, manifest_.fingerprint});
   });
@@ -97,12 +98,17 @@ Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
     return Fail(Code::kNotYet, "{} is unfinished: another part of the import has stopped",
                 core::NameOf(stream_, step_));
   }
-  Status put = step.has_room ? Status() : PutNothing({false, kShortWait});
+  Status put = step.has_room ? Status() : AskForRoom();
   if (put) put = Put(before_seal);
   // Another import may have completed it meanwhile.
   if (!put && put.error().code != Code::kAlreadyFreed) return Fail(put.error());
   has_put_ = true;
   return false;
+}
+
+Status StepImport::AskForRoom() {
+  const Status told = context_.export_may_fit && !declared_to_fit_ ? Declare() : Status();
+  return told.and_then([&] { return PutNothing({false, kShortWait}); });
 }
 
 void StepImport::Abort() const {

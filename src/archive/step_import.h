@@ -65,6 +65,7 @@ class StepImport {
 
  private:
   [[nodiscard]] Status SendDeclaration() const;
+  [[nodiscard]] Status AskForRoom();
   [[nodiscard]] Status Put(const std::function<void()>& before_seal);
   [[nodiscard]] Status PutShare(Rank rank, const Client& client, ByteSpan buffer) const;
   [[nodiscard]] Status PutNothing(PutOptions options) const;
@@ -92,6 +93,7 @@ class StepImport {
   std::optional<Pulse::Beat> beat_;  // Once it is declared.
   core::StepSize largest_to_come_;
   std::uint64_t source_ = 0;
+  bool declared_to_fit_ = false;  // The export's verdict when it was last declared.
   bool has_put_ = false;
   bool unreadable_ = false;
   Status receipt_;

@@ -14,27 +14,39 @@ bool MayHold(const ClusterStatus& status, const ExportSize& size) {
     capacity += memory + node.usage.flash_capacity;
     reserve = std::max(reserve, status.domains_are_hosts ? by_host[node.host] += memory : memory);
   }
+  struct Sample {
+    double written = 0;
+    double stored = 0;
+  };
+  Sample of_all;
+  std::map<std::string, Sample> by_stream;
   std::uint64_t others = 0;
-  double written = 0;
-  double stored = 0;
   for (const BufferStatus& buffer : status.buffers) {
     const std::uint64_t held = std::max(buffer.memory_bytes, buffer.flash_bytes);
-    if (size.streams.contains(buffer.stream)) {
-      written += static_cast<double>(buffer.written_bytes);
-      stored += static_cast<double>(held);
-    } else {
+    if (!size.contains(buffer.stream)) {
       others += held;
+      continue;
+    }
+    for (Sample* sample : {&of_all, &by_stream[buffer.stream]}) {
+      sample->written += static_cast<double>(buffer.written_bytes);
+      sample->stored += static_cast<double>(held);
     }
   }
-  // The rest is taken to pack as well as the steps that are there.
   const double raw =
       1 + static_cast<double>(status.parity_fragments) / std::max(status.data_fragments, 1U);
-  const double for_a_byte = written > 0 ? std::min(raw, stored / written) : raw;
-  const auto with = [&](std::uint64_t bytes) {
-    return others + static_cast<std::uint64_t>(static_cast<double>(bytes) * for_a_byte);
-  };
-  return with(size.bytes) <= capacity &&
-         with(size.bytes - size.one_step_of_each) + reserve <= capacity;
+  std::uint64_t all = others;
+  std::uint64_t one_step_of_each = 0;
+  for (const auto& [stream, bytes] : size) {
+    // A stream is taken to pack like its steps that are there, or else like the other streams'.
+    const auto [written, stored] = by_stream[stream].written > 0 ? by_stream[stream] : of_all;
+    const double for_a_byte = written > 0 ? std::min(raw, stored / written) : raw;
+    const auto room_for = [&](std::uint64_t some) {
+      return static_cast<std::uint64_t>(static_cast<double>(some) * for_a_byte);
+    };
+    all += room_for(bytes.all_steps);
+    one_step_of_each += room_for(bytes.largest_step);
+  }
+  return all <= capacity && all - one_step_of_each + reserve <= capacity;
 }
 
 void StreamWindow::Survey(const ClusterStatus& status) {

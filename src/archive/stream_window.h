@@ -7,18 +7,17 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
 #include <string>
 
 #include "archive/crew.h"
 
 namespace sluice::archive {
 
-struct ExportSize {
-  std::set<std::string> streams;
-  std::uint64_t bytes = 0;
-  std::uint64_t one_step_of_each = 0;  // Its largest.
+struct ExportedBytes {
+  std::uint64_t all_steps = 0;
+  std::uint64_t largest_step = 0;
 };
+using ExportSize = std::map<std::string, ExportedBytes>;  // By stream.
 // Whether the cluster could have come to hold all of it, beside its other streams, at best. Only a
 // step of each stream may then be in the reserve for a lost host.
 [[nodiscard]] bool MayHold(const ClusterStatus& status, const ExportSize& size);

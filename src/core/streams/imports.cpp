@@ -215,6 +215,10 @@ Status Apply(StreamContext& context, const ImportStep& import) {
                 "the cluster has lost its own copy of {}; to put it anew, rewind the stream to it",
                 live->Name());
   }
+  if (live->origin && import.export_may_fit && !live->origin->export_may_fit) {
+    live->origin->export_may_fit = true;
+    context.state.Touch(*live);
+  }
   if (!IsDueAgain(context.stream, *live)) AddReleases(context, *live, import);
   return Apply(context, ContinueImport{import.step, import.fingerprint});
 }
