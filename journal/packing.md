@@ -70,7 +70,11 @@ A backlog packs on any link, because steps stay as they were put. If a share s o
 - A put's digest stays that of its raw bytes, so a repeat may be packed differently.
 - A fragment that is sent again is packed again, as its length in the placement says, and must have the same checksums.
 - The producer does not unpack what it has packed. That would catch a codec's bug before the acknowledgement, and not at the get, for nearly twice the time.
-- An export holds unpacked values, and may be twice what the cluster holds raw. So imports always pack, and judge what will fit by the steps that they have put.
+- An export holds unpacked values, and may be twice what the cluster holds raw. So imports always pack, and judge what will fit by the steps that they have put. They [may pack less](bugs/import_packs_less.md) than the ranks did.
+- Each of a node's threads kept 264 KiB to unpack in, so 64 of them took a node of 64 MiB to 67. They now share twelve such areas, and it reaches 54. Each thread keeps to one, so that
+  the usual eight share none. Fewer threads would have changed what `--threads` does, and a smaller arena what an existing node holds.
+- Under libFuzzer, with the address and undefined-behaviour sanitizers, 1.3 million blocks and 4.2 million fragments found nothing. Nor did 510,000 round trips of real and disturbed fields through kernels chosen at random.
+  Clang shifts by way of floats in the kernel for processors without AVX2, which raised SIGFPE in a program that traps every such exception. GCC's build raised none.
 
 ## The benchmark's values
 

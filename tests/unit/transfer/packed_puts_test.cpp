@@ -184,6 +184,38 @@ TEST(PackedPuts, HaveThinSelectionsGatheredOnTheNodes) {
   EXPECT_LT(rig.BytesSentByNodes() - before, 20 * kKiB);
 }
 
+TEST(PackedPuts, AreServedByStandInsWhenTheyAreHot) {
+  constexpr std::size_t kReaders = 600;
+  Rig rig({.nodes = 10, .policy = {}, .link = {.bytes_per_s = kGiB / 4}, .stand_ins = true});
+  Bytes bytes = rig.RandomBytes(2 * kMiB);
+  const Placement placement = rig.Put(QuietPutOf(bytes, Packing::kAlways)).value().placement;
+  ASSERT_TRUE(placement.IsPacked(0));
+  const auto sent_by_others = [&] {
+    return rig.BytesSentByNodes() - rig.node(placement.nodes.front()).store->Usage().sent_bytes;
+  };
+  // All of the first fragment, and then so little that its node gathers.
+  for (const std::uint64_t run : {1024, 128}) {
+    const geometry::Strided source{0, run, {{256, 1024}}};
+    Bytes expected(source.bytes());
+    geometry::Gather(bytes.data(), source, 0, expected);
+    const std::uint64_t before = sent_by_others();
+    std::deque<Rig::Client> clients;
+    std::vector<Bytes> copies(kReaders, Bytes(expected.size()));
+    std::vector<std::unique_ptr<Transfer>> gets;
+    std::size_t right = 0;
+    for (Bytes& copy : copies) {
+      clients.push_back(rig.NewClient(fmt::format("reader{}-{}", run, gets.size() / 50)));
+      gets.push_back(clients.back().path->Get(
+          {kGeneration, {placement}, {{0, source, copy.data(), {.run_bytes = copy.size()}}}},
+          [&](const Status& status) { right += status && copy == expected ? 1 : 0; }));
+    }
+    EXPECT_TRUE(rig.world().RunUntil([&] { return right == kReaders; }));
+    for (const Rig::Client& client : clients) client.process.Kill();
+    const std::uint64_t reply = std::min<std::uint64_t>(expected.size(), placement.Length(0));
+    EXPECT_GT(sent_by_others() - before, kReaders / 4 * reply) << run;
+  }
+}
+
 // As if the codec had a bug: the fragment has other values, and the checksums of what is stored
 // agree.
 TEST(PackedPuts, ThatUnpackToOtherBytesAreNeverReturned) {
