@@ -13,4 +13,7 @@ memory in use, and it keeps trying.
 
 **Test:** `LoanTest.OutlastsARestartAndIsReportedIfItCannotEnd`, and `test_lent_memory_lost_to_full_shm` in `tests/bugs/deleting/test_starting.py`.
 
+**A second look** filled `/dev/shm` to its last page. No node started then, since each rewrote the two files that say whose folder it is. They are now
+written only if they differ: `test_no_restart_in_a_full_memory_folder` in `tests/bugs/full/test_full_nodes.py`.
+
 **Cost:** None.

@@ -29,6 +29,11 @@ constexpr const char* kFlashFounding = "user.sluice.founding";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
 
+// So that a restart needs no room in a file system that is full.
+Status WriteIfChanged(const fs::path& file, const std::string& text) {
+  return wire::ReadText(file) == text ? Status() : wire::WriteText(file, text);
+}
+
 }  // namespace
 
 std::string DataFolder::OriginOf(const fs::path& cluster_folder) {
@@ -115,8 +120,8 @@ Status DataFolder::Remove() const {
 Status DataFolder::Sign(const fs::path& node_folder) const {
   const std::string signature = fs::absolute(node_folder);
   if (kind == DataKind::kMemory) {
-    return wire::WriteText(path / kSignatureName, signature).and_then([&] {
-      return wire::WriteText(path / kMachineName, HostName());
+    return WriteIfChanged(path / kSignatureName, signature).and_then([&] {
+      return WriteIfChanged(path / kMachineName, HostName());
     });
   }
   if (::setxattr(path.c_str(), kFlashSignature, signature.data(), signature.size(), 0) == 0) {

@@ -66,6 +66,19 @@ def test_growing_arenas_starve_the_logs(lab: Lab) -> None:
     expect("--memory-dir is full" in logs, "no node says that it runs with less")
 
 
+def test_no_restart_in_a_full_memory_folder(lab: Lab) -> None:
+    shell("mount -o remount,size=256m /dev/shm")
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    data = noise(MIB)
+    cluster.put(0, data)
+    cluster.kill(0, 1, 2)
+    shell("! cat /dev/zero >/dev/shm/ballast")
+    for node in range(3):
+        cluster.start(node)
+    expect(cluster.gives(0, data), f"nodes {cluster.running()} run, and do not give the step")
+
+
 def test_damage_to_a_stopped_node_is_mended_before_it_protects(lab: Lab) -> None:
     site = FullSite(lab, [256 * MIB] * 3)
     site.fill(192 * MIB, 6)
