@@ -16,6 +16,24 @@ A directed trial also blamed a live rank in 7 of 150 seeds, when 7 or 8 of 12 no
 
 The planted bug `vouch-for-an-ended-step` was dropped, because no test fails with it any more. [Rival histories](rival-histories.md) seem to guard that case twice.
 
+### Seed 2962, on the way to 0.4.0
+
+**Open.** It fails at 1b499dbe and 23789775 with "n0 wrote to flash while the cluster waited for a salvage". The write is a compaction, and it loses nothing.
+Breakpoints on `FakeDirectory::Write`, `SegmentFiles::Rewrite` and `FragmentIndex::AddSegment` showed the following. A seed runs in a child process, so gdb needs `set follow-fork-mode child`.
+
+| Time | On n0 |
+|---|---|
+| 14.5 s | Reads of segment 2 fail. Four of its five fragments are then spilled again, into segment 5. The fifth keeps segment 2 alive |
+| 16.3 and 18.4 s | Every host loses power, and the cluster waits for mounts |
+| 19.0 s | The store takes its segments back, newest first. So four records of segment 2 are waste |
+| 2 s later | The compactor's delay is over. It copies the fifth record into segment 10, and deletes segment 2 |
+
+The store compacts by itself, and does not know that the cluster waits. The check already excuses this on a node that has joined two flash folders, but a failing device makes duplicates too.
+The check was not eased, since [the manual](../docs/recovery.md#missing-folders) says that a waiting cluster writes and deletes nothing.
+
+The missing rule is that a store changes no file until its node follows a ledger. That needs a new call from the keeper: the first spill order cannot stand for it, as an empty one is never sent.
+From reading the code, it must hold back `RewriteMarks` and the removal of wholly duplicated segments too, and `Store::Open` already does some of that removal. It was not tried. With it, the check's excuse could go.
+
 ## On real processes
 
 A model that had written none of the code recorded clients' calls under kills, pauses, cuts, wipes, drains and reboots, and judged the record with a checker of its own. That checker
