@@ -1,9 +1,9 @@
 """A rewind takes back the steps that it has discarded, and none that only have their numbers."""
 
 import pytest
-from following import Archiver, Model, reducing
+from following import Archiver, Model, opened, reducing
 
-from lab import Lab
+from lab import PATIENCE, Lab, expect, open_bug
 
 
 def finished_run(lab: Lab, *options: object) -> Model:
@@ -96,3 +96,23 @@ def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
     nodes.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
     Archiver(lab).finish(0 if is_its_own else 1)
     (earlier or model).check()
+
+
+@open_bug("archive_of_another_run_is_rewound")
+def test_archive_of_another_run_is_rewound(lab: Lab) -> None:
+    """What a group has read into one folder gives its rewinds no right to another."""
+    earlier = finished_run(lab)
+    other = Model(lab.up("--nodes", 3, name="second"))
+    other.attempt = 7  # So that its values differ.
+    other.put(*range(4))
+    archiver = Archiver(lab, to="other")
+    other.await_release()
+    archiver.kill()
+    other.restart(2)
+    other.put(2)
+    other.writer.close()
+    earlier.check()
+    Archiver(lab).parts[0].wait(PATIENCE)
+    left = opened().step.values.tolist()
+    expect(left == sorted(earlier.history), f"the earlier run's folder now has steps {left}")
+    earlier.check()
