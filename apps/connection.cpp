@@ -71,7 +71,9 @@ Timeout Connection::Remaining(std::uint64_t bytes) const {
   if (bytes > 0 && wait_ == kDefaultTimeout) return wait_;
   constexpr std::uint64_t kSlowBytesPerMillisecond = 100'000;
   const auto elapsed = duration_cast<Timeout>(AwakeNow() - start_);
-  return std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);
+  const Timeout left =
+      std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);
+  return left == kDefaultTimeout ? left - 1ms : left;  // Or it would not bound the call.
 }
 
 Timeout Connection::Rest() const { return std::max(Remaining(), kLeastPatience); }

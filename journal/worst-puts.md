@@ -14,6 +14,13 @@ Every language passes a timeout as a number, and a caller's own must still end t
 **A repeat goes on from where its put was cut off.** My first design kept whole stripes and sent the rest afresh under the same put's id. That is unsafe: a node may hold a later fragment from the first try, and the caller may have changed
 those bytes. So the repeat first checks the digest of all that was sent. A put that was divided among threads keeps nothing, and its repeat goes in one piece. A get's repeat begins again.
 
+The digest alone was not enough. A fragment that goes to a second node is made again from the caller's array. If that had changed, the try was cut off before the next answer, and the array was
+then restored, the repeat committed the changed fragment: 9 of 60 seeds read wrong bytes. Such a try now keeps nothing. Otherwise the ledger sees a repeat as it sees a writer that paused, so its
+checks of rewinds, restarted nodes and dropped fragments hold as they are.
+
+Only a whole fragment counts as a move. With seven puts, a get and the nodes' own traffic on one lossy link of 2 Mbit/s, two of the five puts with the default timeout ended after a minute.
+I infer that none of their fragments arrived in that time. With that speed for the ranks' host alone, none ended.
+
 ## A small stream behind its host's bulk step
 
 A transfer now passes those of any stream that has two to four times as many bytes in the host's queue, or more.
@@ -54,5 +61,6 @@ A fixed one would cripple a long or fast path, so it needs a controller, which w
 
 They were mirrored, and so moved 1.78 times the bytes of large puts. Between hosts they are now cut 3+1, which moves 1.2 times. 2+1 would move 1.33 times, and 4+1 needs a fifth message for 1.11. A smaller least fragment for all
 would also double the messages of puts up to 512 KiB, and on one host, where messages cost more than bytes. The price is twice as many fragments in the nodes' indexes for such puts.
+The ledger promises room for the usual cut, so the finer one uses only nodes that are neither full nor shunned. At first it did not, and a put was refused where its mirror fitted.
 
 On links of 100 Mbit/s, 20 MiB from 256 ranks stalled for a median of 618 ms, against 897 before and 482 in large puts: 1.28 times, from 1.86. At 1 and 10 Gbit/s the machine was too busy to judge, and gave 1.9 and 2.9 times.

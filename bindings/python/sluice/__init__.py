@@ -12,7 +12,7 @@ Every call retries by itself until its timeout, lets other threads run, and hono
 from . import _native, errors, status
 from ._client import Client, connect
 from ._lists import IndexList
-from ._model import Array, Declaration, Piece
+from ._model import DEFAULT_TIMEOUT, Array, Declaration, Piece
 from ._observer import Observer
 from ._reader import Reader
 from ._step import Step
@@ -23,6 +23,7 @@ from .errors import SluiceError
 __version__: str = _native.version()
 
 __all__ = [
+    "DEFAULT_TIMEOUT",
     "Array",
     "Client",
     "Declaration",

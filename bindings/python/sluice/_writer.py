@@ -129,7 +129,7 @@ class Writer:
 
     def _await_puts(self, timeout: float | _Unset | None) -> float | None:
         """Returns what is left of `timeout`."""
-        if timeout is None or isinstance(timeout, _Unset):
+        if timeout is None or isinstance(timeout, _Unset) or timeout == DEFAULT_TIMEOUT:
             self._collect(block=True)
             return None if timeout is None else DEFAULT_TIMEOUT
         deadline = time.monotonic() + _native.check_timeout(timeout)

@@ -55,12 +55,12 @@ class LongCallsTest : public Backlog {
         Reboot({static_cast<NodeId>(rng.Below(4))});
         world().RunFor(5s);
         break;
-      case 2:  // The nodes drop what it stored, and it does not know.
+      case 2:
         user().Pause();
         world().RunFor(70s);
         user().Resume();
         break;
-      case 3:  // Likewise, once the step's fill timeout has passed.
+      case 3:  // After the fill timeout the nodes drop what it stored, and it does not know.
         world().RunFor(rng.Between(1s, 29s));
         break;
       default:
@@ -148,6 +148,18 @@ TEST_P(LongCallsTest, ARepeatDoesNotCountOnANodeThatHasLostItsFragments) {
   world().RunFor(5s);
   EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));
   CutPower({2});
+  EXPECT_TRUE(Ok(Read(0)));
+}
+
+TEST_P(LongCallsTest, ARepeatDoesNotCountOnFragmentsThatTheNodesHaveDropped) {
+  StartWithStepsOf(8s);
+  fill_timeout_ = 2s;
+  SetSpeed("user", kSlowBytesPerS);
+  ASSERT_FALSE(Finish(StartPut(user(), writer_, 0, 6s)));
+  const auto fenced = [&] { return !StateOf(0).buffers.begin()->second.fenced.empty(); };
+  ASSERT_TRUE(world().RunUntil(fenced, 20s));
+  world().RunFor(3s);
+  EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));
   EXPECT_TRUE(Ok(Read(0)));
 }
 
