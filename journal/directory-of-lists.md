@@ -32,7 +32,7 @@ by the digest, and go on to the next if that one fails or hangs. So a death need
 - **A put that is too much for its step** is never stored. It asks the directory of the other puts for its own cells. Many ranks may be refused so, and they share that one directory.
 - **Boxes among lists** are compared by the client, with the excerpt of the cells under them.
 - **A reader** gets runs with their places in each put's list. A cut that is made of those plans gets with the old code.
-- **Memory** is what the ledger leaves of its share. A share of its own would have shrunk every arena, for users with no mesh too. If a part does not fit, clients read the tables, as they also do when some are lost.
+- **Memory** is what the ledger leaves of its share and its loan. A share of its own would have shrunk every arena, for users with no mesh too. If a part does not fit, clients read the tables, as they also do when some are lost.
 - **Thread.** Parts are made on a repair loop, and asked through the data port, so that no heartbeat waits for a sort.
 
 ## Results
@@ -77,10 +77,11 @@ A part takes its client about 5 µs. Only moving the values to the bands too wou
 
 - I let any error but an overlap send the checker to the tables. A paused gateway then made it read all of them, in 2 of 16 rounds of the fault test. The gateway's errors now repeat the put.
 - I kept at most 256 excerpts in a client, and the benchmark gives one client 2,048 readers. When later steps were slow I blamed that limit. Removing it was right, but changed nothing that I could measure. The cause was that client's one thread.
+- I gave the directory only what the ledger left of its own share, which is nothing once it borrows. With 20,480 producers and 4,096 readers on 16 nodes of 512 MiB, the readers so went back to the tables, and three steps did not end in 45 s. The ledger borrows with a margin, which was 3 MiB there, and the directory needs under 1 MiB. With that margin the run takes 7 s, and 8 s on nodes of 128 MiB. These are single runs at `-O1`, on a busy machine.
 
 ## What is left
 
 - Bands are equal stretches of the index space. A mesh that uses a small part of it loads few nodes.
-- While the ledger is over its own share and borrows, there is no room for a directory, and the first step costs what it did.
+- No room is reserved for a directory, and it borrows none for itself. If it does not fit, the first step costs what it did. Seven nodes of 128 MiB held one of 800,000 cells dealt at random, and not one of 2 million.
 - A band is sorted in one turn of its repair loop, and rebuilds on that loop wait meanwhile.
 - A reader with fewer than four small reads for a node asks for whole blocks. I take that for the 20 to 50 MiB a step that nodes send besides the data with 2,048 readers, but have not shown it.

@@ -70,9 +70,9 @@ DirectoryDesk::DirectoryDesk(const Self& self, const core::State& state, io::Loo
   served.directory = std::bind_front(&directory::Host::Ask, &host_);
 }
 
-// They take what the ledger leaves of its share of memory, and give it back within a second.
+// They take what the ledger leaves of its share and its loan, and give it back within a second.
 void DirectoryDesk::Tick() {
-  const std::uint64_t budget = core::OwnBudget(state_);
+  const std::uint64_t budget = core::MetadataBudget(state_);
   host_.SetRoom(budget - std::min(budget, state_.metadata_bytes));
   if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
     host_.SetMap(core::MapOf(state_));

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "core/budget/metadata.h"
 #include "sim/staged/user.h"
 #include "support/random_pieces.h"
 
@@ -52,8 +53,10 @@ TestStep MeshStep(std::uint64_t cells, const std::vector<std::vector<std::int64_
 
 class DirectoryTest : public testing::Test {
  protected:
-  static Plan RoomyPlan() {
-    Plan plan = PlanFor(6, 0);
+  explicit DirectoryTest(const Plan& plan = RoomyPlan(6)) : users_(1, plan) {}
+
+  static Plan RoomyPlan(std::uint32_t nodes) {
+    Plan plan = PlanFor(nodes, 0);
     plan.arena_bytes = 16 * kMiB;
     plan.policy.max_fragment_bytes = 64 * kKiB;
     return plan;
@@ -98,7 +101,7 @@ class DirectoryTest : public testing::Test {
     return bytes;
   }
 
-  Users users_{1, RoomyPlan()};
+  Users users_;
   User model_ = users_.Connect("model");
   User reader_ = users_.Connect("reader");
   std::string stream_;
@@ -223,6 +226,27 @@ TEST_F(DirectoryTest, ListsThatTheNodesHaveNoRoomForAreReadByTheClients) {
   dealt[3].back() = dealt[9].front();
   step = MeshStep(kCells, dealt);
   EXPECT_TRUE(test::FailsWith(PutAll(step), Code::kOverlap, "rank 9 overlaps rank 3"));
+}
+
+class DirectoryOnLoan : public DirectoryTest {
+ protected:
+  DirectoryOnLoan() : DirectoryTest(LendingPlan()) {}
+
+  static Plan LendingPlan() {
+    Plan plan = RoomyPlan(7);
+    plan.ledger_bytes = 2 * kMiB;
+    return plan;
+  }
+};
+
+TEST_F(DirectoryOnLoan, ServesAStepThatTheLedgerBorrowsFor) {
+  constexpr std::int64_t kRanks = 3200;
+  TestStep step = MeshStep(8 * kRanks, DealCells(8 * kRanks, kRanks, 8, 1));
+  ASSERT_TRUE(test::Ok(PutAll(step)));
+  const core::State& state = users_.cluster.machines().front().node->ledger().state();
+  ASSERT_GT(state.metadata_bytes, core::OwnBudget(state));
+  ExpectToRead(reader_, step, {7, 20'000});
+  EXPECT_EQ(model_.session().tables_read() + reader_.session().tables_read(), 0);
 }
 
 enum class Blow : std::uint8_t { kNodeDies, kNodePauses, kItsThreadHangs, kCheckerDies };
