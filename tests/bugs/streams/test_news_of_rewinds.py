@@ -1,0 +1,17 @@
+"""How often a consumer hears of a rewind."""
+
+from lab import Lab, declaration, error_of, expect, filled, open_bug
+from sluice.errors import RewoundError
+
+
+@open_bug("rewind_repeated_to_each_new_reader")
+def test_rewind_repeated_to_each_new_reader(lab: Lab) -> None:
+    """A consumer that calls again on a new reader counts as told, while the old one is open too."""
+    client = lab.up("--nodes", 3).connect()
+    client.writer("s").put(0, filled(10), declaration(10))
+    first = client.reader("s", "g")
+    first.open(0).unpin()
+    client.rewind("s", 0)
+    client.writer("s").put(0, filled(10, 2), declaration(10))
+    assert isinstance(error_of(lambda: first.open(0)), RewoundError)
+    expect(error_of(lambda: client.reader("s", "g").open(0)) is None, "it is told again")
