@@ -1,0 +1,53 @@
+"""A subscriber keeps the steps that it has not released, and a monitor stalls no model."""
+
+from contextlib import suppress
+
+import numpy as np
+
+from lab import MIB, Lab, expect, noise, open_bug
+from sluice import Array, Declaration, errors
+
+
+@open_bug("old_job_releases_for_new")
+def test_old_job_releases_for_new(lab: Lab) -> None:
+    cluster = lab.up()
+    rank = ("--group", "plots", "--consumer", 0)
+    cluster.sluice("subscribe", "s", "plots", "--ranks", 2).must()
+    cluster.put(0, b"two halves")
+    cluster.release(0).must()
+    cluster.sluice("next", "s", *rank).must()
+    cluster.sluice("subscribe", "s", "plots", "--ranks", 1).must()
+    cluster.sluice("release", "s", 0, *rank)
+    expect(cluster.steps() == [0], "a rank that read half of the step freed it")
+
+
+@open_bug("import_drops_begun_step")
+def test_import_drops_begun_step(lab: Lab) -> None:
+    first = lab.up()
+    saved = first.file.parent.parent / "saved"
+    first.sluice("subscribe", "s", "plots").must()
+    first.put(1, b"odd")
+    first.release(1).must()
+    first.sluice("next", "s", "--group", "plots", "--consumer", 0).must()
+    first.sluice("subscribe", "s", "plots", "--every", 2).must()
+    assert first.steps() == [1]
+    first.sluice("export", "--to", saved).must()
+    second = lab.up(name="second")
+    second.sluice("import", "--from", saved).must()
+    expect(second.steps() == [1], "the import freed a step that its subscriber held")
+
+
+@open_bug("dead_monitor_rank_stalls_model")
+def test_dead_monitor_rank_stalls_model(lab: Lab) -> None:
+    values = np.frombuffer(noise(8 * MIB), "u1")
+    layout = Declaration([Array("a", "u1", values.size)])
+    with lab.up().connect() as client:
+        client.subscribe("s", "monitor", ranks=2, max_lag=1000)
+        writer, reader = client.writer("s"), client.reader("s", "monitor", 0)
+        for step in range(200):
+            try:
+                writer.put(step, {"a": values}, layout, timeout=3)
+            except errors.BackpressureError as error:
+                expect(False, error)
+            with suppress(errors.AlreadyFreedError):  # The group may skip it.
+                reader.open(step).release()
