@@ -80,3 +80,28 @@ A backlog packs on any link, because steps stay as they were put. If a share s o
 
 Its ramps did not pack at all as floats. A wave with 18 bits of noise packed 2.23 times with land and 1.57 without under the first prototype of the codec, which gave 2.27 and 1.63 for real fields. In 8 bytes, 46 bits
 gave 1.93 and 1.32, against 1.92 and 1.32. Making and checking them runs at 20 to 26 GB/s out of cache, as ramps nearly do, and at a quarter to a third of the ramps' speed within it.
+
+## Against 0.3.0, on a quiet machine
+
+Release builds of f2b4145b and 3dc909a9 took turns on 32 AMD EPYC cores that ran nothing else, after one round each to warm up. Every run is here, and every value was checked.
+In the first table, 16 ranks of one host put 772 MB of MITgcm's float32 fields to ten nodes over 12.5 Gbit/s. Each figure is the median of three steps.
+
+| Stall, s | With land | Open sea |
+|---|---|---|
+| 0.3.0, fields | 0.569, 0.566, 0.566 | 0.567, 0.564, 0.564 |
+| Noise | 0.568, 0.567, 0.569 | 0.564, 0.562, 0.563 |
+| Fields | 0.251, 0.250, 0.252 | 0.320, 0.319, 0.321 |
+| Fields at 12 bits | 0.159, 0.123, 0.145 | 0.162, 0.159, 0.152 |
+
+So fields stall for 0.44 of the time of noise with land, and 0.57 at sea. At 12 bits that is 0.25 and 0.28. The aim with land was 0.24. Those runs vary as no others do, so the link is probably no longer their limit; that was not profiled.
+
+On loopback, with `--values ramps`:
+
+| GB/s | 0.3.0 | Now |
+|---|---|---|
+| `tidewater-one-machine` | 3.14, 3.71, 3.94 | 3.04, 3.80, 3.59 |
+| `bulk` | 7.98, 9.33, 9.07 | 8.40, 9.47, 9.69 |
+| `many` | 5.28, 6.93, 6.74 | 6.06, 6.88, 7.16 |
+| `tiny`, in steps a second | 157, 147, 193, 190, 208, 204 | 166, 168, 193, 194, 191, 188 |
+
+The host was busy during each first round. The medians differ by -3.2%, +4.4%, +2.1% and -1.1%, all well inside the spread, so a cost of 3% is neither shown nor ruled out.

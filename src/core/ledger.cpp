@@ -292,7 +292,9 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const bool rested = AtRest(context.stream);
   const bool must_last = MustLast(state_, context.stream, command.action);
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
-  if ((must_last && !outcome.error) || (rested && !AtRest(context.stream))) {
+  const bool wakes = rested && !AtRest(context.stream);
+  if (wakes) context.stream.in_use_since = state_.index;
+  if ((must_last && !outcome.error) || wakes) {
     context.stream.disk_due = state_.disk_due = state_.index;
     if (std::holds_alternative<Confirm>(command.action)) context.stream.confirmed_at = state_.index;
   }

@@ -162,6 +162,7 @@ struct Tags<core::Stream> {
     field(310, stream.subscriptions.groups);
     field(311, stream.subscriptions.left);
     field(312, stream.subscriptions.others_left_at);
+    field(362, stream.in_use_since);
   }
 };
 

@@ -87,8 +87,9 @@ Corpus<Requests> RequestLists() {
   Corpus<Requests> corpus{{{{1, wire::StoreFragment{Id(4), 300}},
                             {2, wire::ReadBlocks{Id(4), 0, 300}},
                             {3, wire::DataPing{}},
-                            {4, wire::PaddedPing{Bytes(9)}},
-                            {5, wire::RebuildFragment{{Id(4), 1, {{0, 300}, {1, 300}}}}}}}};
+                            {4, wire::PaddedPing{Bytes(9)}}}}};
+  // This server has no other nodes to rebuild from.
+  corpus.refused.push_back({{1, wire::RebuildFragment{{Id(4), 1, {{0, 300}, {1, 300}}}}}});
   const geometry::Strided pattern{8, 4, {{4, 1024}, {3, 16}}};
   for (const FragmentId& id : {Id(1), Id(3)}) {
     corpus.sound.push_back({{1, wire::ReadBlocks{id, kBlockBytes, kLength - kBlockBytes}},

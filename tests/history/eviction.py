@@ -8,6 +8,8 @@ from .liveness import troubled_times
 from .record import Call, Record
 from .safety import OPENS, RELEASES, sightings
 
+BEST_PACKING = 2  # At least half of each of the recorder's values is noise.
+
 
 def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
     """Also one that has turned incomplete, or has lost its room."""
@@ -53,6 +55,8 @@ def durable_steps_are_on_flash(record: Record) -> Iterator[str]:
     for answered, status in record.events("status"):
         for buffer in status["buffers"]:
             written = buffer["written_bytes"]
+            # Once a step has left memory, nothing shows how well it packed.
+            least = min(written, max(buffer["memory_bytes"], written / BEST_PACKING))
             complete = buffer["state"] in {"ready", "reading"}
-            if buffer["durable"] and not (complete and buffer["flash_bytes"] >= written):
+            if buffer["durable"] and not (complete and buffer["flash_bytes"] >= least):
                 yield f"{answered}: {buffer} is called durable"

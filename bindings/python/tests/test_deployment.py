@@ -140,7 +140,7 @@ def test_default_nodes_in_a_small_cgroup_outlive_readers_that_stop(
     cgroup: Path, tmp_path: Path
 ) -> None:
     up = 'echo $$ >"$0/cgroup.procs" && exec sluice up --dir "$1" --flash 256MiB'
-    values = np.arange(MIB)
+    values = np.frombuffer(np.random.default_rng(0).bytes(8 * MIB), np.int64)
     try:
         subprocess.run(["sh", "-c", up, cgroup, tmp_path], check=True)
         client = sluice.connect(tmp_path)

@@ -157,8 +157,9 @@ LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awai
   if (awaits == Awaits::kEra) return state.era_began_at;
   const Stream* const known = state.FindStream(stream);
   if (awaits == Awaits::kUse) {
+    if (known == nullptr) return 0;
     // A reopening was not due if the stream still had a writer.
-    return known != nullptr ? std::min(known->ending.reopened_at, known->disk_due) : 0;
+    return std::min(std::max(known->in_use_since, known->ending.reopened_at), known->disk_due);
   }
   if (awaits == Awaits::kNews) {
     return std::max(state.era_began_at, known != nullptr ? known->confirmed_at : 0);

@@ -40,7 +40,7 @@ void NoteOrder(State& state, Stream& stream, Step step);
 // What must be on disk before an answer is sent.
 enum class Awaits : std::uint8_t {
   kNothing,
-  kUse,     // The stream's last reopening, or a reboot would find it closed and nothing lost.
+  kUse,     // The stream's first use or last reopening, or a reboot would find nothing lost.
   kEra,     // Until then another reboot would begin another in its place.
   kNews,    // That, and the stream's confirmations, or a consumer could be told twice.
   kStream,  // All of its entries that are due, so that a repeat waits as long as the original.

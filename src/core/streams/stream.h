@@ -154,6 +154,7 @@ struct Stream {
   std::optional<Step> restored_to;
   // See core/membership/disk_copies.h.
   LogIndex disk_due = 0;         // The last of its entries that must reach disk.
+  LogIndex in_use_since = 0;     // Before that, a salvage would have had no doubt of it.
   LogIndex confirmed_at = 0;     // The last of those in which a consumer confirmed news.
   LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
 

@@ -71,7 +71,7 @@ void Strip(Stream& stream) {
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.writers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;
-  stream.written_at = stream.held_at = stream.recalled_at = 0;
+  stream.written_at = stream.held_at = stream.recalled_at = stream.in_use_since = 0;
   stream.newest.expected_bytes = stream.metadata_bytes = stream.disk_due = stream.confirmed_at = 0;
   stream.out_of_order_at = std::min<LogIndex>(stream.out_of_order_at, 1);
 }

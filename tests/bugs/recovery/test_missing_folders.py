@@ -171,7 +171,7 @@ def test_true_folders_stay_withheld(lab: Lab) -> None:
         restart_swapped(cluster, node)
         cluster.await_protected(3)
     for step in range(20):
-        cluster.put(step, bytes(4 * MIB), stream="new")
+        cluster.put(step, noise(4 * MIB, step), stream="new")
     cluster.await_status(
         lambda now: (
             now["protected"]

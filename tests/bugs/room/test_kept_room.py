@@ -128,17 +128,25 @@ def test_oversize_step_accepted_while_node_dead(lab: Lab) -> None:
 def test_full_ledger_not_in_status(lab: Lab) -> None:
     cluster = lab.up()
     writer = cluster.connect().writer("s")
-    step, error = 0, None
-    while not isinstance(error, sluice.errors.BackpressureError):
+
+    def gives_reason() -> bool:
+        return b"ledger" in cluster.sluice("status").out
+
+    step = 0
+    while True:
         # Unlike attributes, arrays never leave the ledger.
         names = ["a", *(f"{array}_{step}" for array in range(800))]
         arrays = [sluice.Array(name, "uint8", (1,)) for name in names]
         declared = sluice.Declaration(arrays, consumers={"g": 1})
         error = error_of(partial(writer.put, step, filled(1), declared, timeout=2))
         assert error is None or isinstance(error, sluice.errors.RetryableError)
+        if isinstance(error, sluice.errors.BackpressureError):
+            # It may only have waited for earlier steps' records to be put away.
+            pending = writer.start_put(step, filled(1), declared, timeout=None)
+            expect(eventually(lambda: pending.done() or gives_reason()), "it gives no reason")  # noqa: B023
+            if not pending.done():
+                break
         step += error is None
-    pending = writer.start_put(step, filled(1), declared, timeout=None)
-    expect(eventually(lambda: b"ledger" in cluster.sluice("status").out), "it gives no reason")
     reader = cluster.connect().reader("s", "g")
     for earlier in range(step):
         reader.release(earlier)
