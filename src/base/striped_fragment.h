@@ -19,6 +19,7 @@ struct StripedFragment {
   static StripedFragment Of(Generation generation, const auto& placement, std::uint32_t index) {
     const std::uint32_t width = placement.striping.width();
     StripedFragment fragment{{generation, placement.put, index}, placement.striping.data, {}};
+    if (index >= placement.nodes.size()) return fragment;  // It is not valid.
     fragment.columns.reserve(width);
     for (std::uint32_t at = index - index % width; fragment.columns.size() < width; ++at) {
       fragment.columns.push_back({placement.nodes[at], placement.Length(at)});
