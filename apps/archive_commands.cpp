@@ -106,7 +106,7 @@ class Archive {
         ->transform(Number(0, INT32_MAX));
     app.add_flag(
         "--replace", choices_.replace,
-        "The model has restarted in a new cluster: its steps replace those from its first on");
+        "The model has restarted in a new cluster: its steps and rewinds replace the old steps");
     app.add_option("--group", choices_.group, "The consumer group that the archive is")
         ->capture_default_str()
         ->check(NotEmpty());

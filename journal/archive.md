@@ -56,7 +56,7 @@ The second version removed rows only if the group had read a discarded step. But
 | An export that still owed news of a rewind was imported | The archive had since acted on it, and saved later steps |
 
 Now the archive asks at each start, before it reads, whether the stream's record vouches for the log. If not, the log notes its steps as inherited, and no rewind takes them back.
-An identity in each stream's record would be more exact. Without one, a stream that the same group has read into another folder passes for this folder's, which [loses rows](bugs/archive_of_another_run_is_rewound.md). A number that comes twice with no such rewind is refused until the user gives `--replace`.
+That alone [lost rows](bugs/archive_of_another_run_is_rewound.md), since the group may have read into another folder. So a rewind also needs `--replace` unless the steps came from the same cluster and life of the stream. A number that comes twice with no such rewind is refused until the user gives `--replace`.
 
 ## Speed
 

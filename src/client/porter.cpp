@@ -44,6 +44,15 @@ Result<Covering> Porter::CoveringOf(const OpenStep& step, const std::string& arr
   });
 }
 
+Result<core::Life> Porter::LifeOf(const std::string& stream, Timeout timeout) const {
+  const auto look = [&](Session& session, Tries& tries) {
+    return session.Import(tries, {stream, 0, wire::Sync{}});
+  };
+  return driver_->Run<wire::Outcome>(timeout, look).map([](const wire::Outcome& outcome) {
+    return outcome.life;
+  });
+}
+
 Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
                                    wire::Import::Action action, Timeout timeout) const {
   const auto import = [&](Session& session, Tries& tries) {

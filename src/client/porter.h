@@ -19,6 +19,7 @@ class Porter {
   [[nodiscard]] Result<wire::StreamImage> Read(wire::ReadStream request, Timeout timeout) const;
   [[nodiscard]] static Result<Covering> CoveringOf(const OpenStep& step, const std::string& array,
                                                    Timeout timeout);
+  [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            wire::Import::Action action, Timeout timeout) const;

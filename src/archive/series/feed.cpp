@@ -34,7 +34,25 @@ Status Feed::Join() {
   return joined || is_declared ? Restart() : Fail(joined.error());
 }
 
-Result<bool> Feed::Continues(const StepLog::Source& source, const std::string& cluster) const {
+Result<StepLog::Source> Feed::Identify(const StepLog& log, const std::string& cluster) const {
+  const client::Porter porter(client_);
+  const auto image = porter.Read({recipe_.stream}, options_.patience);
+  if (!image) return Fail(image.error());
+  const Result<core::Stream> record =
+      image->record.empty() ? core::Stream() : core::OpenRecord(image->record);
+  if (!record) return Fail(record.error());
+  return porter.LifeOf(recipe_.stream, options_.patience).map([&](core::Life life) {
+    StepLog::Source source = log.source();
+    const core::Epoch era = core::EraOf(image->epoch);
+    const bool is_same = source.stream.cluster == cluster && source.stream.life == life &&
+                         (source.stream.era == era || !record->groups_lost_in);
+    if (!is_same) source.unproven = log.steps().size();
+    source.stream = {cluster, life, era};
+    return source;
+  });
+}
+
+Result<bool> Feed::MayContinue(const StepLog::Source& source, const std::string& cluster) const {
   const auto image = client::Porter(client_).Read({recipe_.stream}, options_.patience);
   if (!image) return Fail(image.error());
   if (image->record.empty()) return false;
@@ -43,7 +61,7 @@ Result<bool> Feed::Continues(const StepLog::Source& source, const std::string& c
     if (group == record.groups.end()) return false;
     const std::optional<core::Behind> behind = group->second.behind.Find(0);
     if (group->second.reached == 0 && !behind) return false;
-    if (cluster == source.cluster) return true;
+    if (cluster == source.stream.cluster) return true;
     // An import has brought that progress, unless a loss has left only a guess at it. An export
     // that is older than the log would tell of a rewind again, after the steps that followed it.
     const bool is_guessed = record.loss || record.groups_lost_in;

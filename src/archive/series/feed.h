@@ -27,10 +27,14 @@ class Feed {
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join();
-  // Whether the stream's record shows that it is the one whose steps the log has. Reading a step
-  // changes the answer.
-  [[nodiscard]] Result<bool> Continues(const StepLog::Source& source,
-                                       const std::string& cluster) const;
+  // The log's source with this stream in it. Unless that is the very one which the log has
+  // followed, all steps so far become unproven.
+  [[nodiscard]] Result<StepLog::Source> Identify(const StepLog& log,
+                                                 const std::string& cluster) const;
+  // Whether the group's progress may be that which led to the log's steps. It proves nothing, since
+  // the group may have read into another folder. Reading a step changes the answer.
+  [[nodiscard]] Result<bool> MayContinue(const StepLog::Source& source,
+                                         const std::string& cluster) const;
   // Starts again at the oldest step that is not released.
   [[nodiscard]] Status Restart();
   // Waits for a step, and adds those that are ready behind it, up to `most` and a round's worth of

@@ -52,8 +52,8 @@ class LeadingPart {
     Status status = orders_.TakeOver().and_then([&] { return store_.Open(recipe_); }).and_then([&] {
       return feed_.Join();
     });
-    status = status.and_then([&] { return feed_.Continues(store_.log().source(), cluster_); })
-                 .and_then([&](bool continues) { return store_.MeetStream(continues); });
+    status = status.and_then([&] { return feed_.MayContinue(store_.log().source(), cluster_); })
+                 .and_then([&](bool may_continue) { return MeetStream(may_continue); });
     while (status && !has_ended_) status = Advance();
     // If only this part was stopped, the others wait for it to be started again.
     if (!status && status.error().code == Code::kCancelled) return status;
@@ -67,16 +67,24 @@ class LeadingPart {
   }
 
  private:
+  Status MeetStream(bool may_continue) {
+    return feed_.Identify(store_.log(), cluster_).and_then([&](StepLog::Source source) {
+      return store_.MeetStream(std::move(source), may_continue);
+    });
+  }
+
   Status Advance() {
     const Result<Feed::News> news = feed_.Await(single_steps_ > 0 ? 1 : kStepsInRound);
     if (news) return std::visit([&](const auto& each) { return Meet(each); }, *news);
     return SaysStepIsGone(news.error().code) ? feed_.Restart() : Fail(news.error());
   }
 
+  // The name may have passed to another stream since the archive started.
   Status Meet(const Feed::Rewound& rewound) {
-    return store_.MeetRewind(rewound.first, rewound.attempt).and_then([&] {
-      return feed_.Confirm();
-    });
+    return MeetStream(/*may_continue=*/true)
+        .and_then(
+            [&] { return store_.MeetRewind(rewound.first, rewound.attempt, choices_.replace); })
+        .and_then([&] { return feed_.Confirm(); });
   }
 
   Status Meet(const Feed::Ended& ended) {

@@ -27,7 +27,11 @@ Status StepLog::Load() {
   ever_lacking_.clear();
   const Result<Line> last = ReadRecord(folder_, [&](const Json& json) {
     rows_ = json.at("rows");
-    source_ = {json.at("cluster"), json.at("attempt"), json.at("inherited")};
+    source_ = {
+        {json.at("cluster"), json.value("life", core::Life{}), json.value("era", core::Epoch{})},
+        json.at("attempt"),
+        json.at("inherited"),
+        json.value("unproven", std::size_t{})};
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -76,6 +80,7 @@ Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
   steps_.resize(steps);
   lines_.resize(steps);
   source_.inherited = std::min(source_.inherited, steps);
+  source_.unproven = std::min(source_.unproven, steps);
   std::set<const Lacking*> left;
   for (const Line& line : lines_) left.insert(line.lacking);
   ever_lacking_.clear();
@@ -103,9 +108,12 @@ Status StepLog::Commit(std::uint64_t rows) {
   return WriteRecord(folder_, {{"length", LastLine().end},
                                {"checksum", LastLine().checksum},
                                {"rows", rows},
-                               {"cluster", source_.cluster},
+                               {"cluster", source_.stream.cluster},
+                               {"life", source_.stream.life},
+                               {"era", source_.stream.era},
                                {"attempt", source_.attempt},
-                               {"inherited", source_.inherited}});
+                               {"inherited", source_.inherited},
+                               {"unproven", source_.unproven}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {

@@ -36,11 +36,19 @@ class StepLog {
     Json attributes{};  // Those that differ from what the store shows.
   };
 
+  // Tells a stream from all others of its name.
+  struct Identity {
+    std::string cluster{};
+    core::Life life = 0;
+    core::Epoch era = 0;  // It matters only if a salvage may have lost the stream's record.
+  };
+
   // A rewind discards only its own stream's steps, and a folder may outlive many streams.
   struct Source {
-    std::string cluster{};      // The last that it has followed.
+    Identity stream{};          // The last that it has followed.
     core::Attempt attempt = 0;  // Which the last rewind that it has met there began.
-    std::size_t inherited = 0;  // So many of the first steps are not known to be that stream's.
+    std::size_t inherited = 0;  // So many of the first steps are an earlier run's.
+    std::size_t unproven = 0;   // So many of the first steps are not known to be that stream's.
   };
 
   explicit StepLog(const std::filesystem::path& archive);

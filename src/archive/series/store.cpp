@@ -194,20 +194,29 @@ Status SeriesStore::TakeBack(Step first) {
   return DeleteVoidChunks();
 }
 
-Status SeriesStore::MeetStream(bool continues) {
-  StepLog::Source source = log_.source();
-  if (!continues) source = {.inherited = log_.steps().size()};
-  source.cluster = context_.connected.cluster;
+Status SeriesStore::MeetStream(StepLog::Source source, bool may_continue) {
+  if (!may_continue) {
+    source.attempt = 0;
+    source.inherited = log_.steps().size();
+  }
   return log_.NoteSource(std::move(source));
 }
 
-Status SeriesStore::MeetRewind(Step first, core::Attempt attempt) {
+Status SeriesStore::MeetRewind(Step first, core::Attempt attempt, bool replace) {
   if (const std::size_t inherited = log_.source().inherited; log_.CountBelow(first) < inherited) {
     const Step last = log_.steps()[inherited - 1].step;
     context_.options.tell(fmt::format(
         "The rewind to step {} leaves the steps up to {}, which an earlier run archived", first,
         last));
     first = last + 1;
+  }
+  if (const std::size_t kept = log_.CountBelow(first); kept < log_.source().unproven && !replace) {
+    return Fail(Code::kConflict,
+                "a rewind of stream {} would remove steps {} to {} from {}, which may be another "
+                "run's archive. Nothing was removed. If it is this run's, as after an import, give "
+                "--replace. Otherwise choose another folder",
+                Quoted(catalog_.recipe.stream), log_.steps()[kept].step, log_.steps().back().step,
+                Quoted(folder_.native()));
   }
   return TakeBack(first).and_then([&] {
     StepLog::Source source = log_.source();

@@ -37,9 +37,10 @@ class SeriesStore {
   [[nodiscard]] Status EndPeriod();
   // Removes that step and all later ones.
   [[nodiscard]] Status TakeBack(Step first);
-  // Before the stream is read. Unless it `continues` the log's steps, its rewinds will spare them.
-  [[nodiscard]] Status MeetStream(bool continues);
-  [[nodiscard]] Status MeetRewind(Step first, core::Attempt attempt);
+  // Unless the stream `may_continue` the log's steps, its rewinds will spare them.
+  [[nodiscard]] Status MeetStream(StepLog::Source source, bool may_continue);
+  // Without `replace`, it fails and changes nothing if it would take back an unproven step.
+  [[nodiscard]] Status MeetRewind(Step first, core::Attempt attempt, bool replace);
 
  private:
   using Additions = std::vector<StepLog::Addition>;

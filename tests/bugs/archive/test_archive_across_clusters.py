@@ -1,9 +1,9 @@
 """A rewind takes back the steps that it has discarded, and none that only have their numbers."""
 
 import pytest
-from following import Archiver, Model, opened, reducing
+from following import Archiver, Model, reducing
 
-from lab import PATIENCE, Lab, expect, open_bug
+from lab import Cluster, Lab, declaration, filled
 
 
 def finished_run(lab: Lab, *options: object) -> Model:
@@ -98,11 +98,8 @@ def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
     (earlier or model).check()
 
 
-@open_bug("archive_of_another_run_is_rewound")
-def test_archive_of_another_run_is_rewound(lab: Lab) -> None:
-    """What a group has read into one folder gives its rewinds no right to another."""
-    earlier = finished_run(lab)
-    other = Model(lab.up("--nodes", 3, name="second"))
+def rewound_other_run(lab: Lab, cluster: Cluster) -> Model:
+    other = Model(cluster)
     other.attempt = 7  # So that its values differ.
     other.put(*range(4))
     archiver = Archiver(lab, to="other")
@@ -111,8 +108,36 @@ def test_archive_of_another_run_is_rewound(lab: Lab) -> None:
     other.restart(2)
     other.put(2)
     other.writer.close()
-    earlier.check()
-    Archiver(lab).parts[0].wait(PATIENCE)
-    left = opened().step.values.tolist()
-    expect(left == sorted(earlier.history), f"the earlier run's folder now has steps {left}")
-    earlier.check()
+    return other
+
+
+def check_only_own_folder_is_rewound(lab: Lab, earlier: Model, other: Model) -> None:
+    for refusals in 1, 2:
+        archiver = Archiver(lab)
+        archiver.finish(1)
+        assert archiver.said().count("--replace") == refusals
+        earlier.check()
+    Archiver(lab, to="other").finish()
+    other.check("other")
+
+
+def test_archive_of_another_run_is_rewound(lab: Lab) -> None:
+    """What a group has read into one folder gives its rewinds no right to another."""
+    earlier = finished_run(lab)
+    other = rewound_other_run(lab, lab.up("--nodes", 3, name="second"))
+    check_only_own_folder_is_rewound(lab, earlier, other)
+
+
+def test_archive_of_forgotten_run_is_not_rewound(lab: Lab) -> None:
+    earlier = finished_run(lab)
+    client = earlier.client
+    others = 0
+    while any(stream.name == "s" for stream in client.status().streams):  # Until it is dormant.
+        assert others < 20_000, "the stream does not go dormant"
+        for number in range(others, others + 100):
+            with client.writer(f"other-{number}") as writer:
+                writer.put(0, filled(4, 0), declaration(4))
+            client.reader(f"other-{number}", "g").release(0)
+        others += 100
+    earlier.cluster.sluice("forget").must()
+    check_only_own_folder_is_rewound(lab, earlier, rewound_other_run(lab, earlier.cluster))

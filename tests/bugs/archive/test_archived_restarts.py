@@ -144,7 +144,10 @@ def test_archive_goes_on_after_import(lab: Lab) -> None:
     model.restart(3)
     model.put(*range(3, 9))
     model.writer.close()
-    Archiver(lab, *reducing(4)).finish()
+    before = opened().load()
+    Archiver(lab, *reducing(4)).finish(1)
+    assert opened().load().identical(before)
+    Archiver(lab, *reducing(4), "--replace").finish()
     model.check_periods(model.periods(4))
 
 
