@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/grants.h"
+#include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -73,6 +75,23 @@ bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
   return true;
 }
 
+// Too few disks work for this catalog to leave again, and others must not wait for that. So the
+// ledger borrows its room, and it no longer counts against its use.
+void EndTurnWithoutLeaving(State& state, const Buffer& buffer) {
+  if (!state.catalogs.recalled.contains(buffer.generation)) return;
+  CatalogRecord& record = state.catalogs.records.at(buffer.generation);
+  const std::uint64_t total = state.metadata_bytes + state.promised_metadata;
+  const std::uint64_t over =
+      Excess(record.use == CatalogUse::kRepair ? total / 3 * 4 : total, MetadataBudget(state));
+  if (over > 0) {
+    const std::int64_t spare = FreeRoom(state).all - Grants(state).KeptForNextSteps();
+    if (std::cmp_less(spare, over * Members(state)) || !Borrow(state, over, 0)) return;
+  }
+  record.use = CatalogUse::kNone;
+  ReckonCatalog(state, buffer, record);
+  state.changes->room = true;
+}
+
 // One that can no longer be finished must not keep others waiting.
 void AbandonHopelessReturns(State& state) {
   for (const Generation generation : std::set(state.catalogs.recalled)) {
@@ -105,9 +124,10 @@ void FinishReturn(State& state, Buffer& buffer, CatalogRecord& record) {
 void Apply(State& state, Buffer& buffer, const CutCatalog& cut) {
   const Edition* last = state.catalogs.FindEdition(buffer.generation);
   if (!buffer.complete() || !buffer.catalog.present() || buffer.catalog.returned_at > cut.as_of ||
-      (last != nullptr && last->cut_at > cut.as_of) || !CanHoldEdition(state, cut.spared)) {
+      (last != nullptr && last->cut_at > cut.as_of)) {
     return;
   }
+  if (!CanHoldEdition(state, cut.spared)) return EndTurnWithoutLeaving(state, buffer);
   CatalogRecord& record = state.catalogs.records[buffer.generation];
   SetEdition(state, record, CutEdition(state, EncodeCatalog(buffer), cut.page_bytes, cut.spared));
   ReckonCatalog(state, buffer, record);

@@ -62,8 +62,8 @@ Result<Bytes> PageFile::Read(io::Directory& folder) const {
   return contents;
 }
 
-Status PageFile::Mend(io::Directory& memory, io::Directory* disk,
-                      std::optional<Bytes> contents) const {
+Status PageFile::Mend(io::Directory& memory, io::Directory* disk, std::optional<Bytes> contents,
+                      std::uint64_t room_to_leave) const {
   if (disk == nullptr) return Fail(Code::kUnavailable, "this node's own folder is not mounted");
   std::vector<io::Directory*> lacking;
   Error trouble{Code::kDataLost, name_ + " is gone from this node's memory and from its disk"};
@@ -78,6 +78,13 @@ Status PageFile::Mend(io::Directory& memory, io::Directory* disk,
   }
   if (!contents) return Fail(std::move(trouble));
   for (io::Directory* folder : lacking) {
+    // A folder that cannot be measured may have been deleted, and the write creates it again.
+    if (folder == disk &&
+        disk->FreeBytes().value_or(UINT64_MAX) < contents->size() + room_to_leave) {
+      return Fail(Code::kUnavailable,
+                  "cannot write {}: No space left on device, apart from that for the ledger's copy",
+                  name_);
+    }
     const Result<Bytes> copy =
         folder->Write(name_, *contents).and_then([&] { return Read(*folder); });
     if (!copy) return Fail(Code::kUnavailable, "{}", copy.error().message);

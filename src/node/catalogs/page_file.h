@@ -32,8 +32,9 @@ class PageFile {
   [[nodiscard]] Result<Bytes> ReadPage(io::Directory& folder, std::uint32_t page) const;
   // Gives both folders a good copy, from the other one or else from `contents`. Fails with
   // kDataLost only if it is proven that none of the three has one. `disk` is null if not mounted.
+  // No write may take the last `room_to_leave` bytes of it.
   [[nodiscard]] Status Mend(io::Directory& memory, io::Directory* disk,
-                            std::optional<Bytes> contents) const;
+                            std::optional<Bytes> contents, std::uint64_t room_to_leave) const;
 
  private:
   struct Page {

@@ -27,6 +27,16 @@ Result<std::multiset<PageFileName>> ListPageFiles(const PageFolders& folders) {
   return names;
 }
 
+// No page is deleted until the ledger's copy has been written, so new pages must leave room for one
+// copy to grow to its limit, and for those of the host to be replaced. Spills leave more than this,
+// so that a catalog can be written anew on a disk that they have filled.
+std::uint64_t RoomThatPagesLeave(const core::Overview& state, const core::NodeInfo& self) {
+  const std::uint64_t nodes = std::ranges::count_if(state.nodes, [&](const core::Node& node) {
+    return !node.removed && node.info.host == self.host;
+  });
+  return self.ledger_bytes + nodes * state.replicated_bytes();
+}
+
 }  // namespace
 
 template <class Job, class Done>
@@ -139,9 +149,11 @@ void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
   const core::Buffer& buffer = *state_.FindBuffer(name.generation);
   std::optional<Bytes> contents;
   if (buffer.catalog.present()) contents = file.ContentsFrom(core::EncodeCatalog(buffer));
+  const bool is_new = edition.holders.at(self_.id()) == core::PagesOnNode::kAwaited;
+  const std::uint64_t room = is_new ? RoomThatPagesLeave(state_, self_.info) : 0;
   OnDiskLoop(
-      [file = std::move(file), folders = folders_, contents = std::move(contents)]() mutable {
-        return file.Mend(folders.memory, folders.disk, std::move(contents));
+      [file = std::move(file), folders = folders_, contents = std::move(contents), room]() mutable {
+        return file.Mend(folders.memory, folders.disk, std::move(contents), room);
       },
       std::bind_front(&PageKeeper::OnMended, this, name));
 }

@@ -161,8 +161,14 @@ void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   }
   const auto spared = std::views::keys(spared_until_);
   core::CutCatalog cut{state_.index, limits_.page_bytes, {spared.begin(), spared.end()}};
-  if (!core::CanHoldEdition(state_, cut.spared)) {
-    if (well_placed || !core::CanHoldEdition(state_, {})) return;
+  // A cut that too few disks could hold only ends the catalog's turn.
+  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
+  const bool holds_others_up = record != nullptr && round.waiting.contains(record->use);
+  if (!holds_others_up && !core::CanHoldEdition(state_, cut.spared)) {
+    if (well_placed || !core::CanHoldEdition(state_, {})) {
+      round.leaving_bytes -= buffer.whole_metadata;
+      return;
+    }
     cut.spared.clear();
   }
   round.commands.emplace_back(core::BufferCommand{buffer.generation, std::move(cut)});
