@@ -140,6 +140,11 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   buffer.fingerprint = import.fingerprint;
   buffer.origin = {import.settings, DigestOfDeclaration(shown), std::min(attempt, stream.attempt),
                    import.export_may_fit};
+  for (const GroupReleases& group : import.releases) {
+    if (group.ranks.size() < group.subscriber_ranks) {
+      KeepForSubscriber(context.state, stream, buffer, group.subscriber);
+    }
+  }
   UpdateLine(context.state, stream);
   stream.newest.participants = import.attempt ? shown.participants : 0;
   stream.newest.fill_timeout = shown.fill_timeout;

@@ -34,6 +34,13 @@ bool NobodyAnswersFor(const Stream& stream, const Buffer& buffer) {
          std::ranges::none_of(std::views::values(stream.subscriptions.groups), covers);
 }
 
+std::size_t AddGroup(const State& state, Buffer& buffer, const std::string& name,
+                     std::uint32_t ranks) {
+  buffer.groups.push_back({.released = {std::vector<bool>(ranks)}, .subscriber = name});
+  buffer.groups.back().since = state.index;
+  return buffer.groups.size() - 1;
+}
+
 void RemoveGroup(Buffer& buffer, std::size_t place) {
   EndPinsOf(buffer, buffer.groups[place].subscriber, 0, kMaxRanks);
   buffer.groups.erase(buffer.groups.begin() + static_cast<std::ptrdiff_t>(place));
@@ -46,9 +53,7 @@ void Deal(const State& state, Buffer& buffer, const std::string& name, const Sub
   std::optional<std::size_t> place = FindGroup(buffer, name);
   if (!place) {
     if (!Wants(subscriber, buffer)) return;
-    place = buffer.groups.size();
-    buffer.groups.push_back({.released = {std::vector<bool>(terms.ranks)}, .subscriber = name});
-    buffer.groups.back().since = state.index;
+    place = AddGroup(state, buffer, name, terms.ranks);
     // So that an import does not take it for one that is due.
     if (missed) buffer.groups.back().released.AddAll();
   }
@@ -254,6 +259,16 @@ void FixGroups(State& state, Stream& stream, Buffer& buffer) {
   buffer.groups.shrink_to_fit();
   buffer.awaits_subscriber = NobodyAnswersFor(stream, buffer);
   ApplyRetirements(stream, buffer);
+}
+
+void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::string& name) {
+  const auto found = stream.subscriptions.groups.find(name);
+  if (found == stream.subscriptions.groups.end() || FindGroup(buffer, name)) return;
+  const std::size_t place = AddGroup(state, buffer, name, found->second.terms.ranks);
+  buffer.groups[place].may_skip = found->second.terms.max_lag.has_value();
+  buffer.awaits_subscriber = false;
+  ApplyRetirements(stream, buffer);
+  NoteHanded(stream, buffer, place);
 }
 
 Status Apply(StreamContext& context, Subscribe& subscribe) {

@@ -10,6 +10,9 @@ namespace sluice::core {
 
 // For a new step.
 void FixGroups(State& state, Stream& stream, Buffer& buffer);
+// For a new step that the group held when it was exported. The group may have begun it, so it stays
+// the group's under any terms.
+void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::string& name);
 
 [[nodiscard]] Status Apply(StreamContext& context, Subscribe& subscribe);
 [[nodiscard]] Status Apply(StreamContext& context, const Unsubscribe& unsubscribe);

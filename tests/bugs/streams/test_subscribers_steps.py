@@ -21,7 +21,6 @@ def test_old_job_releases_for_new(lab: Lab) -> None:
     expect(cluster.steps() == [0], "a rank that read half of the step freed it")
 
 
-@open_bug("import_drops_begun_step")
 def test_import_drops_begun_step(lab: Lab) -> None:
     first = lab.up()
     saved = first.file.parent.parent / "saved"
@@ -35,6 +34,11 @@ def test_import_drops_begun_step(lab: Lab) -> None:
     second = lab.up(name="second")
     second.sluice("import", "--from", saved).must()
     expect(second.steps() == [1], "the import freed a step that its subscriber held")
+    second.sluice("subscribe", "s", "plots", "--every", 4).must()
+    second.sluice("next", "s", "--group", "plots", "--consumer", 0).must()
+    assert second.steps() == [1]
+    second.sluice("release", "s", 1, "--group", "plots", "--consumer", 0).must()
+    assert second.steps() == []
 
 
 @open_bug("dead_monitor_rank_stalls_model")
