@@ -9,7 +9,8 @@ namespace sluice::transfer {
 
 class Errand {
  public:
-  explicit Errand(std::string_view stream) : stream_(ChecksumOf(std::as_bytes(std::span(stream)))) {}
+  explicit Errand(std::string_view stream)
+      : stream_(ChecksumOf(std::as_bytes(std::span(stream)))) {}
 
   // Tells its stream from the host's others.
   [[nodiscard]] std::uint64_t stream() const { return stream_; }

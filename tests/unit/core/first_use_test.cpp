@@ -9,7 +9,8 @@ namespace {
 
 TEST(FirstUse, OfAStreamWithNoWriterIsAwaitedByItsPuts) {
   Rig rig({.nodes = 3});
-  const Declaration declaration{.arrays = {{"a", DType::kUint8, {8}}}, .participants = 1, .consumers = {{"g", 1}}};
+  const Declaration declaration{
+      .arrays = {{"a", DType::kUint8, {8}}}, .participants = 1, .consumers = {{"g", 1}}};
   const core::Outcome first = rig.Apply("s", DeclareOf(0, declaration));
   ASSERT_FALSE(first.error);
   EXPECT_EQ(core::EntryAwaited(rig.state(), "s", core::Awaits::kUse), first.index);
