@@ -2,7 +2,6 @@
 
 import numpy as np
 
-
 from lab import MIB, Lab, expect, open_bug, shell
 from lab.steps import declaration, error_of, filled
 from sluice.errors import BackpressureError, UnavailableError
