@@ -220,7 +220,10 @@ if str(rank) in sys.argv[2]:
     arrays = [sluice.Array("bytes", "uint8", (4,))]
     layout = sluice.Declaration(arrays, participants=4, consumers={{"consumers": 1}})
     writer = sluice.connect().writer(sys.argv[1], rank)
-    writer.put(0, {{"bytes": np.ones(1, "uint8")}}, layout, start=(rank,), timeout=10)
+    try:
+        writer.put(0, {{"bytes": np.ones(1, "uint8")}}, layout, start=(rank,), timeout=10)
+    except sluice.errors.NotYetError as error:  # An srun of two parts can hang if its tasks fail.
+        pathlib.Path(f"refusal-{{rank}}").write_text(str(error))
     for name in sys.argv[3:]:
         pathlib.Path(name).touch()
         while os.path.exists(name):
@@ -249,11 +252,12 @@ def test_a_launch_is_one_run(site: Site, launch: str) -> None:
         "sluice get whole 0 --consumer 0 -o whole\n"
         "./launch halves 0 running &\n"
         "until [ -e running ]; do sleep 0.1; done\n"
-        "if ./launch halves 123 2>refusal; then exit 1; fi\n"
+        "./launch halves 123\n"
         "rm running; wait $!\n"
         "./launch halves 123\n"
         "sluice get halves 0 --consumer 0 -o halves",
     )
     assert site.outcome(site.submit("-N4", "--ntasks-per-node=4", job)) == "COMPLETED"
-    assert "is being filled by run" in Path("refusal").read_text()
+    for rank in (1, 2, 3):
+        assert "is being filled by run" in Path(f"refusal-{rank}").read_text()
     assert Path("whole").read_bytes() == Path("halves").read_bytes() == b"\1" * 4

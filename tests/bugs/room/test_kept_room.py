@@ -146,6 +146,7 @@ def test_full_ledger_not_in_status(lab: Lab) -> None:
             expect(eventually(lambda: pending.done() or gives_reason()), "it gives no reason")  # noqa: B023
             if not pending.done():
                 break
+            pending.wait()
         step += error is None
     reader = cluster.connect().reader("s", "g")
     for earlier in range(step):
