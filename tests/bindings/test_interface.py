@@ -45,7 +45,9 @@ def test_codes_and_types_have_the_same_numbers_in_every_language() -> None:
     headers = "".join((ROOT / "include/sluice" / h).read_text() for h in ("error.h", "dtype.h"))
     cpp = numbers(r"\n  k(\w+) = (\d+),", headers) | {"ok": "0"}
     assert numbers(r"SLUICE_(\w+) = (\d+)", C_HEADER) == cpp | {"seal": "0", "more": "1"}
-    assert numbers(r"sluice_(\w+) = (\d+)", (BUILD / "fortran/sluice.f90").read_text()) == cpp
+    (milliseconds,) = re.findall(r"SLUICE_DEFAULT_TIMEOUT INT64_C\((\d+)\)", C_HEADER)
+    fortran = numbers(r"sluice_(\w+) = ([\d.]+)", (BUILD / "fortran/sluice.f90").read_text())
+    assert fortran == cpp | {"defaulttimeout": str(int(milliseconds) / 1000)}
 
 
 def test_no_other_code_can_be_linked_to_wide_instructions() -> None:
