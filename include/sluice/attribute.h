@@ -14,7 +14,8 @@
 
 namespace sluice {
 
-// A number, a text, or a list of either. Numbers keep their type.
+// A number, a text, or a list of either. Numbers keep their type, which must be one that netCDF
+// has, or complex. Of() makes a bool a uint8, and a float of 16 bits a float32.
 struct Attribute {
   std::string name;
   bool is_text = false;
@@ -53,8 +54,11 @@ struct Attribute {
     if constexpr (std::is_convertible_v<const T&, std::string_view>) {
       is_text = true;
       for (const std::string_view text : values) texts.emplace_back(text);
+    } else if constexpr (IsShortFloat(DTypeOf<T>())) {
+      const std::vector<float> wide(values.begin(), values.end());
+      Hold(std::span(wide));
     } else {
-      dtype = DTypeOf<T>();
+      dtype = std::is_same_v<T, bool> ? DType::kUint8 : DTypeOf<T>();
       const auto bytes = std::as_bytes(values);
       numbers.assign(bytes.begin(), bytes.end());
     }

@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include "sluice/error.h"
+#include "sluice/short_float.h"
 
 namespace sluice {
 
@@ -25,7 +26,18 @@ enum class DType : std::uint8_t {
   kFloat64 = 9,
   kComplex64 = 10,
   kComplex128 = 11,
+  kFloat16 = 12,
+  kBfloat16 = 13,
+  kBool = 14,  // One byte, which is 0 for false.
 };
+
+constexpr bool IsInteger(DType dtype) { return dtype <= DType::kUint64; }
+constexpr bool IsComplex(DType dtype) {
+  return dtype == DType::kComplex64 || dtype == DType::kComplex128;
+}
+constexpr bool IsShortFloat(DType dtype) {
+  return dtype == DType::kFloat16 || dtype == DType::kBfloat16;
+}
 
 // Bytes in one element; 0 for a value that is no DType.
 SLUICE_API std::size_t SizeOf(DType dtype);
@@ -42,6 +54,12 @@ constexpr DType DTypeOf() {
     return DType::kComplex64;
   } else if constexpr (std::is_same_v<T, std::complex<double>>) {
     return DType::kComplex128;
+  } else if constexpr (std::is_same_v<T, Float16>) {
+    return DType::kFloat16;
+  } else if constexpr (std::is_same_v<T, Bfloat16>) {
+    return DType::kBfloat16;
+  } else if constexpr (std::is_same_v<T, bool>) {
+    return DType::kBool;
   } else {
     static_assert(std::is_integral_v<T> || std::is_same_v<T, std::byte>, "not an element type");
     return static_cast<DType>(2 * __builtin_ctz(sizeof(T)) + (std::is_signed_v<T> ? 0 : 1));

@@ -67,16 +67,18 @@ struct ArraySpec {
   std::vector<Attribute> attributes{};
   // Any number of ranks may put it, each of them whole and with the same bytes, as for the time.
   bool shared = false;
-  // Puts and gets may use float32 or float64, whichever of the two the array holds.
+  // Puts and gets may use any type of real floats, whichever of those the array holds.
   bool convertible = false;
-  // Puts round float32 or float64 values to so many bits of mantissa, so that they pack smaller.
+  // Puts round real floats to so many bits of mantissa, so that they pack smaller.
   // Each then errs by at most 2^-(keep_bits + 1) of itself. 0: they stay as they are.
   std::uint32_t keep_bits = 0;
   bool operator==(const ArraySpec&) const = default;
 };
 
-// The most that ArraySpec::keep_bits may be.
+// The most that ArraySpec::keep_bits may be. 0 unless the elements are real floats.
 constexpr std::uint32_t MantissaBits(DType dtype) {
+  if (dtype == DType::kBfloat16) return 7;
+  if (dtype == DType::kFloat16) return 10;
   if (dtype == DType::kFloat32) return 23;
   return dtype == DType::kFloat64 ? 52 : 0;
 }
@@ -142,6 +144,9 @@ struct Piece {
   // Others may write to it during a put, as to a mapped file. Each fragment is then copied before
   // it is encoded, so that its checksums and its parity describe the same bytes.
   bool may_change = false;
+  // For a get: place i along each axis holds the array's index start + i * every, so the box counts
+  // only what is taken. Empty: 1 for every axis, as it must be for that of a list.
+  std::vector<std::uint64_t> every{};
 };
 using Source = Piece<const void*>;
 using Target = Piece<void*>;

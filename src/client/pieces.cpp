@@ -32,7 +32,7 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   const auto fail = [&](const std::string& why) {
     return Fail(Code::kInvalidArgument, "array {}: {}", Quoted(array.name), why);
   };
-  const bool floats = MantissaBits(piece.dtype) > 0 && MantissaBits(array.dtype) > 0;
+  const bool floats = MantissaBits(piece.dtype) > 10 && MantissaBits(array.dtype) > 0;
   if (piece.dtype != array.dtype && !(floats && array.convertible)) {
     return fail(fmt::format("it holds {}, not {}{}", DTypeName(array.dtype), DTypeName(piece.dtype),
                             floats ? ", and is not declared convertible" : ""));

@@ -19,10 +19,13 @@ bool WithNumbers(DType dtype, auto visit) {
     case DType::kInt8:
       return visit(std::int8_t{}, kInteger, one);
     case DType::kUint8:
+    case DType::kBool:
       return visit(std::uint8_t{}, kInteger, one);
     case DType::kInt16:
       return visit(std::int16_t{}, kInteger, one);
     case DType::kUint16:
+    case DType::kFloat16:
+    case DType::kBfloat16:
       return visit(std::uint16_t{}, kInteger, one);
     case DType::kInt32:
     case DType::kUint32:

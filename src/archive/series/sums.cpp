@@ -98,8 +98,6 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 
 }  // namespace
 
-bool IsComplex(DType dtype) { return dtype == DType::kComplex64 || dtype == DType::kComplex128; }
-
 Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.recipe.statistics) {
   const Storage storage = catalog.StorageOf(series);
   part_type_ = PartType(storage.dtype(), IsMarkedUnsigned(series.declared));

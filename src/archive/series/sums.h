@@ -36,6 +36,4 @@ class Sums {
   std::uint64_t steps_ = 0;
 };
 
-[[nodiscard]] bool IsComplex(DType dtype);
-
 }  // namespace sluice::archive
