@@ -67,8 +67,8 @@ Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mo
   };
   const auto on_error = [handle = reader.get()](Driver& driver, const Error& error) {
     if (!IsNews(error)) return;
-    handle->had_news = true;
-    driver.Tell([state = handle->state, error](Session&) { Session::NoteTaken(*state, error); });
+    driver.Tell(
+        [state = handle->state, error](Session& session) { session.NoteTaken(*state, error); });
   };
   return Call<OpenStep>::Start(reader, mode, timeout,
                                [state = reader->state, step](Session& session, Tries& tries) {

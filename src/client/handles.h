@@ -28,15 +28,9 @@ struct Handle {
 struct ReaderHandle {
   ReaderHandle(std::shared_ptr<Driver> driver, std::shared_ptr<ReaderState> state)
       : driver(std::move(driver)), state(std::move(state)) {}
-  ReaderHandle(const ReaderHandle&) = delete;
-  ReaderHandle& operator=(const ReaderHandle&) = delete;
-  ~ReaderHandle() {
-    if (had_news) driver->Tell([state = state](Session& session) { session.Abandon(*state); });
-  }
 
   std::shared_ptr<Driver> driver;
   std::shared_ptr<ReaderState> state;
-  std::atomic<bool> had_news = false;
 };
 struct StepHandle : Handle<StepState> {
   using Handle::Handle;

@@ -20,8 +20,12 @@ wire::StreamCommand UnpinOf(const StepState& step) {
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }
 
-wire::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
-  return {reader.stream, taken.epoch, wire::Confirm{reader.consumer, taken.lost_from}, reader.life};
+wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Life> life) {
+  return {news.stream, news.heard.epoch, wire::Confirm{news.consumer, news.heard.lost_from}, life};
+}
+
+TakenNews NewsTakenBy(const ReaderState& reader) {
+  return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken};
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
@@ -110,13 +114,25 @@ class Place {
 
 }  // namespace
 
-Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
-  const std::pair consumer(reader.stream, reader.consumer);
-  if (!reader.heard && unconfirmed_.contains(consumer)) {
-    auto confirming = Submit(tries, ConfirmationOf(reader, unconfirmed_.at(consumer)));
+Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
+  for (;;) {
+    const auto found = std::ranges::find_if(unconfirmed_, [&](const TakenNews& news) {
+      return news.stream == reader.stream && news.consumer == reader.consumer;
+    });
+    if (found == unconfirmed_.end()) co_return Status();
+    const TakenNews news = *found;
+    auto confirming = Submit(tries, ConfirmationOf(news, news.life));
     const Result<wire::Outcome> confirmed = co_await confirming;
-    if (!confirmed) co_return confirmed;
-    unconfirmed_.erase(consumer);
+    // News of a stream that has been forgotten says nothing of a later one of that name.
+    if (!confirmed && confirmed.error().code != Code::kTooLarge) co_return Fail(confirmed.error());
+    std::erase(unconfirmed_, news);
+  }
+}
+
+Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
+  if (!reader.heard) {
+    const Status confirmed = co_await ConfirmForOthers(tries, reader);
+    if (!confirmed) co_return Fail(confirmed.error());
   }
   const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
@@ -126,6 +142,7 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   if (outcome) met_.Note(reader.stream, outcome->epoch);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
+    reader.first_life = outcome->life;
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
   }
   co_return outcome;
@@ -134,7 +151,8 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
 Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
-  auto submitted = Submit(tries, ConfirmationOf(reader, taken));
+  const TakenNews news = NewsTakenBy(reader);
+  auto submitted = Submit(tries, ConfirmationOf(news, reader.life));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome) co_return Fail(outcome.error());
   if (core::EraOf(outcome->epoch) == core::EraOf(taken.epoch) && core::AttemptOf(taken.epoch) > 0) {
@@ -142,6 +160,7 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
     reader.life = outcome->life;
   }
   reader.confirmed = taken;
+  std::erase(unconfirmed_, news);
   co_return Status();
 }
 
@@ -158,11 +177,15 @@ Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) 
 
 Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
-  return WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
-    return wire::StreamCommand{
-        reader.stream, now.epoch,
-        wire::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
-  }));
+  const Status confirmed = co_await ConfirmForOthers(tries, reader);
+  if (!confirmed) co_return confirmed;
+  auto deciding =
+      WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
+        return wire::StreamCommand{
+            reader.stream, now.epoch,
+            wire::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
+      }));
+  co_return co_await deciding;
 }
 
 Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
@@ -426,13 +449,10 @@ void Session::Abandon(StepState& step) {
   if (std::exchange(step.pinned, false) && !step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
 }
 
-void Session::Abandon(const ReaderState& reader) {
-  if (reader.taken != reader.confirmed)
-    unconfirmed_[{reader.stream, reader.consumer}] = reader.taken;
-}
-
 void Session::NoteTaken(ReaderState& reader, const Error& error) {
-  if (IsNews(error) && --reader.news_in_calls == 0) reader.taken = reader.heard.value();
+  if (!IsNews(error) || --reader.news_in_calls != 0) return;
+  reader.taken = reader.heard.value();
+  if (reader.taken != reader.confirmed) unconfirmed_.push_back(NewsTakenBy(reader));
 }
 
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {

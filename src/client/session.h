@@ -94,16 +94,13 @@ class Session {
   // Ends the pin without waiting.
   void Abandon(StepState& step);
   // For an open's error, once the caller has it. Until then, the step numbers that the caller gives
-  // are those of the old attempt.
-  static void NoteTaken(ReaderState& reader, const Error& error);
+  // are those of the old attempt. The caller may be dying of the news, so only its next call
+  // confirms that, on this reader or on a new one.
+  void NoteTaken(ReaderState& reader, const Error& error);
   // Tells the ledger of the news that the caller has taken. Opens and releases begin with it.
   Steps<void> Confirm(Tries& tries, ReaderState& reader);
   Steps<bool> Postpone(Tries& tries, const ReaderState& reader);
   Steps<void> ConfirmPostponed(Tries& tries, const ReaderState& reader);
-  // The caller may be dying of the reader's news, so that is not confirmed. But the consumer's next
-  // reader in this session confirms it, or a program that makes one after each error would never
-  // get past it.
-  void Abandon(const ReaderState& reader);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
@@ -221,6 +218,8 @@ class Session {
   // `noted` is the ledger's, if it has one.
   [[nodiscard]] std::uint64_t FingerprintOf(std::uint64_t noted, core::Epoch put_in,
                                             Generation generation) const;
+  // Confirms the news that the consumer has taken from its other readers.
+  Steps<void> ConfirmForOthers(Tries& tries, const ReaderState& reader);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
   Steps<wire::Outcome> Resume(Tries& tries, ReaderState& reader);
   // Once it has `enough` matches, and all those of a patch, it leaves the rest.
@@ -330,8 +329,7 @@ class Session {
   std::uint64_t lost_tables_in_ = 0;
   Sideline sideline_{loop_};
   Instant decided_at_;  // When Decide last had an answer.
-  // The news that readers which have gone had given their callers. By stream and consumer.
-  std::map<std::pair<std::string, core::Consumer>, Heard> unconfirmed_;
+  std::vector<TakenNews> unconfirmed_;
   MetStreams met_;
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;

@@ -72,11 +72,21 @@ struct Heard {
   bool operator==(const Heard&) const = default;
 };
 
+// What a reader has told its caller.
+struct TakenNews {
+  std::string stream;
+  core::Consumer consumer;
+  core::Life life = 0;
+  Heard heard;
+  bool operator==(const TakenNews&) const = default;
+};
+
 struct ReaderState {
   std::string stream;
   core::Consumer consumer;
   // Set once it has a step or an attempt of the stream, which a later one of that name would not.
   std::optional<core::Life> life{};
+  core::Life first_life = 0;  // Of the stream that it first met.
   // News passes from the ledger to a call, from that to its caller, and is then confirmed.
   std::optional<Heard> heard{};
   Heard taken{};

@@ -221,7 +221,7 @@ Script Consumer::Run() {
       for (StepHistory::Group* group : awaited) --group->opens;
     }
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
-    if (!opened) client::Session::NoteTaken(*reader, opened.error());
+    if (!opened) session().NoteTaken(*reader, opened.error());
     if (Enter(reader->heard.value_or(client::Heard{}).epoch)) {
       ended_ = false;
       if (opened) session().Abandon(**opened);

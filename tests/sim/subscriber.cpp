@@ -88,7 +88,7 @@ io::Coroutine<Result<Subscriber::StepPtr>> Subscriber::Open(Rank rank, std::opti
   for (;;) {
     Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
-    if (!opened) client::Session::NoteTaken(*reader, opened.error());
+    if (!opened) session().NoteTaken(*reader, opened.error());
     if (opened && Overtaken()) session().Abandon(**opened);
     if (opened || Overtaken()) co_return opened;
     const Code code = opened.error().code;

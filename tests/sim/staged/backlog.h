@@ -137,7 +137,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     const User::ReaderPtr reader = User::OpenReader("s");
     Result<User::StepPtr> open = user().Wait(user().StartOpen(reader, step));
     if (open || open.error().code != Code::kRewound) return open;
-    client::Session::NoteTaken(*reader, open.error());
+    user().session().NoteTaken(*reader, open.error());
     return user().Wait(user().StartOpen(reader, step));
   }
   Status Read(Step step) {
@@ -156,7 +156,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   // Next, by a program that takes the news.
   Result<User::StepPtr> Hear(const User::ReaderPtr& reader, Timeout timeout = User::kPatience) {
     return user().Wait(user().StartOpen(reader, std::nullopt, timeout)).map_error([&](Error error) {
-      client::Session::NoteTaken(*reader, error);
+      user().session().NoteTaken(*reader, error);
       return error;
     });
   }

@@ -124,7 +124,7 @@ TEST_P(RebootTest, WordOfOneLossDoesNotStandForAWiderOneDuringTheSameCall) {
     PowerUp();
     Result<User::StepPtr> told = user().Wait(next);
     ASSERT_TRUE(FailsWith(told, Code::kDataLost));
-    client::Session::NoteTaken(*first->reader, told.error());
+    user().session().NoteTaken(*first->reader, told.error());
     if (told.error().step != 0) told = Hear(first->reader, 5s);
     EXPECT_TRUE(FailsWith(told, Code::kDataLost, "from step 0 on")) << requests;
   }
@@ -240,7 +240,7 @@ TEST_P(RebootTest, AConsumerIsNotToldToDiscardWhatItHasReleasedSinceARewind) {
     if (next.error().code == Code::kRewound) {
       EXPECT_EQ(next.error().step, 1) << "step 0 will not come again";
     }
-    client::Session::NoteTaken(*reader, next.error());
+    user().session().NoteTaken(*reader, next.error());
   }
   EXPECT_EQ(Must(next)->pin.step, 1);
 }

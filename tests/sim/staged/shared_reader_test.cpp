@@ -191,12 +191,15 @@ TEST_F(SharedReader, HearsOfALossBeforeAnEarlierRewindThatADroppedCallHadLearntO
 
 TEST_F(SharedReader, LeavesARewindToItsSuccessorUntilItsCallerHasActedOnIt) {
   RestartModel();
-  const auto next_of_successor = [&] { return user_.Wait(user_.StartOpen(User::OpenReader("s"))); };
+  User successor = users_.Connect("successor");
+  const auto next_of_successor = [&] {
+    return successor.Wait(successor.StartOpen(User::OpenReader("s")));
+  };
   const Result<User::StepPtr> told = user_.Wait(StartNext());
   ASSERT_TRUE(FailsWith(told, Code::kRewound));
   const User::StepPtr overlapping = Must(user_.Wait(StartNext()));
   EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
-  client::Session::NoteTaken(*reader_, told.error());
+  user_.session().NoteTaken(*reader_, told.error());
   EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
 
   user_.Release(overlapping);
