@@ -1,6 +1,6 @@
 # busy_link_hides_backpressure
 
-**Open.** Nothing is lost: the put ends on time, and may be repeated. Only its error is wrong.
+**Fixed.** Nothing was lost: the put ended on time, and could be repeated. Only its error was wrong.
 
 **Found by** the simulator, in 9 of 90 seeds of one test on a link of 1 Mbit/s, and then shown on real processes.
 
@@ -10,7 +10,19 @@
 its own deadline, so it misses the answer to a request that stood longer than that in a queue. Its patience with a silent gateway also falls to 100 ms, whatever its own host has queued.
 So it leaves healthy gateways, and that is the last error that it has seen.
 
-**What a fix needs.** More patience alone would leave the first cause. A gateway should say at once that a put waits for room, as it could in its answers to pings, and a client's patience
-should include its host's queue. Asking with a shorter timeout first is no way to learn it, since the leader acts on a put's deadline. Neither has been built.
+**The missing rule.** A reason for waiting is told when the wait begins, not when it ends.
 
-**Tests.** `test_busy_link_hides_backpressure` in tests/bugs/clients is expected to fail. So is the last check of `BackpressureEndsAPutWhileItsHostsOthersMove`, which is reported as skipped when the bug shows.
+**The fix.**
+
+- The gateway sends the reason at once, in a `Pong` that nobody asked for. A new kind of message would have shut out older clients, which skip a new field.
+- The call keeps that reason until it gets room. If its time runs out, that is its error, unless it has reached no gateway for 8 s, which is longer than any change of gateway takes.
+- A client waits for a silent gateway three times as long as the longest silence that ended well in the last 10 s. That measures the host's queue whichever process fills it.
+
+**Rejected.** More patience alone leaves the first cause. Asking with a shorter timeout first is no way to learn the reason, since the leader acts on a put's deadline.
+Waiting past the deadline until the queue has drained would break the promise that a caller's timeout bounds the call.
+
+**What remains.** If a put's whole timeout is shorter than one round trip through the queue, no reason can arrive, and it ends as `unavailable`.
+
+**Tests.** `BackpressureEndsAPutWhileItsHostsOthersMove` now passes in 90 of 90 seeds. `test_busy_link_hides_backpressure` in tests/bugs/clients first still failed in 4 runs of 6.
+It caps loopback, which the nodes share, so the other put's bytes could stop the ledger before it had seen the step. Nobody then knew that there was no room, and `unavailable` was true.
+The test now waits for the ledger to have the step before it fills the link. Its rate, sizes, timeout and check are the same.

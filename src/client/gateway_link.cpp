@@ -22,6 +22,8 @@ constexpr Duration kPatienceHalfLife = 2s;
 // Enough for all of a job's ranks to connect at once. A quick first answer shortens it.
 constexpr Duration kFirstPatience = 1s;
 constexpr int kFirstAnswerMargin = 16;
+// A gateway may be silent this many times as long as one lately was before it answered.
+constexpr int kLullMargin = 3;
 constexpr Duration kLeastStay = 250ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
@@ -35,7 +37,8 @@ GatewayLink::GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks)
   Arm(kLongestTick);
 }
 
-GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what, OnReply on_reply) {
+GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what, OnReply on_reply,
+                                     OnHeld on_held) {
   if (channel_ && asked_.empty() && node_ && hooks_.suspected(*node_) &&
       loop_.Now() - dialled_at_ > kLeastStay) {
     MoveOn("does not answer");
@@ -51,7 +54,7 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
     on_reply(std::move(sent.error()));
     return {*this, kUnasked};
   }
-  asked_[serial_] = {std::move(on_reply), needs_leader};
+  asked_[serial_] = {std::move(on_reply), std::move(on_held), needs_leader};
   active_at_ = loop_.Now();
   if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
   return {*this, serial_};
@@ -110,6 +113,12 @@ void GatewayLink::OnClosed(const Error& why) {
 }
 
 void GatewayLink::OnPong(const wire::Pong& pong) {
+  if (pong.held) {
+    const auto asked = asked_.find(pong.held->first);
+    if (asked != asked_.end() && asked->second.on_held) asked->second.on_held(pong.held->second);
+    return;
+  }
+  if (awaiting_pong_) lull_.Note(silence_.length(), loop_.Now());
   awaiting_pong_ = false;
   if (pong.healthy || !pong.awaiting.empty()) awaited_ = pong.awaiting;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
@@ -270,7 +279,9 @@ void GatewayLink::Watch(Duration period) {
   }
   // A node that its peers find silent too is not worth a long wait.
   const bool written_off = node_ && shunning_.Silent(*node_);
-  if (silence < (written_off ? std::min(patience_, kLongestLeaseGap) : patience_) + slack_) {
+  const Duration patience =
+      std::clamp(kLullMargin * lull_.At(now), patience_, kMostGatewayPatience);
+  if (silence < (written_off ? std::min(patience, kLongestLeaseGap) : patience) + slack_) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
     return;
   }

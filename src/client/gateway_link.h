@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "base/recent_peak.h"
 #include "client/scouts.h"
 #include "client/voter_calls.h"
 #include "io/shortage.h"
@@ -22,6 +23,9 @@ using ClusterSource = std::function<Result<wire::ClusterFile>()>;
 class GatewayLink final : private io::Receiver {
  public:
   using OnReply = std::function<void(wire::Reply::What)>;
+
+  // Told why the gateway holds a request back, well before its deadline.
+  using OnHeld = std::function<void(Error)>;
 
   struct Hooks {
     std::function<void(const ClusterMap&)> on_map;
@@ -53,7 +57,8 @@ class GatewayLink final : private io::Receiver {
   GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks);
 
   // One try: if the connection fails the reply is an Error, perhaps before this returns.
-  [[nodiscard]] Ticket Ask(Timeout patience, wire::Request::What what, OnReply on_reply);
+  [[nodiscard]] Ticket Ask(Timeout patience, wire::Request::What what, OnReply on_reply,
+                           OnHeld on_held = {});
   // Sends a request whose reply, or loss, does not matter.
   void Tell(wire::Request::What what);
   void MoveOn(std::string_view why);
@@ -73,6 +78,7 @@ class GatewayLink final : private io::Receiver {
  private:
   struct Asked {
     OnReply on_reply;
+    OnHeld on_held;
     bool needs_leader = true;
   };
 
@@ -122,6 +128,7 @@ class GatewayLink final : private io::Receiver {
   std::string awaited_;  // Why the cluster has no leader, as a node last said.
   io::Silence silence_;  // Since the ping.
   Duration patience_;
+  RecentPeak lull_;  // Silences that ended well, such as those behind this host's own bytes.
   Duration slack_{};
   Instant patience_changed_at_;
 

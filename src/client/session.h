@@ -162,7 +162,7 @@ class Session {
 
   // One try.
   template <class Answer>
-  Steps<Answer> Ask(Timeout patience, wire::Request::What what);
+  Steps<Answer> Ask(Timeout patience, wire::Request::What what, GatewayLink::OnHeld on_held = {});
   // Tries until the deadline.
   template <class Answer>
   Steps<Answer> Insist(Tries& tries, wire::Request::What what);
@@ -413,9 +413,11 @@ std::unique_ptr<Operation> Session::Run(Timeout timeout, Make make,
 }
 
 template <class Answer>
-Session::Steps<Answer> Session::Ask(Timeout patience, wire::Request::What what) {
+Session::Steps<Answer> Session::Ask(Timeout patience, wire::Request::What what,
+                                    GatewayLink::OnHeld on_held) {
   io::Signal<wire::Reply::What> replied;
-  const GatewayLink::Ticket ticket = gateway_.Ask(patience, std::move(what), replied.Setter());
+  const GatewayLink::Ticket ticket =
+      gateway_.Ask(patience, std::move(what), replied.Setter(), std::move(on_held));
   wire::Reply::What reply = co_await replied;
   if (auto* answer = std::get_if<Answer>(&reply)) co_return std::move(*answer);
   if (auto* error = std::get_if<Error>(&reply)) co_return Fail(std::move(*error));

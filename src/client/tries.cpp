@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/periods.h"
 #include "base/text.h"
 #include "protocol/declaration.h"
 
@@ -54,6 +55,7 @@ io::Coroutine<bool> Tries::Retry(const Error& error) {
   const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
   if (!retryable || given_up_ || now >= deadline()) co_return false;
   last_error_ = error;
+  if (hold_ && !hold_->unheard_since) hold_->unheard_since = now;
   const bool first = !failing_since_;
   if (first) failing_since_ = now;
   const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
@@ -74,6 +76,11 @@ void Tries::Concern(const std::string& stream, std::optional<Step> step) {
 }
 
 Error Tries::Explain(Error error) const {
+  const Instant now = loop_.Now();
+  if (error.code == Code::kUnavailable && hold_ &&
+      now - hold_->unheard_since.value_or(now) < 2 * kMostGatewayPatience) {
+    error = hold_->why;
+  }
   if (stream_.empty() || error.message.find(Quoted(stream_)) != std::string::npos) return error;
   const std::string subject = step_ ? core::NameOf(stream_, *step_) : "stream " + Quoted(stream_);
   error.message = fmt::format("{}: {}", subject, error.message);

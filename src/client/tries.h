@@ -52,10 +52,14 @@ class Tries {
   io::Coroutine<bool> Redo(const Error& error, std::optional<Instant>& until);
   // No error is retried from now on.
   void GiveUp() { given_up_ = true; }
+  // The cluster holds the call back for this reason. That is what the caller is told if its time
+  // runs out, unless the cluster has since been out of reach for longer than a change of gateway.
+  void NoteHeld(Error why) { hold_ = Hold{std::move(why)}; }
+  void NoteLetGo() { hold_.reset(); }
   // What to tell the caller if the call is cut short.
   [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
 
-  // Explain makes sure that an error names what the call concerned.
+  // Explain gives the error for the caller, which names what the call concerned.
   void Concern(const std::string& stream, std::optional<Step> step = std::nullopt);
   [[nodiscard]] Error Explain(Error error) const;
 
@@ -64,6 +68,11 @@ class Tries {
   struct Start {
     Instant at;
     Duration suspended{};
+  };
+
+  struct Hold {
+    Error why;
+    std::optional<Instant> unheard_since{};
   };
 
   void CatchUpWithErrand() const;
@@ -78,6 +87,7 @@ class Tries {
   mutable Duration suspended_at_last_look_{};
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
+  std::optional<Hold> hold_;
   bool given_up_ = false;
   std::string stream_;
   std::optional<Step> step_;

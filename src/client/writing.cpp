@@ -1,6 +1,7 @@
 // A put: wait for the step's room, store the fragments, commit. A tiny one goes along with its
 // request for room, and the gateway does the rest.
 #include <algorithm>
+#include <functional>
 
 #include "base/codec.h"
 #include "client/lists/coverage.h"
@@ -256,8 +257,10 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
     begin.declare.as_of = gateway_.seen();
-    auto asked = Ask<wire::Grant>(tries.Left(), begin);
+    auto asked = Ask<wire::Grant>(tries.Left(), begin, std::bind_front(&Tries::NoteHeld, &tries));
     Result<wire::Grant> grant = co_await asked;
+    if (grant) tries.NoteLetGo();
+    if (!grant && grant.error().code == Code::kBackpressure) tries.NoteHeld(grant.error());
     // The stream may have closed since this client last heard of it. That takes no time to mend.
     if (!grant && grant.error().code == Code::kUnavailable && call.schema &&
         tries.Left() == Timeout() && gateway_.seen() > begin.declare.as_of &&

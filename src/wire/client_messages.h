@@ -1,6 +1,7 @@
 // Between a client and its gateway, which may be any node.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <variant>
 #include <vector>
@@ -32,6 +33,9 @@ struct Pong {
   bool busy = false;     // A new client would be served better by another node.
   Lifeline lifeline{};
   std::string awaiting{};  // Which folders the cluster waits for, if that is why it has no leader.
+  // A request that has begun to wait for room, and why. Such a Pong is sent unasked, since the
+  // answer at the request's deadline may stand too long in a busy link's queue.
+  std::optional<std::pair<std::uint64_t, Error>> held{};
 };
 
 // Has the id of the request that the client no longer wants. No reply.

@@ -202,15 +202,20 @@ class ControlPort::Connection final : public io::Receiver {
     if (unattested_ && core::HasPassed(parts_.state, *unattested_)) unattested_.reset();
     // A call that may wait for other clients must not keep their requests out meanwhile.
     constexpr bool kIsCommand = std::is_same_v<What, wire::StreamCommand>;
-    Gateway::Answer answer = AnswerTo(std::move(what), deadline);
+    Gateway::Answer answer = AnswerTo(id, std::move(what), deadline);
     Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer),
           kIsCommand ? std::move(room_) : nullptr);
   }
 
-  Gateway::Answer AnswerTo(wire::Begin begin, Instant deadline) {
-    return parts_.gateway.Serve(std::move(begin), deadline, std::move(room_));
+  Gateway::Answer AnswerTo(std::uint64_t id, wire::Begin begin, Instant deadline) {
+    return parts_.gateway.Serve(std::move(begin), deadline, std::move(room_),
+                                [this, id](Error why) {
+                                  wire::Pong pong = parts_.pong();
+                                  pong.held.emplace(id, std::move(why));
+                                  Reply(0, std::move(pong));
+                                });
   }
-  Gateway::Answer AnswerTo(auto what, Instant deadline) {
+  Gateway::Answer AnswerTo(std::uint64_t /*id*/, auto what, Instant deadline) {
     if constexpr (requires { ForLedger(std::move(what)); }) {
       return parts_.gateway.Serve(ForLedger(std::move(what)), deadline);
     } else {

@@ -140,10 +140,11 @@ Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, Lo
   co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
 }
 
-Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room room) {
+Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room room,
+                               OnHeld on_held) {
   const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
   if (!parcel_room) begin.parcel.reset();
-  wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room);
+  wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room, on_held);
   room.reset();
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
@@ -153,7 +154,8 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   co_return answer;
 }
 
-Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room) {
+Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room,
+                                   OnHeld& on_held) {
   std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
   // Thousands of these may wait, so none keeps its copy. The client is asked for it again if need
   // be.
@@ -163,6 +165,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
   };
   const Instant began = self_.loop.Now();
   Instant advise_at = Instant::max();
+  std::optional<bool> told_agreed;  // A put may wait for its step's declaration, and then for room.
   for (bool asked_ledger = false, current = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
         InOutage()) {
@@ -203,7 +206,9 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
       const Instant last_chance = deadline - kLastChance;
       if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
-      if (now >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
+      const auto why = [&] { return agreed ? lookups_.NoRoom(**found) : found.error(); };
+      if (now >= deadline) co_return why();
+      if (std::exchange(told_agreed, agreed) != agreed) on_held(why());
       std::optional<Error> advice = agreed ? lookups_.WhatToDeclare(**found) : std::nullopt;
       advise_at = advice ? std::min(advise_at, now + kAdviseAfter) : Instant::max();
       if (now >= advise_at) co_return wire::Grant{.refusal = std::move(advice)};

@@ -24,8 +24,10 @@ class Gateway {
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
-  // It keeps `room` only while it needs the request's declaration.
-  Answer Serve(wire::Begin begin, Instant deadline, Intake::Room room);
+  // It keeps `room` only while it needs the request's declaration. `on_held` is told why
+  // the put waits, as soon as it does.
+  using OnHeld = std::function<void(Error)>;
+  Answer Serve(wire::Begin begin, Instant deadline, Intake::Room room, OnHeld on_held);
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Observe observe, Instant deadline);
   Answer Serve(wire::ListSteps list, Instant deadline);
@@ -71,7 +73,7 @@ class Gateway {
   io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
                                                            const Result<const core::Buffer*>& found,
                                                            TentativePin& pin, Instant deadline);
-  Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room);
+  Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room, OnHeld& on_held);
   // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
   // fails if the call is to give up. `buffer` need last only until this first waits.
   io::Coroutine<Status> AwaitCatalog(const core::Buffer& buffer, Instant began, Instant deadline);

@@ -238,9 +238,6 @@ TEST_P(LongCallsTest, BackpressureEndsAPutWhileItsHostsOthersMove) {
   EXPECT_TRUE(Ok(Finish(moving)));
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1)), Code::kBackpressure));
   EXPECT_LT(took_, 62s);
-  if (FailsWith(ended, Code::kUnavailable)) {
-    GTEST_SKIP() << "expected to fail: journal/bugs/busy_link_hides_backpressure.md";
-  }
   EXPECT_TRUE(FailsWith(ended, Code::kBackpressure));
 }
 
