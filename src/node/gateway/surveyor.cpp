@@ -26,6 +26,15 @@ bool Seated(const wire::Report& report, const decltype(wire::Report::voters)& vo
   return std::ranges::count(voters, std::pair(report.node, report.seat)) > 0;
 }
 
+// Until a restarted node has joined, the ledger speaks of its last process. And until it has that
+// one's vote, it may lack the log. An operator who restarts nodes in turn must wait for both.
+bool HasTakenOver(const core::Overview& state, const wire::Report& report,
+                  const wire::Report* of_leader) {
+  if (state.FindNode({report.node, report.incarnation}) == nullptr) return false;
+  return of_leader == nullptr || Seated(report, of_leader->voters) ||
+         std::ranges::count(std::views::keys(of_leader->voters), report.node) == 0;
+}
+
 }  // namespace
 
 Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
@@ -168,6 +177,10 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     if (node.up) {
       node.usage = report->second.usage;
       node.folder_trouble = report->second.folder_trouble;
+      const wire::Report* of_leader = leader != reports.end() ? &leader->second : nullptr;
+      if (node.state == NodeState::kUp && !HasTakenOver(state_, report->second, of_leader)) {
+        node.state = NodeState::kRecovering;
+      }
     }
     if (leader == reports.end()) continue;
     node.leader = node.id == leader->first;

@@ -155,8 +155,6 @@ def test_a_step_in_the_wrong_folders_is_waited_for_too(lab: Lab, accepted: bool)
         WITHHELD.return_one_at_a_time(cluster)
     WITHHELD.check_whole(cluster)
     error = error_at(cluster, 0, "meanwhile")
-    if isinstance(error, errors.DataLostError) and not accepted:
-        pytest.xfail("open bug: returning_folders_cost_steps_in_memory")
     assert isinstance(error, errors.DataLostError) if accepted else error is None
 
 

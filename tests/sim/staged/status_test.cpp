@@ -132,5 +132,33 @@ TEST(VoterStatus, ARestartedNodeIsNoVoterUntilItHasItsVoteAgain) {
   EXPECT_TRUE(shown().voter);
 }
 
+// An operator who restarts nodes one at a time goes by this, and a node that changes folders leaves
+// its memory behind. Its vote waits for the disks, which are slow here.
+TEST(NodeStateTest, OnceAVoterIsShownAsUpTheNextMayLoseItsMemory) {
+  Users users;
+  User user = users.Connect("user");
+  user.Put(user.OpenWriter("s"), 0);
+  const auto fail_disks = [&](std::uint64_t percent) {
+    for (Machine& machine : users.cluster.machines()) {
+      machine.disk.ledger.faults().write_failure_percent = percent;
+    }
+  };
+  fail_disks(100);
+  users.world.Spawn("disks").loop().After(3s, [&] { fail_disks(0); });
+  for (const NodeId node : {1, 2}) {
+    Machine& machine = users.cluster.machines()[node];
+    users.cluster.CutPower(machine);
+    users.cluster.Start(machine);
+    const Instant deadline = users.world.Now() + 30s;
+    for (bool up = false; !up; users.Pass(10ms)) {
+      ASSERT_LT(users.world.Now(), deadline);
+      const ClusterStatus status = user.GetStatus();
+      up = status.has_quorum && status.nodes[node].up && status.nodes[node].state == NodeState::kUp;
+    }
+  }
+  const Result<User::StepPtr> step = user.Wait(user.StartOpen(User::OpenReader("s"), 0));
+  EXPECT_TRUE(step) << step.error().message;
+}
+
 }  // namespace
 }  // namespace sluice::sim
