@@ -18,7 +18,7 @@ The planted bug `vouch-for-an-ended-step` was dropped, because no test fails wit
 
 ### Seed 2962, on the way to 0.4.0
 
-**Open.** It fails at 1b499dbe and 23789775 with "n0 wrote to flash while the cluster waited for a salvage". The write is a compaction, and it loses nothing.
+**Fixed.** It failed at 1b499dbe and 23789775 with "n0 wrote to flash while the cluster waited for a salvage". The write is a compaction, and it loses nothing.
 Breakpoints on `FakeDirectory::Write`, `SegmentFiles::Rewrite` and `FragmentIndex::AddSegment` showed the following. A seed runs in a child process, so gdb needs `set follow-fork-mode child`.
 
 | Time | On n0 |
@@ -28,11 +28,11 @@ Breakpoints on `FakeDirectory::Write`, `SegmentFiles::Rewrite` and `FragmentInde
 | 19.0 s | The store takes its segments back, newest first. So four records of segment 2 are waste |
 | 2 s later | The compactor's delay is over. It copies the fifth record into segment 10, and deletes segment 2 |
 
-The store compacts by itself, and does not know that the cluster waits. The check already excuses this on a node that has joined two flash folders, but a failing device makes duplicates too.
-The check was not eased, since [the manual](../docs/recovery.md#missing-folders) says that a waiting cluster writes and deletes nothing.
+The store compacted by itself, and did not know that the cluster waited, though [the manual](../docs/recovery.md#missing-folders) says that a waiting cluster writes and deletes nothing.
+`Store::Open` also removed half-written and wholly duplicated files. That is the likely cause of one failure of `test_calls_name_the_missing_folders` on real nodes, which was not reproduced.
 
-The missing rule is that a store changes no file until its node follows a ledger. That needs a new call from the keeper: the first spill order cannot stand for it, as an empty one is never sent.
-From reading the code, it must hold back `RewriteMarks` and the removal of wholly duplicated segments too, and `Store::Open` already does some of that removal. It was not tried. With it, the check's excuse could go.
+The missing rule is that a store changes no file until its node has joined a ledger. Its keeper now says when that is, and removal, compaction and the scrub that mends marks all wait for it.
+The simulator's check used to excuse joined folders, and files whose fragments were elsewhere too. It now allows no write and no removal at all.
 
 ## On real processes
 

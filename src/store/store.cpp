@@ -81,6 +81,9 @@ class TieredStore final : public Store {
   void HurrySpills(bool hurry) override {
     if (flash_) flash_->HurrySpills(hurry);
   }
+  void AllowFlashUpkeep() override {
+    if (flash_) flash_->AllowUpkeep();
+  }
   void GiveUpMissingFlash() override {
     if (flash_) flash_->GiveUpMissing();
   }

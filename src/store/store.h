@@ -124,6 +124,10 @@ class Store {
   // Nothing until something has been spilled.
   [[nodiscard]] virtual std::optional<FlashSpeed> flash_speed() const = 0;
 
+  // Until this call, no spill file is removed, compacted or mended: the node may be waiting for
+  // missing folders, and its operator may yet choose which files to go on from.
+  virtual void AllowFlashUpkeep() = 0;
+
   // Room comes back once transfers in progress have finished with it.
   virtual void Drop(Generation generation) = 0;
   virtual void Drop(const FragmentId& id) = 0;

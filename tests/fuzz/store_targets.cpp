@@ -24,7 +24,9 @@ struct Media {
 class Server {
  public:
   explicit Server(Media& media)
-      : store_(Store::Open({media.arena, kOwner, &media.flash, &process_.loop(), kGiB})) {}
+      : store_(Store::Open({media.arena, kOwner, &media.flash, &process_.loop(), kGiB})) {
+    if (opened()) store().AllowFlashUpkeep();
+  }
   ~Server() { process_.Kill(); }
 
   [[nodiscard]] bool opened() const { return store_.has_value(); }

@@ -160,12 +160,12 @@ void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
   }
 }
 
-Checker::Files Checker::FilesOf(Machine& machine) const {
+Checker::Files Checker::FilesOf(Machine& machine) {
   Disk& disk = machine.disk;
   const auto copy = disk.ledger.files().find(node::DiskCopy::kName);
   return {copy == disk.ledger.files().end() ? Bytes() : copy->second,
           disk.flash.counts().writes + disk.new_flash.counts().writes,
-          disk.flash.UsedBytes() + disk.new_flash.UsedBytes(), sightings_[machine.id].on_flash};
+          disk.flash.UsedBytes() + disk.new_flash.UsedBytes()};
 }
 
 void Checker::ExpectStandstill() {
@@ -179,14 +179,10 @@ void Checker::CheckStandstill() {
     const Files now = FilesOf(cluster_.machines()[id]);
     report_.Require(now.ledger_copy == then.ledger_copy,
                     "n{} wrote the ledger while the cluster waited for a salvage", id);
-    // A store that finds fragments twice, as in folders that it has joined, keeps one of each.
-    report_.Require(
-        now.flash_writes == then.flash_writes || cluster_.machines()[id].has_missed_flash,
-        "n{} wrote to flash while the cluster waited for a salvage", id);
-    if (now.flash_writes != then.flash_writes) report_.Count("reached: joined folders compacted");
-    report_.Require(
-        now.flash_bytes == then.flash_bytes || std::ranges::includes(now.on_flash, then.on_flash),
-        "n{} deleted a fragment while the cluster waited for a salvage", id);
+    report_.Require(now.flash_writes == then.flash_writes,
+                    "n{} wrote to flash while the cluster waited for a salvage", id);
+    report_.Require(now.flash_bytes == then.flash_bytes,
+                    "n{} deleted a spill file while the cluster waited for a salvage", id);
   }
 }
 

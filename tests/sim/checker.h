@@ -62,10 +62,9 @@ class Checker {
     Bytes ledger_copy;
     std::uint64_t flash_writes = 0;
     std::uint64_t flash_bytes = 0;
-    std::set<FragmentId> on_flash;
   };
 
-  [[nodiscard]] Files FilesOf(Machine& machine) const;
+  [[nodiscard]] static Files FilesOf(Machine& machine);
   [[nodiscard]] StepName NameOf(const core::Buffer& buffer) const;
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);

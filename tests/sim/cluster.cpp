@@ -128,7 +128,6 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
 void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {
   machine.paths_at_start = machine.paths;
   machine.misses_flash = io.flash != nullptr && machine.paths.flash == Leads::kToEmptyFolder;
-  machine.has_missed_flash |= machine.misses_flash;
   machine.folders.clear();
   io.disk = machine.folders.emplace_back(OpenState(machine)).get();
   if (io.flash != nullptr) io.flash = machine.folders.emplace_back(OpenFlash(machine)).get();

@@ -46,8 +46,7 @@ struct Machine {
   Paths paths{};
   Paths paths_at_start{};
   bool misses_flash = false;  // It has a new flash folder, and steps may still need the old one.
-  bool has_missed_flash = false;
-  FoundingId noted = 0;  // These two are beside the cluster file.
+  FoundingId noted = 0;       // These two are beside the cluster file.
   core::Landmark noted_on_disk{};
 
   std::vector<std::unique_ptr<FolderByPath>> folders{};  // Of its process.

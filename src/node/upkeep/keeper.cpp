@@ -80,6 +80,7 @@ void Keeper::StartOver(bool doubt) {
 
 void Keeper::TakeTurn(Auditor::Turn turn) {
   if (!Enrolled() || !trusts_replica_()) return;
+  store_.AllowFlashUpkeep();
   room_.Lend();
   const store::StoreNews news = store_.TakeNews();
   Hear(news);

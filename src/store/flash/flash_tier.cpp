@@ -56,6 +56,10 @@ void FlashTier::GiveUpMissing() {
   loop_.Post(lifetime_.Guard([this] { files_.GiveUpMissing(); }));
 }
 
+void FlashTier::AllowUpkeep() {
+  if (!upkeep_allowed_.exchange(true)) Wake();
+}
+
 void FlashTier::TrimOnceChecked(Generation generation, std::uint64_t resident_bytes) {
   {
     const std::scoped_lock lock(mutex_);
@@ -105,6 +109,7 @@ void FlashTier::Step() {
 }
 
 bool FlashTier::RemoveGarbage() {
+  if (!upkeep_allowed_) return false;
   if (!files_.HasGarbage() || !Reached(removal_backoff_.ready_at())) return false;
   const bool removed = files_.RemoveGarbage();
   removal_backoff_.Note(removed, loop_.Now());
@@ -153,6 +158,7 @@ bool FlashTier::RecoverMore() {
 }
 
 bool FlashTier::Scrub() {
+  if (!upkeep_allowed_) return false;
   const Instant started = loop_.Now();
   const std::optional<Instant> due = scrubber_.DueAt(started);
   if (!due || !Reached(*due)) return false;
@@ -212,6 +218,7 @@ bool FlashTier::Spill() {
 }
 
 bool FlashTier::Compact() {
+  if (!upkeep_allowed_) return false;
   const Instant started = loop_.Now();
   const std::optional<Instant> due = compactor_.DueAt(started, spiller_.Blocked());
   if (!due || !Reached(*due)) return false;

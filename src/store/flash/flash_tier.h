@@ -32,6 +32,7 @@ class FlashTier {
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
   void GiveUpMissing();
+  void AllowUpkeep();
   void HurrySpills(bool hurry) { hurried_ = hurry; }
   // A reader has asked for a fragment that may be in a segment that has yet to be taken back.
   void RecoverSoon(Generation generation) { files_.RecoverSoon(generation); }
@@ -101,6 +102,7 @@ class FlashTier {
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
   std::atomic<Instant> unanswered_since_ = Instant::max();
   std::atomic<bool> reading_ahead_ = false;
+  std::atomic<bool> upkeep_allowed_ = false;
   std::atomic<bool> hurried_ = false;
   std::atomic<bool> hung_ = false;
   std::mutex mutex_;

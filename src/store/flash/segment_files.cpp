@@ -37,8 +37,6 @@ Status SegmentFiles::Recover() {
   const Result<bool> progressed = List() && !unread_.empty() ? LoadNext() : Result<bool>(listed_);
   if (!progressed) return Fail(progressed.error());
   PublishUnread(*progressed);
-  while (HasGarbage() && RemoveGarbage()) {
-  }
   transferred_ = 0;
   return {};
 }

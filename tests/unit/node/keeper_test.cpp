@@ -46,6 +46,7 @@ class ListedStore final : public store::Store {
   void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void HurrySpills(bool /*hurry*/) override {}
+  void AllowFlashUpkeep() override {}
   void GiveUpMissingFlash() override {}
   std::uint64_t LendToLedger(std::uint64_t /*arena_bytes*/,
                              std::uint64_t /*index_bytes*/) override {

@@ -136,6 +136,7 @@ class Rig : public testing::Test {
                           .flash_bytes_per_s = flash_rate_,
                           .scrub_period = scrub_period_})
                  .value();
+    store_->AllowFlashUpkeep();
     server_ = port::DataServer::Create(node_->loop(), *store_, kSelf);
     node_->Listen(address_.port, node_->loop(), [this](std::unique_ptr<io::Channel> channel) {
       server_->Serve(std::move(channel));

@@ -62,6 +62,7 @@ TEST(StoreThreadsTest, ReadsAreRightWhileOthersStoreSpillTrimAndDrop) {
   sim::FakeDirectory flash(sim::FakeDirectory::Kind::kDirect);
   const auto flash_loop = io::EventLoop::Create().value();
   const auto store = Store::Open({arena, kOwner, &flash, flash_loop.get(), 32 * kMiB}).value();
+  store->AllowFlashUpkeep();
   std::thread flash_thread([&] { flash_loop->Run(); });
 
   std::array workers{Worker(*store, 1), Worker(*store, 2), Worker(*store, 3)};

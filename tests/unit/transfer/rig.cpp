@@ -59,6 +59,7 @@ void Rig::Start(NodeId id, std::optional<NodeId> claimed) {
                                    .flash_bytes = kGiB,
                                    .flash_bytes_per_s = options_.flash_bytes_per_s})
                    .value();
+  node.store->AllowFlashUpkeep();
   if (options_.stand_ins) {
     store::Served& served = node.store->served();
     node.stand_in = std::make_unique<StandIn>(
