@@ -431,7 +431,8 @@ class NodeProcess {
         [this] { RenameFlash(); });
     if (Status started = watch_->Start(); !started) return Fail(started.error());
     return daemon_->Run(std::move(config),
-                        {.data_threads = threads,
+                        {.memory = record_.memory,
+                         .data_threads = threads,
                          .data_heaps = node::DataHeapsFor(record_.memory),
                          .may_poll = HasCoresToPoll(io::UsableCores(), nodes_here_),
                          .data_bind = {bind_host_, options_.data_port},

@@ -21,6 +21,7 @@
 #include "node/metrics.h"
 #include "node/queued_log.h"
 #include "node/replication/boot_note.h"
+#include "node/slack.h"
 #include "store/store.h"
 
 namespace sluice::node {
@@ -68,9 +69,11 @@ bool BypassesPageCache(const std::filesystem::path& folder) {
 
 Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed,
                        const Daemon::RunOptions& options) {
-  constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 250'000'000};
+  Slack slack(options.memory);
   while (true) {
-    const int signal = ::sigtimedwait(&signals, nullptr, &kPeriod);
+    const timespec pause{.tv_sec = 0,
+                         .tv_nsec = slack.Keep(std::chrono::steady_clock::now()) / 1ns};
+    const int signal = ::sigtimedwait(&signals, nullptr, &pause);
     if (removed) return Daemon::Exit::kRemoved;
     if (options.owner != 0 && ::getppid() != options.owner) return Daemon::Exit::kOrphaned;
     if (signal == kStopAndKeepSignal) return Daemon::Exit::kStoppedToKeep;

@@ -41,6 +41,7 @@ class Daemon {
   };
 
   struct RunOptions {
+    std::uint64_t memory = 0;  // For the whole process.
     std::size_t data_threads = 1;
     std::size_t data_heaps = 1;  // For them to allocate from.
     bool may_poll = false;       // The control thread may keep a core while small steps go by.

@@ -11,6 +11,24 @@ constexpr Duration kIdleAfter = 150ms;
 // A smaller fragment counts as this much, which bounds their number.
 constexpr std::uint64_t kLeastHelpBytes = 32 * kKiB;
 
+// Counts a fragment that is rebuilt for another node, until the reply has been sent.
+class HelpUnderWay {
+ public:
+  HelpUnderWay(std::shared_ptr<std::atomic<std::uint64_t>> total, std::uint64_t bytes)
+      : total_(std::move(total)), bytes_(bytes) {
+    *total_ += bytes_;
+  }
+  HelpUnderWay(const HelpUnderWay&) = delete;
+  HelpUnderWay& operator=(const HelpUnderWay&) = delete;
+  ~HelpUnderWay() { *total_ -= bytes_; }
+
+  transfer::SharedBody body;
+
+ private:
+  std::shared_ptr<std::atomic<std::uint64_t>> total_;
+  std::uint64_t bytes_;
+};
+
 }  // namespace
 
 Repairer::Repairer(const Self& self, const core::Overview& state,
@@ -56,16 +74,17 @@ void Repairer::RebuildOn(Worker& worker, const transfer::RecoverJob& job,
 
 void Repairer::Help(const StripedFragment& fragment,
                     const std::function<void(transfer::SharedBody)>& done) {
-  if (!fragment.Valid() || helping_bytes_ >= RebuildingBytesFor(self_.info.memory_bytes)) {
+  if (!fragment.Valid() || *helping_bytes_ >= HelpingBytesFor(self_.info.memory_bytes)) {
     return done(nullptr);
   }
   const std::uint32_t length = fragment.length();
   const std::uint64_t bytes = std::max<std::uint64_t>(length, kLeastHelpBytes);
-  helping_bytes_ += bytes;
-  const auto answer = [this, length, bytes, done](const Result<transfer::SharedBody>& body) {
-    helping_bytes_ -= bytes;
-    if (body) repaired_bytes_ += length;
-    done(body.value_or(nullptr));
+  const auto help = std::make_shared<HelpUnderWay>(helping_bytes_, bytes);
+  const auto answer = [this, length, help, done](const Result<transfer::SharedBody>& body) {
+    if (!body) return done(nullptr);
+    repaired_bytes_ += length;
+    help->body = *body;
+    done({help, body->get()});
   };
   Worker& worker = NextWorker();
   worker.loop.Post([this, &worker, fragment, answer] {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <memory>
 
 #include "core/overview.h"
 #include "node/self.h"
@@ -63,7 +64,9 @@ class Repairer {
 
   std::atomic<bool> gives_way_ = true;
   std::atomic<std::size_t> turns_ = 0;
-  std::atomic<std::uint64_t> helping_bytes_ = 0;
+  // Shared with replies, which may outlive this.
+  std::shared_ptr<std::atomic<std::uint64_t>> helping_bytes_ =
+      std::make_shared<std::atomic<std::uint64_t>>(0);
   std::atomic<std::uint64_t> repaired_bytes_ = 0;
 };
 
