@@ -164,12 +164,10 @@ class Init {
     RequireUsage(wire::CheckFounding(founders->size(), policy_));
     const fs::path path = fs::path(folder_) / launch::kClusterFileName;
     if (Status free = CheckReplaceable(path); !free) return free;
-    const wire::ClusterFile file{
-        .credentials = wire::NewCredentials(),
-        .policy = policy_,
-        .founders = *founders,
-        .accept_loss_after = accept_loss_after_,
-        .made_at = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())};
+    const wire::ClusterFile file{.credentials = wire::NewCredentials(),
+                                 .policy = policy_,
+                                 .founders = *founders,
+                                 .accept_loss_after = accept_loss_after_};
     return launch::CreateFolders(folder_)
         .and_then([&] { return wire::WriteClusterFile(path, file); })
         .map([&] {

@@ -1,21 +1,11 @@
 #include "launch/founding_notes.h"
 
-#include <sys/sysinfo.h>
 #include <unistd.h>
 
 #include "wire/settings_file.h"
 
 namespace sluice::launch {
 namespace {
-
-// A clock that has yet to reach that time may have been reset by the very boot.
-bool HasBeenUpSince(std::chrono::sys_seconds time) {
-  constexpr std::chrono::minutes kMostSkew(5);
-  struct sysinfo host {};
-  ::sysinfo(&host);
-  const auto now = std::chrono::system_clock::now();
-  return now - std::chrono::seconds(host.uptime) <= time && time <= now + kMostSkew;
-}
 
 // A folder that may be written can still be full, or over its quota.
 bool HasRoomBeside(std::filesystem::path note) {
@@ -38,20 +28,18 @@ FoundingNotes::FoundingNotes(const std::filesystem::path& cluster_file, bool is_
   ended_file_ = EndedFileOf(record);
 }
 
-node::Past FoundingNotes::Recall(const wire::ClusterFile& cluster, const NodeRecord& record) const {
+node::Past FoundingNotes::Recall(const NodeRecord& record) const {
   const FoundingId noted = wire::ReadFounding(founded_file_, cluster_id_);
   const bool writable = ::access(founded_file_.parent_path().c_str(), W_OK) == 0;
-  // Until its host reboots, a node has its memory to recall a founding by.
-  const bool remembers = HasBeenUpSince(cluster.made_at);
-  node::Past past{.known = is_own_,
-                  .would_recall = is_own_ || remembers ||
-                                  (writable && (noted != 0 || HasRoomBeside(founded_file_))),
-                  .foundings = {record.founding, noted},
-                  // A note that cannot be removed may have outlasted a later run.
-                  .ended = !is_own_ && writable ? ReadEnd() : wire::FoundingEnd(),
-                  .has_left = record.has_left,
-                  .last_served = noted,
-                  .on_disk = ReadLandmark()};
+  node::Past past{
+      .known = is_own_,
+      .would_recall = is_own_ || (writable && (noted != 0 || HasRoomBeside(founded_file_))),
+      .foundings = {record.founding, noted},
+      // A note that cannot be removed may have outlasted a later run.
+      .ended = !is_own_ && writable ? ReadEnd() : wire::FoundingEnd(),
+      .has_left = record.has_left,
+      .last_served = noted,
+      .on_disk = ReadLandmark()};
   past.foundings.erase(0);
   return past;
 }

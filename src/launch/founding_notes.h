@@ -18,7 +18,7 @@ class FoundingNotes {
   FoundingNotes(const std::filesystem::path& cluster_file, bool is_own, const NodeRecord& record);
 
   [[nodiscard]] const std::filesystem::path& founded_file() const { return founded_file_; }
-  [[nodiscard]] node::Past Recall(const wire::ClusterFile& cluster, const NodeRecord& record) const;
+  [[nodiscard]] node::Past Recall(const NodeRecord& record) const;
 
   void NoteServing(FoundingId founding) const;
   // The entry at which this node's disk replaced another. Every sound salvage has that entry, and

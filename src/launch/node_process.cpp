@@ -403,7 +403,7 @@ class NodeProcess {
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
-    config.past = Notes().Recall(cluster_, record_);
+    config.past = Notes().Recall(record_);
     config.state_dir = folder_.path();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     config.disk_is_absent = !tenancy_;
@@ -459,7 +459,7 @@ class NodeProcess {
   void NoteFounding(FoundingId founding) {
     const std::scoped_lock lock(record_mutex_);
     const FoundingNotes notes = Notes();
-    const node::Past past = notes.Recall(cluster_, record_);
+    const node::Past past = notes.Recall(record_);
     record_.succeeded.insert(past.foundings.begin(), past.foundings.end());
     record_.succeeded.erase(founding);
     if (record_.succeeded.contains(past.ended.founding)) record_.ended_empty = past.ended.founding;

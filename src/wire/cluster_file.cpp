@@ -23,7 +23,6 @@ constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMaxIdBytes = 64;
 constexpr std::size_t kMaxHostBytes = 253;
 constexpr const char* kAcceptLossKey = "accept_loss_after";
-constexpr const char* kMadeAtKey = "made_at";
 
 std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
@@ -158,7 +157,6 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
                      .founders = std::move(*founders),
                      .nodes = std::move(*nodes),
                      .listed_at = ListedAtFrom(document)};
-    file.made_at += std::chrono::seconds(document.value(kMadeAtKey, std::uint32_t{0}));
     if (document.contains(kAcceptLossKey)) {
       const Result<Timeout> patience =
           ParseDuration(document.at(kAcceptLossKey).get<std::string>());
@@ -284,7 +282,6 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
   AddNodes(file.nodes, file.listed_at, document);
-  if (const auto seconds = file.made_at.time_since_epoch().count()) document[kMadeAtKey] = seconds;
   if (file.accept_loss_after) document[kAcceptLossKey] = DurationText(*file.accept_loss_after);
   return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
     return WriteJson(path, document);

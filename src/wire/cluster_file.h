@@ -36,7 +36,6 @@ struct ClusterFile {
   ListedAt listed_at{};
   // How long the cluster waits for missing folders before it goes on without them. None: for ever.
   std::optional<Timeout> accept_loss_after{};
-  std::chrono::sys_seconds made_at{};  // By `sluice init`, which did not say before release 0.4.0.
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;

@@ -99,10 +99,9 @@ std::string Enrolment::Awaiting() const {
         "{}, and no node has its ledger, so it is not founded anew until these have their own "
         "folders again: {}. {}",
         Recalled().empty() && CannotTell()
-            ? "the hosts have booted since the cluster file was made, and its folder is read-only "
-              "or full, so the cluster may have run before (if it is new, let nodes write there, "
-              "and "
-              "restart them)"
+            ? "the cluster file's folder is read-only or full, so nothing shows whether the "
+              "cluster has run before (if it is new, let nodes write there and restart them, or "
+              "run `sluice recover --accept-loss` and then `sluice forget`)"
             : "the cluster has run before",
         NameFolders(nodes), impasse_.WayOut());
   }

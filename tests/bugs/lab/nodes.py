@@ -3,7 +3,6 @@
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -32,7 +31,6 @@ class Nodes(Cluster):
         self._options = options
         self._own_options: dict[int, Sequence[object]] = {}
         self._network = network
-        self._clock: list[object] = []
         listed = [f"{self.address(node)}:{CONTROL_PORT}" for node in range(founders)]
         run(SLUICE, "init", "--dir", folder, *init, *listed).must()
 
@@ -63,7 +61,7 @@ class Nodes(Cluster):
             *self._own_options.get(node, ()),
         ]
         last_values = dict(zip(chosen[::2], chosen[1::2], strict=True))
-        place = [*(self._network.on(node) if self._network else []), *self._clock]
+        place = self._network.on(node) if self._network else []
         words = [*place, SLUICE, "node", *(word for pair in last_values.items() for word in pair)]
         with self.log_file(node).open("ab") as log:
             # In the test's session, a busy test would starve it of the processor.
@@ -100,13 +98,6 @@ class Nodes(Cluster):
         self.resume(*nodes)
         for node in nodes:
             self.processes[node].wait()
-
-    def reset_uptime(self) -> None:
-        """Nodes that start from now on find that their hosts booted after `sluice init`."""
-        margin = 3  # Both times are in whole seconds.
-        time.sleep(max(0, self.file.stat().st_mtime + margin - time.time()))
-        uptime = int(time.clock_gettime(time.CLOCK_BOOTTIME))
-        self._clock = ["unshare", "--time", "--boottime", -uptime]
 
     def power_off(self, *nodes: int) -> None:
         """Their hosts lose their memory, and keep their disks."""

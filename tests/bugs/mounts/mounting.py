@@ -23,6 +23,7 @@ class Hosts:
         self.mounted: set[int] = set()
         self._folder = lab.folder
         self._layout = layout
+        self._notes = notes
         for host in self.all:
             self.device(host).mkdir()
             self.mount_point(host).mkdir()
@@ -68,6 +69,13 @@ class Hosts:
 
     def await_protected(self) -> Status:
         return self.cluster.await_protected(len(self.all))
+
+    def await_founding(self) -> Status:
+        """Nodes that can keep no notes need the operator's word that their cluster is new."""
+        if not self._notes:
+            self.cluster.accept_loss(*self.all)
+            self.cluster.sluice("forget").must()
+        return self.await_protected()
 
     def await_joined(self, host: int) -> None:
         pid = self.cluster.processes[host].pid
@@ -141,7 +149,7 @@ def with_backlog(
 ) -> tuple[Hosts, list[int]]:
     hosts = Hosts(lab, layout, count, notes)
     hosts.boot(*hosts.all)
-    hosts.await_protected()
+    hosts.await_founding()
     safe = hosts.backlog(steps=30 if count == 3 else 12 * count)
     # A step that is on its way to flash at a power cut is lost, and `status` is then not protected.
     # As a rule all but the oldest are sent there, but none is while much memory is free.

@@ -19,9 +19,9 @@ def test_late_state_mount_overwrites_flash(lab: Lab, late: tuple[int, ...], note
     hosts.power_off(*hosts.all)
     hosts.mount(*set(hosts.all) - set(late))
     hosts.start(*hosts.all)
-    founded_anew = len(late) == 3 and not notes  # Nothing tells them from new nodes.
+    founded_anew = len(late) == 3 and not notes  # The operator takes them for new nodes.
     if founded_anew:
-        hosts.await_protected()
+        hosts.await_founding()
     elif late:
         expect(hosts.look(safe[0], wait=8) == TRY_AGAIN, "it went on without the devices")
         expect(not notes or hosts.untouched(*late), "it wrote beneath a mount point")
@@ -152,6 +152,7 @@ def test_a_folder_of_another_founding_than_its_note_is_refused(lab: Lab) -> None
     cluster = hosts.cluster
     hosts.boot(*hosts.all)
     cluster.put(0, b"earlier")
+    hosts.await_protected()  # Every device has the ledger.
     wait_until(lambda: len(list(cluster.folder.glob("cluster.founded-?"))) == 3, "the notes")
     hosts.power_off(*hosts.all)
     for note in [*cluster.folder.glob("cluster.*-?")]:

@@ -66,7 +66,7 @@ def test_steps_spilled_before_the_first_mount_follow_it(
     """A new cluster cannot know that a device is still to come."""
     hosts = Hosts(lab, layout, notes=notes)
     hosts.start(*hosts.all)
-    hosts.await_protected()
+    hosts.await_founding()
     safe = hosts.backlog()
     hosts.mount(*hosts.all)
     if stopped_at_once:

@@ -2,20 +2,21 @@
 
 from mounting import Hosts
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 
 
 def found_anew_beneath_the_mount_points(lab: Lab) -> tuple[Hosts, str, list[int], list[int]]:
-    """Their memory is deleted with no reboot, so they cannot tell that the cluster has run.
+    """They cannot tell that the cluster has run, and the operator wrongly says that it is new.
 
     Also returns the second founding, and the steps on flash of the first and of that."""
     hosts = Hosts(lab, "state", notes=False)
     hosts.boot(*hosts.all)
+    hosts.await_founding()
     earlier = hosts.backlog("earlier")
     hosts.await_protected()
     hosts.power_off(*hosts.all)
     hosts.start(*hosts.all)
-    later = hosts.await_protected()["founding"]
+    later = hosts.await_founding()["founding"]
     return hosts, later, earlier, hosts.backlog()
 
 
@@ -52,10 +53,10 @@ def test_founding_beneath_mounts_unnamed(lab: Lab) -> None:
     """No process would see both foundings, if the devices were mounted only at the next boot."""
     hosts = Hosts(lab, "state", notes=False)
     hosts.boot(*hosts.all)
+    hosts.await_founding()
     earlier = hosts.backlog()
     hosts.await_protected()
     hosts.power_off(*hosts.all)
-    hosts.cluster.reset_uptime()
     hosts.start(*hosts.all)
     hosts.cluster.await_refusal(*hosts.all)
     expect("read-only" in hosts.cluster.status()["awaiting"], "it does not say why")
@@ -66,25 +67,3 @@ def test_founding_beneath_mounts_unnamed(lab: Lab) -> None:
     hosts.power_off(*hosts.all)
     hosts.boot(*hosts.all)
     expect(hosts.gives(earlier), "a further reboot hides the steps")
-
-
-@open_bug("founding_beneath_mounts_unnamed")
-def test_it_is_named_if_memory_was_deleted_with_no_reboot(lab: Lab) -> None:
-    hosts, later, *_ = found_anew_beneath_the_mount_points(lab)
-    hosts.power_off(*hosts.all)
-    expect_refusal(hosts, later)
-
-
-def test_hosts_that_first_boot_after_init_found_with_consent(lab: Lab) -> None:
-    hosts = Hosts(lab, "state", notes=False)
-    hosts.cluster.reset_uptime()
-    hosts.boot(*hosts.all)
-    hosts.cluster.accept_loss(*hosts.all)
-    hosts.await_protected()
-
-
-def test_they_need_none_if_they_can_keep_notes(lab: Lab) -> None:
-    hosts = Hosts(lab, "state")
-    hosts.cluster.reset_uptime()
-    hosts.boot(*hosts.all)
-    hosts.await_protected()

@@ -74,7 +74,8 @@ def test_stale_end_notes_hide_loss(lab: Lab) -> None:
     assert cluster.reaches(lambda _: len(list(cluster.folder.glob("cluster.founded-?"))) == 3)
     cluster.kill(0, 1, 2, how=signal.SIGTERM)
     run("cp", "/dev/zero", disk / "other-files")
-    cluster.start_all()
+    cluster.found_anew()
+    cluster.sluice("forget").must()
     cluster.put(0, b"acknowledged")
     cluster.wipe(0, 1, 2)
     cluster.found_anew()
@@ -118,21 +119,10 @@ def test_a_full_folder_is_no_proof_that_the_cluster_is_new(lab: Lab) -> None:
     run("mv", cluster.folder, disk).must()
     cluster.folder.symlink_to(disk / cluster.folder.name)
     run("cp", "/dev/zero", disk / "other-files")
-    cluster.start_all()
+    cluster.found_anew()
+    cluster.sluice("forget").must()
     cluster.put(0, b"acknowledged")
     cluster.wipe(0, 1, 2)
-    cluster.reset_uptime()
     cluster.found_anew()
     cluster.put(2, b"later")
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
-
-
-def test_nor_is_a_clock_that_a_power_cut_has_set_back(lab: Lab) -> None:
-    cluster = lab.nodes(3)
-    settings = json.loads(cluster.file.read_text())
-    settings["made_at"] += 24 * 3600
-    cluster.file.write_text(json.dumps(settings))
-    run("mount", "--bind", "-o", "ro", cluster.folder, cluster.folder).must()
-    for node in range(3):
-        cluster.start(node)
-    cluster.await_refusal(0, 1, 2)
