@@ -19,7 +19,7 @@ The first guesses were wrong. A node with the usual threads touches two of its t
 **Fix.** A node looks at its resident size, every 50 ms when it is near its limit. With less than 8 MiB left, it returns its heaps' free pages. If that is not enough, it unmaps its code, of which
 only what still runs comes back. That leaves the pages in the kernel's cache, for it to drop. The arena's size stays as it was.
 
-Fragments that are rebuilt for others now count until they have been sent, where each connection could pile up 8 MiB. They take at most a 128th of the arena.
+Fragments that are rebuilt for others now count until they have been sent, where each connection could pile up 8 MiB. A smaller bound for them, a 128th of the arena, slowed repair in `RepairPace.OthersRebuildForANodeThatLacksMuch`.
 
 | Largest node in `history.commands` and `history.faults` together | MiB |
 |---|---|

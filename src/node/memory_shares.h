@@ -45,15 +45,10 @@ struct MemoryShares {
   return std::min({DivideUp(arena_bytes, kGiB), data_threads, kMost});
 }
 
-// Heap for the fragments that a node is rebuilding at once.
+// Heap for the fragments that a node is rebuilding at once. Those that it rebuilds for other nodes
+// may take as much again, out of the slack: see slack.h.
 [[nodiscard]] constexpr std::uint64_t RebuildingBytesFor(std::uint64_t arena_bytes) {
   return std::clamp(arena_bytes / 32, 2 * kMiB, 4 * kMiB);
-}
-
-// And for those that it rebuilds for other nodes. Only a node of some hundred MiB can lack enough
-// to ask for that, so the smallest set aside one fragment. It comes out of the slack: see slack.h.
-[[nodiscard]] constexpr std::uint64_t HelpingBytesFor(std::uint64_t arena_bytes) {
-  return std::clamp(arena_bytes / 128, 256 * kKiB, 4 * kMiB);
 }
 
 // The index holds tiny puts in this until they are committed. From then on the ledger pays for

@@ -74,7 +74,7 @@ void Repairer::RebuildOn(Worker& worker, const transfer::RecoverJob& job,
 
 void Repairer::Help(const StripedFragment& fragment,
                     const std::function<void(transfer::SharedBody)>& done) {
-  if (!fragment.Valid() || *helping_bytes_ >= HelpingBytesFor(self_.info.memory_bytes)) {
+  if (!fragment.Valid() || *helping_bytes_ >= RebuildingBytesFor(self_.info.memory_bytes)) {
     return done(nullptr);
   }
   const std::uint32_t length = fragment.length();
