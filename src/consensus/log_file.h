@@ -31,6 +31,8 @@ class LogFile {
   // An index that was committed elsewhere when this log did not reach it, or 0.
   [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
+  // The log is only in memory, since its file system is full.
+  [[nodiscard]] bool gone() const { return condition_ == Condition::kGone; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
 

@@ -115,6 +115,7 @@ class RaftMember final : public Member {
 
   [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }
   [[nodiscard]] bool HasLog() const override { return !log().empty(); }
+  [[nodiscard]] bool LogFileIsGone() const override { return file_.gone(); }
   [[nodiscard]] bool KeepsUp() const override {
     return HasLog() && (log().last().index >= owed_ || clock_.now() - owed_since_ < kLongestLag);
   }

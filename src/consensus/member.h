@@ -56,6 +56,8 @@ class Member {
   // Changes at a refounding, and when the log cannot be written.
   [[nodiscard]] virtual Seat seat() const = 0;
   [[nodiscard]] virtual bool HasLog() const = 0;
+  // It has given up its log's file for want of room, so its next process would have no log.
+  [[nodiscard]] virtual bool LogFileIsGone() const = 0;
   // Its log has all that the host had applied a moment ago, so its vote could help to commit.
   [[nodiscard]] virtual bool KeepsUp() const = 0;
   [[nodiscard]] virtual std::uint64_t term() const = 0;

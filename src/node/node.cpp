@@ -327,6 +327,7 @@ class StagingNode final : public Node {
     report.as_of = state().index;
     report.missing = Lacking().Nodes();
     report.folder_trouble = TroubleToReport();
+    report.votes_without_log = member_->LogFileIsGone() && Votes();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;

@@ -35,6 +35,12 @@ bool HasTakenOver(const core::Overview& state, const wire::Report& report,
          std::ranges::count(std::views::keys(of_leader->voters), report.node) == 0;
 }
 
+std::string TroubleOf(const wire::Report& report) {
+  if (!report.folder_trouble.empty() || !report.votes_without_log) return report.folder_trouble;
+  return "the file system of its --memory-dir is full, so its next process would have no log of "
+         "the ledger; free some room there";
+}
+
 }  // namespace
 
 Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
@@ -151,6 +157,7 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
     }
     const NodeId id = node.info.id;
     if (!serving[id] || !reports.at(id).sound || !core::Listed(state_, node)) return false;
+    if (reports.at(id).votes_without_log) return false;
   }
   const auto leader = reports.find(feed_.leader());
   if (leader == reports.end() || state_.policy.parity == 0) return false;
@@ -176,7 +183,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     node.up = report != reports.end();
     if (node.up) {
       node.usage = report->second.usage;
-      node.folder_trouble = report->second.folder_trouble;
+      node.folder_trouble = TroubleOf(report->second);
       const wire::Report* of_leader = leader != reports.end() ? &leader->second : nullptr;
       if (node.state == NodeState::kUp && !HasTakenOver(state_, report->second, of_leader)) {
         node.state = NodeState::kRecovering;

@@ -1,14 +1,13 @@
 """Starts, restarts and repairs of nodes that hold much. measure_full_nodes.py times them."""
 
 import contextlib
+import itertools
 import shutil
 from pathlib import Path
 
-import numpy as np
 from full_site import SMALL_FRAGMENTS, FullSite, Turns
 
-import sluice
-from lab import MIB, Lab, Nodes, eventually, expect, noise, shell
+from lab import MIB, Lab, Nodes, declaration, eventually, expect, filled, noise, shell
 
 GIB = 1024 * MIB
 
@@ -52,12 +51,10 @@ def test_growing_arenas_starve_the_logs(lab: Lab) -> None:
     cluster = lab.nodes(3, "--memory", "1300MiB", "--threads", 2)
     cluster.start_all()
     assert eventually(lambda: shutil.disk_usage("/dev/shm").free < 32 * MIB)
-    declaration = sluice.Declaration(
-        [sluice.Array("a", "uint8", (1,))], participants=1, consumers={"g": 1}, queue_limit=0
-    )
+    declared = declaration(1, queue_limit=0)
     writer, steps = cluster.connect().writer("s", participant=0), 5000
     for step in range(steps):
-        writer.put(step, {"a": np.zeros(1, np.uint8)}, declaration)
+        writer.put(step, filled(1), declared)
     cluster.kill(0, 1, 2)
     cluster.start_all()
     expect(len(cluster.steps()) == steps, f"only {len(cluster.steps())} steps are left")
@@ -77,6 +74,40 @@ def test_no_restart_in_a_full_memory_folder(lab: Lab) -> None:
     for node in range(3):
         cluster.start(node)
     expect(cluster.gives(0, data), f"nodes {cluster.running()} run, and do not give the step")
+
+
+def test_protected_without_logs(lab: Lab) -> None:
+    shell("mount -o remount,size=256m /dev/shm")
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.await_protected(3)
+    writer = cluster.connect().writer("s", participant=0)
+    declared, steps = declaration(1, queue_limit=0), itertools.count()
+    writer.put(next(steps), filled(1), declared)
+    logs = list(Path("/dev/shm").rglob("ledger.log"))
+    assert len(logs) == 3
+    # A log that is given up frees room, which this takes again.
+    ballast = lab.spawn("sh", "-c", "exec 2>&-; while :; do printf %4096s >>/dev/shm/ballast; done")
+
+    def all_are_named() -> bool:
+        for _ in range(10):
+            writer.put(next(steps), filled(1), declared)
+        if any(log.exists() for log in logs):
+            return False
+        status = cluster.status()
+        named = ["--memory-dir is full" in node["folder_trouble"] for node in status["nodes"]]
+        expect(not (any(named) and status["protected"]), "it is protected with a log missing")
+        return all(named)
+
+    expect(eventually(all_are_named), "the status does not name the nodes that have no log")
+    expect(not cluster.status()["buffers"][0]["stranded"], "a step is said to be unreadable")
+    ballast.kill()
+    ballast.wait()
+    Path("/dev/shm/ballast").unlink()
+    cluster.await_protected(3)
+    cluster.kill(0, 1, 2)
+    cluster.start_all()
+    expect(len(cluster.steps()) == next(steps), "it was protected, and has lost steps")
 
 
 def test_damage_to_a_stopped_node_is_mended_before_it_protects(lab: Lab) -> None:
