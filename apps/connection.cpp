@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/porter.h"
 #include "client/tries.h"
 #include "io/threads.h"
 #include "launch/interrupt.h"
@@ -106,8 +107,9 @@ void Consumer::Define(CLI::App& app) {
 }
 
 Result<Reader> Consumer::Open(Connection& connection) const {
-  return connection.Connect().and_then(
-      [&](const Client& client) { return client.OpenReader(stream, group, rank); });
+  return connection.Connect().and_then([&](const Client& client) {
+    return client::Porter(client).OpenReader(stream, {group, rank}, ranks);
+  });
 }
 
 }  // namespace sluice::cli

@@ -58,6 +58,7 @@ struct Consumer {
   std::string stream;
   std::string group = kPlainGroup;
   Rank rank = 0;
+  std::uint32_t ranks = 0;  // Of its job, if given.
 };
 
 }  // namespace sluice::cli

@@ -385,6 +385,9 @@ class Release {
   void Define(CLI::App& app) {
     consumer_.Define(app);
     AddStep(app, step_);
+    app.add_option("--ranks", consumer_.ranks,
+                   "How many ranks this job has. It is refused if the group has another number")
+        ->transform(Number(1, kMaxRanks));
     connection_.Define(app);
   }
 

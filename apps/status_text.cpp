@@ -213,9 +213,9 @@ std::string BufferTable(const std::vector<BufferStatus>& buffers) {
 std::string SubscriptionTable(const std::vector<StreamStatus>& streams) {
   std::vector<Row> rows;
   for (const StreamStatus& stream : streams) {
-    for (const auto& [group, terms, first_step, held, skipped] : stream.subscriptions) {
+    for (const auto& [group, terms, first_step, held, skipped, workers] : stream.subscriptions) {
       rows.push_back(
-          {Escaped(stream.name), Escaped(group), std::to_string(terms.ranks),
+          {Escaped(stream.name), Escaped(group), workers ? "workers" : std::to_string(terms.ranks),
            std::to_string(first_step), std::to_string(terms.every),
            terms.max_lag ? std::to_string(*terms.max_lag) : "-", std::to_string(held),
            std::to_string(skipped),

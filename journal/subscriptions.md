@@ -72,5 +72,5 @@ One `subscribe` took 4 ms with local disks. From 64 threads, 64 groups joined on
 
 ## Limits
 
-- A group that keeps many steps open, or whose ranks are up to `max_lag` steps apart, holds those steps like any backlog. That can stall a model in a small cluster.
+- A group that keeps many steps open holds those steps like any backlog. That can stall a model in a small cluster.
 - A change of terms walks the stream's live steps, and a completed step walks the steps that each lagging group holds.

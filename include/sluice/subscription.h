@@ -43,6 +43,7 @@ struct SubscriptionStatus {
   Step first_step = 0;              // As Client::Subscribe gives it.
   std::uint64_t held_steps = 0;     // That the group has yet to release.
   std::uint64_t skipped_steps = 0;  // Since it joined.
+  bool workers = false;             // See Client::OpenWorker.
 };
 
 }  // namespace sluice

@@ -101,6 +101,7 @@ Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
           {"released", Each(entry.releases, [](const auto& group) { return group.ranks; })},
           {"gave_up", Each(entry.releases, [](const auto& group) { return group.gave_up; })},
           {"subscribers", Each(entry.releases, SubscriberJson)},
+          {"deliveries", Each(entry.releases, [](const auto& group) { return group.deliveries; })},
           {"attempt", OptionalJson(entry.attempt)},
           {"seen_in", OptionalJson(entry.seen_in)}};
 }
@@ -114,6 +115,9 @@ Index::Entry EntryFrom(const Json& json) {
     const Json subscriber =
         json.contains("subscribers") ? json["subscribers"].at(entry.releases.size()) : Json();
     entry.releases.push_back({ranks.get<std::vector<Rank>>(), gave_up});
+    if (json.contains("deliveries")) {
+      entry.releases.back().deliveries = json["deliveries"].at(entry.releases.size() - 1);
+    }
     if (subscriber.is_null()) continue;
     entry.releases.back().subscriber = TextFrom(subscriber.at("name"));
     entry.releases.back().subscriber_ranks = subscriber.at("ranks");

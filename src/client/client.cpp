@@ -291,11 +291,7 @@ Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participan
 
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
                                   Rank rank) const {
-  if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
-  if (Status named = core::CheckName("consumer group", group); !named) return Fail(named.error());
-  return Reader(std::make_shared<client::ReaderHandle>(
-      driver_, std::make_shared<client::ReaderState>(
-                   client::ReaderState{std::string(stream), {std::string(group), rank}})));
+  return client::Porter(*this).OpenReader(std::string(stream), {std::string(group), rank});
 }
 
 Result<Step> Client::Subscribe(std::string_view stream, std::string_view group,

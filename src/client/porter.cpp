@@ -93,6 +93,17 @@ Result<Writer> Porter::OpenWithoutLease(const std::string& stream, Rank particip
       .map([&](Session::WriterPtr state) { return NeverEnded(driver_, std::move(state)); });
 }
 
+Result<Reader> Porter::OpenReader(std::string stream, core::Consumer consumer,
+                                  std::uint32_t ranks) const {
+  const Status named = core::CheckName("stream", stream).and_then([&] {
+    return core::CheckName("consumer group", consumer.group);
+  });
+  if (!named) return Fail(named.error());
+  return Reader(std::make_shared<ReaderHandle>(
+      driver_, std::make_shared<ReaderState>(ReaderState{
+                   .stream = std::move(stream), .consumer = std::move(consumer), .ranks = ranks})));
+}
+
 Status Porter::Declare(const std::string& stream, Step step, const Declaration& declaration,
                        std::optional<Step> first_step, Timeout timeout) const {
   return Schema::Of(declaration).and_then([&](const std::shared_ptr<const Schema>& schema) {

@@ -59,8 +59,10 @@ void GoOnIn(ReaderState& reader, core::Epoch asked_in, core::Epoch resumed_in) {
 // A call from `epoch` says nothing of a later attempt's step of the same number.
 void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
   const auto found = reader.opened.find(step);
-  if (found == reader.opened.end() || core::EraOf(found->second) != core::EraOf(epoch)) return;
-  if (found->second <= epoch) reader.opened.erase(found);
+  if (found == reader.opened.end()) return;
+  const core::Epoch opened_in = found->second.epoch;
+  if (core::EraOf(opened_in) == core::EraOf(epoch) && opened_in <= epoch)
+    reader.opened.erase(found);
 }
 
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
@@ -278,7 +280,8 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     }
     reader->incomplete.erase(answer->step);
     reader->resumed = reader->resumed || !step;
-    opened->first_open = reader->opened.try_emplace(answer->step, epoch).second;
+    opened->first_open = reader->opened.try_emplace(answer->step, OpenedAt{epoch}).second;
+    if (opened->first_open || step) reader->opened.at(answer->step).index = answer->index;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
@@ -398,10 +401,14 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const Result<wire::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
   const bool was_open = reader->opened.contains(step);
+  const wire::Release release{.step = step,
+                              .as_of = now->index,
+                              .read_in = now->read_in,
+                              .opened_at = was_open ? reader->opened.at(step).index : 0};
   const bool was_unbound = !reader->life;
   if (was_unbound) reader->life = now->life;
-  const Status released = co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step,
-                                             now->index, now->read_in);
+  const Status released =
+      co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), release);
   // The stream may be yet to begin.
   if (was_unbound && !released && released.error().code == Code::kInvalidArgument) {
     reader->life.reset();
@@ -413,17 +420,20 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
 Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
-  const Status released =
-      co_await ReleaseIn(tries, *step->reader, step->epoch, step->pin.step, step->index);
+  const wire::Release release{
+      .step = step->pin.step, .as_of = step->index, .opened_at = step->index};
+  const Status released = co_await ReleaseIn(tries, *step->reader, step->epoch, release);
   if (released) step->pinned = false;
   co_return released;
 }
 
 Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
-                                        Step step, LogIndex as_of,
-                                        std::optional<core::Attempt> read_in) {
-  const wire::Release release{step,  reader.consumer, reader.incomplete.contains(step),
-                              as_of, reader.blind,    read_in};
+                                        wire::Release release) {
+  const Step step = release.step;
+  release.consumer = reader.consumer;
+  release.saw_incomplete = reader.incomplete.contains(step);
+  release.blind = reader.blind;
+  release.ranks = reader.ranks;
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;

@@ -229,8 +229,9 @@ class Session {
   Steps<void> CheckNotDiscarded(Tries& tries, StepState& step);
   // Whether what came with the step's open may still be taken as current.
   [[nodiscard]] bool JustOpened(const StepState& step) const;
-  Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch, Step step,
-                        LogIndex as_of, std::optional<core::Attempt> read_in = std::nullopt);
+  // It fills in what the reader knows.
+  Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
+                        wire::Release release);
 
   // getting.cpp
   using Targets = std::span<const Numbered<Target>>;

@@ -14,6 +14,7 @@
 #include "client/past_put.h"
 #include "client/pieces.h"
 #include "wire/commands.h"
+#include "wire/read_messages.h"
 
 namespace sluice::client {
 
@@ -81,6 +82,12 @@ struct TakenNews {
   bool operator==(const TakenNews&) const = default;
 };
 
+// When a reader opened a step.
+struct OpenedAt {
+  core::Epoch epoch = 0;
+  LogIndex index = 0;
+};
+
 struct ReaderState {
   std::string stream;
   core::Consumer consumer;
@@ -91,15 +98,18 @@ struct ReaderState {
   std::optional<Heard> heard{};
   Heard taken{};
   Heard confirmed{};
-  std::size_t news_in_calls = 0;         // Results that the caller has yet to take or drop.
-  bool blind = true;                     // No open has been called.
-  bool resumed = false;                  // Next has given it a step.
-  std::map<Step, core::Epoch> opened{};  // And not released.
-  std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
-  std::list<Opening> opening{};          // Oldest first.
+  std::size_t news_in_calls = 0;      // Results that the caller has yet to take or drop.
+  bool blind = true;                  // No open has been called.
+  bool resumed = false;               // Next has given it a step.
+  std::map<Step, OpenedAt> opened{};  // And not released.
+  std::set<Step> incomplete{};        // Reported as such, and not opened or released since.
+  std::list<Opening> opening{};       // Oldest first.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
+  std::uint32_t ranks = 0;  // Of its job, if that is known.
+  wire::ReaderRole role = wire::ReaderRole::kRank;
+  Instant last_turn{};  // When a wait for any of many readers last chose it.
 };
 
 // Whether an open's error is one that a consumer is told only once.
@@ -131,6 +141,7 @@ struct StepState {
   core::Life life = 0;
   Instant opened_at{};
   std::vector<StepRange> skipped{};
+  std::uint32_t delivery = 1;
 };
 
 struct PutCall {

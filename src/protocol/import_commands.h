@@ -48,6 +48,8 @@ struct GroupReleases {
   // These follow the declared groups, which have neither.
   std::string subscriber{};
   std::uint32_t subscriber_ranks = 0;
+  // 1 if some rank has opened the step. For workers, how many have had it.
+  std::uint32_t deliveries = 0;
 };
 
 // A stream that is new here takes the record as its own. One that has a history of its own only

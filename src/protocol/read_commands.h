@@ -16,9 +16,11 @@ struct Pin {
   std::uint32_t serial = 0;
   SessionId session{};
   LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
+  bool takes = false;             // A worker's open. See core/streams/workers.h.
 };
 struct Unpin {
   Pin pin;
+  bool unseen = false;  // The program never had the step.
 };
 // Ends the pins of an open that failed, and refuses any that it has yet to make. Its caller may not
 // know which step they are on.
@@ -43,6 +45,8 @@ struct Release {
   // Its reader has opened nothing, so the number may be from a process that read an older attempt.
   bool blind = false;
   std::optional<Attempt> read_in{};  // As in the Outcome that `as_of` is from.
+  LogIndex opened_at = 0;            // As its reader was told, if that has the step open.
+  std::uint32_t ranks = 0;           // Of its job, if it says.
 };
 
 // Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it

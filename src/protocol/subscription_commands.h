@@ -13,6 +13,7 @@ struct Subscribe {
   std::string group;
   Subscription terms;
   LogIndex as_of = kWhenApplied;
+  bool as_worker = false;  // It becomes a group of workers, and keeps any terms that it has.
 };
 struct Unsubscribe {
   std::string group;

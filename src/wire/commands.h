@@ -94,11 +94,13 @@ struct Delivered {
 };
 struct Release {
   Step step = 0;
-  core::Consumer consumer;
+  core::Consumer consumer{};
   bool saw_incomplete = false;
   LogIndex as_of = core::kWhenApplied;
   bool blind = false;
   std::optional<core::Attempt> read_in{};
+  LogIndex opened_at = 0;
+  std::uint32_t ranks = 0;
 };
 struct Resume {
   core::Consumer consumer;
@@ -143,6 +145,7 @@ struct JoinStream {
   std::string group;
   Subscription terms;
   LogIndex as_of = core::kWhenApplied;
+  bool as_worker = false;
 };
 struct LeaveStream {
   std::string group;

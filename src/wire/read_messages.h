@@ -11,6 +11,12 @@
 
 namespace sluice::wire {
 
+enum class ReaderRole : std::uint8_t {
+  kRank,         // It is due each of its group's steps.
+  kWorker,       // It takes those that no other worker has.
+  kHastyWorker,  // The same, and its stream ends while others may still drop theirs.
+};
+
 // Pins a step and waits until it is complete. Answered by Opened.
 // kDataLost with no step says only that a new era has begun, in which the reader must resume.
 struct Open {
@@ -27,6 +33,8 @@ struct Open {
   bool resumes = false;             // A Next, of a reader to which none has yet given a step.
   Timeout waited{};                 // By earlier requests of this call.
   std::optional<core::Life> life{};
+  ReaderRole role = ReaderRole::kRank;
+  bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
 };
 struct Opened {
   Step step = 0;
@@ -44,6 +52,7 @@ struct Opened {
   std::uint64_t fingerprint = 0;              // 0 for a step that an earlier release declared.
   core::Life life = 0;
   std::vector<StepRange> skipped{};
+  std::uint32_t delivery = 1;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

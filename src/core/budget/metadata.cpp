@@ -280,12 +280,18 @@ std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
 
 std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) {
   const std::vector<std::string>& arrays = subscriber.terms.arrays;
-  std::uint64_t bytes = Cost(368 + Vector(arrays.size(), 32), 80) + NameCost(name) +
+  std::uint64_t bytes = Cost(528 + Vector(arrays.size(), 32), 80) + NameCost(name) +
                         subscriber.lag.untold.notes() * kNote;
   for (const std::string& array : arrays) bytes += NameCost(array);
   // Each step that it holds counts its own entry.
   for (const StepSet& told : std::views::values(subscriber.lag.told_with)) {
     bytes += (2 + told.notes()) * kNote;
+  }
+  for (const RankSet& ranks : std::views::values(subscriber.old_readers)) {
+    bytes += 2 * kNote + RanksCost(ranks.members.size());
+  }
+  if (const std::optional<Workers>& workers = subscriber.workers) {
+    bytes += (2 * workers->claims.size() + workers->redelivered.size()) * kNote;
   }
   return bytes;
 }

@@ -20,6 +20,7 @@
 #include "core/streams/roster.h"
 #include "core/streams/skips.h"
 #include "core/streams/subscriptions.h"
+#include "core/streams/workers.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -199,6 +200,7 @@ void NoteComplete(State& state, Stream& stream, Buffer& buffer) {
   SkipPastMaxLag(state, stream, &buffer);
   for (const auto& [consumer, token] : std::views::keys(buffer.pins)) {
     NoteHanded(stream, buffer, FindGroup(buffer, consumer.group).value());
+    NoteHandedToWorker(stream, buffer, consumer.group);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "core/streams/news.h"
 #include "core/streams/skips.h"
 #include "core/streams/subscriptions.h"
+#include "core/streams/workers.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -79,9 +80,15 @@ Status Apply(StreamContext& context, const Pin& pin) {
   Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
   const auto unpinned = buffer.unpinned_at.find(pin.consumer);
   if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};
+  if (Status free = CheckMayPin(context.stream, buffer, pin); !free) return free;
+  if (SkipIfTooFarAhead(context.state, context.stream, buffer, pin.consumer)) {
+    FreeIfReleased(context.state, buffer);
+    return {};
+  }
   if (!buffer.pins.contains({pin.consumer, pin.token})) {
     if (Status room = MakeRoomForPin(context.state, buffer); !room) return room;
   }
+  if (!TryClaim(context.state, context.stream, buffer, pin)) return {};
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
@@ -110,6 +117,10 @@ Status Apply(StreamContext& context, const Delivered& delivery) {
 Status Apply(StreamContext& context, const Unpin& unpin) {
   Buffer* buffer = context.state.FindLive(context.stream, unpin.pin.step);
   if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
+  if (IsOvertaken(context.stream, unpin)) return {};
+  if (unpin.unseen) {
+    NoteUnseen(context.stream, buffer->step, unpin.pin.consumer.group, unpin.pin.token);
+  }
   buffer->unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
   if (found != buffer->pins.end() && found->second.serial <= unpin.pin.serial) {
@@ -124,6 +135,7 @@ Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
   NoteWithdrawn(context.stream.withdrawn, withdrawal.token, context.state.index);
   for (const Generation generation : std::views::values(context.stream.live)) {
     Buffer& buffer = context.state.buffers.at(generation);
+    NoteUnseen(context.stream, buffer.step, withdrawal.consumer.group, withdrawal.token);
     if (buffer.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
     if (buffer.pins.empty()) context.state.Touch(buffer);
     context.state.Reckon(buffer);
@@ -134,6 +146,7 @@ Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
 Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
+  if (Status own = CheckNotTaken(state, context.name, context.stream, release); !own) return own;
   AcknowledgeGiveUp(context.stream, release);
   Buffer* buffer = state.FindLive(context.stream, release.step);
   if (buffer == nullptr || buffer->declared_at > release.as_of) {
@@ -146,19 +159,14 @@ Status Apply(StreamContext& context, const Release& release) {
   if (!index) return Fail(index.error());
   GroupProgress& group = buffer->groups[*index];
   if (group.released.Has(consumer.rank)) return {};
-  if (release.as_of < group.since) {
-    return Fail(Code::kConflict,
-                "group {} has subscribed anew, with {} ranks, since consumer {} opened {}: open "
-                "it again",
-                Quoted(consumer.group), group.released.members.size(), consumer.rank,
-                buffer->Name());
-  }
+  if (Status own = CheckOfPresentRanks(context.stream, *buffer, group, release); !own) return own;
   if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
   const Result<bool> verdict = GivesUp(context.stream, release, *buffer, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *buffer);
 
   const bool gives_up = *verdict;
+  if (!gives_up) SkipIfTooFarAhead(state, context.stream, *buffer, consumer);
   EndPinsOf(*buffer, consumer.group, gives_up ? 0 : consumer.rank,
             gives_up ? kMaxRanks : consumer.rank + 1);
   group.gave_up = gives_up;
@@ -204,6 +212,7 @@ Status Apply(StreamContext& context, const Retire& retire) {
     if (!named_since) return known;
     return Fail(Code::kUnavailable, "stream {} has new steps; try again", Quoted(context.name));
   }
+  if (Status noted = NoteRetirement(context, retire); !noted) return noted;
 
   stream.retired.insert(who);
   state.changes->streams.insert(context.name);

@@ -22,6 +22,9 @@ void Apply(State& state, Buffer& buffer, const Expire& expire) {
 }
 
 void Apply(State& state, Buffer& buffer, const EndPins& end) {
+  for (const auto& [key, holder] : buffer.pins) {
+    if (holder.session == end.session) buffer.unpinned_at[key.first] = state.index;
+  }
   std::erase_if(buffer.pins, [&](const auto& pin) { return pin.second.session == end.session; });
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -14,6 +14,7 @@
 #include "core/streams/portable.h"
 #include "core/streams/skips.h"
 #include "core/streams/subscriptions.h"
+#include "core/streams/workers.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -113,7 +114,9 @@ GroupReleases ReleasesOf(const ImportStep& import, const Buffer& buffer, std::si
       if (released.Lacks(rank)) released.Add(rank);
     }
   }
-  return {released.Members(), done && found->gave_up};
+  return {.ranks = released.Members(),
+          .gave_up = done && found->gave_up,
+          .deliveries = found->deliveries};
 }
 
 // A rewind in this cluster has consumers discard their results, so each is due the step again,
@@ -155,7 +158,11 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   context.state.Reckon(buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     if (!import.attempt) NoteProgress(stream, buffer.GroupName(group), kMaxStep + 1);
-    if (!ReleasesOf(import, buffer, group).gave_up || IsDueAgain(stream, buffer)) continue;
+    if (IsDueAgain(stream, buffer)) continue;
+    const GroupReleases exported = ReleasesOf(import, buffer, group);
+    NoteEarlierDeliveries(context.state, stream, buffer, buffer.GroupName(group),
+                          exported.deliveries);
+    if (!exported.gave_up) continue;
     buffer.groups[group].gave_up = true;
     buffer.groups[group].released.AddAll();
   }
@@ -166,12 +173,14 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
 void AddReleases(StreamContext& context, Buffer& buffer, const ImportStep& import) {
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     const std::string& name = buffer.GroupName(group);
-    const std::vector<Rank> ranks = ReleasesOf(import, buffer, group).ranks;
+    const GroupReleases exported = ReleasesOf(import, buffer, group);
     RankSet& released = buffer.groups[group].released;
-    for (const Rank rank : ranks) released.Add(rank);
-    if (!ranks.empty()) {
+    for (const Rank rank : exported.ranks) released.Add(rank);
+    if (!exported.ranks.empty() || exported.deliveries > 0) {
       NoteProgress(context.stream, name, buffer.step + 1);
-      NoteHanded(context.stream, buffer, group);
+      // The stream's record says which skips come with it. Some ranks may never see it again.
+      Contact& contact = buffer.groups[group].contact;
+      contact = std::max(contact, Contact::kHanded);
     }
     std::erase_if(buffer.pins, [&](const auto& pin) {
       const Consumer& holder = pin.first.first;

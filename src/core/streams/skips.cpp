@@ -4,10 +4,15 @@
 #include <ranges>
 
 #include "core/admission/line.h"
+#include "core/admission/quotas.h"
+#include "core/admission/room.h"
+#include "core/admission/window.h"
 #include "core/budget/loan.h"
+#include "core/budget/metadata.h"
 #include "core/steps/buffers.h"
 #include "core/streams/history.h"
 #include "core/streams/streams.h"
+#include "core/streams/workers.h"
 
 namespace sluice::core {
 namespace {
@@ -20,10 +25,13 @@ const Lag* FindLag(const Stream& stream, const std::string& group) {
 }
 
 // What came with the step counts as told only if all of the group has released it.
-void EndHolding(Lag& lag, Step step, bool told) {
+void EndHolding(Subscriber& subscriber, Step step, bool told) {
+  Lag& lag = subscriber.lag;
   lag.held.erase(step);
   const auto skips = lag.told_with.extract(step);
   if (skips && !told) lag.untold.AddAll(skips.mapped());
+  subscriber.old_readers.erase(step);
+  if (subscriber.workers) EndClaim(*subscriber.workers, step);
 }
 
 void SkipFor(State& state, Stream& stream, Buffer& buffer, GroupProgress& group) {
@@ -31,8 +39,9 @@ void SkipFor(State& state, Stream& stream, Buffer& buffer, GroupProgress& group)
   group.contact = Contact::kSkipped;
   group.released.AddAll();
   EndPinsOf(buffer, group.subscriber, 0, kMaxRanks);
-  Lag& lag = stream.subscriptions.groups.at(group.subscriber).lag;
-  EndHolding(lag, buffer.step, /*told=*/false);
+  Subscriber& subscriber = stream.subscriptions.groups.at(group.subscriber);
+  Lag& lag = subscriber.lag;
+  EndHolding(subscriber, buffer.step, /*told=*/false);
   lag.untold.Add(buffer.step);
   lag.untold.CloseOldestGaps(kMostNotesOfGaps);
   ++lag.skipped_steps;
@@ -77,6 +86,36 @@ std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std
   return unopened;
 }
 
+// It has released a step that another rank of its group does not have yet.
+bool IsAhead(const State& state, const Stream& stream, const Consumer& consumer) {
+  return std::ranges::any_of(FindLag(stream, consumer.group)->held, [&](Step step) {
+    const Buffer& buffer = *state.FindLive(stream, step);
+    const GroupProgress& group = buffer.groups[FindGroup(buffer, consumer.group).value()];
+    return group.released.Has(consumer.rank) && !AllHaveIt(buffer, group);
+  });
+}
+
+// A begun step cannot be skipped later, so it may have only what no window could need.
+bool HasRoomToBegin(const State& state, const Stream& stream, const Buffer& next) {
+  const auto has_begun = [](const GroupProgress& group) {
+    return group.may_skip && StillHolds(group) && group.begun();
+  };
+  std::int64_t begun = 0;
+  std::uint64_t records = 0;
+  for (const Generation generation : std::views::values(stream.live)) {
+    const Buffer& buffer = state.buffers.at(generation);
+    if (std::ranges::none_of(buffer.groups, has_begun)) continue;
+    begun += HeldBy(buffer);
+    records += buffer.metadata_bytes + buffer.puts_metadata;
+  }
+  if (records > OwnBudget(state) / 4) return false;
+  // The window has a step for the group, which this one takes.
+  const std::int64_t step = ReservationFor(state, next);
+  const auto cap = MemoryCapOf(state, next.stream);
+  if (cap && cap->second - begun < WindowSteps(stream) * step) return false;
+  return FreeRoom(state).safe + HeldBy(state, stream) - begun >= MostKeptForWindows(state) - step;
+}
+
 }  // namespace
 
 bool IsFirmlyHeld(const Buffer& buffer) {
@@ -107,7 +146,22 @@ void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed) {
       SkipFor(state, stream, buffer, buffer.groups[FindGroup(buffer, name).value()]);
       if (&buffer != completed) FreeIfReleased(state, buffer);
     }
+    if (completed == nullptr) continue;
+    const auto waiting = completed->pins.lower_bound({{name, 0}, {}});
+    if (waiting == completed->pins.end() || waiting->first.first.group != name) continue;
+    SkipIfTooFarAhead(state, stream, *completed, Consumer(waiting->first.first));
   }
+}
+
+bool SkipIfTooFarAhead(State& state, Stream& stream, Buffer& buffer, const Consumer& consumer) {
+  GroupProgress& group = buffer.groups[FindGroup(buffer, consumer.group).value()];
+  if (!group.may_skip || group.begun() || !buffer.complete() || stream.closed()) return false;
+  if (AllHaveIt(buffer, group) || !IsAhead(state, stream, consumer) ||
+      HasRoomToBegin(state, stream, buffer)) {
+    return false;
+  }
+  SkipFor(state, stream, buffer, group);
+  return true;
 }
 
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
@@ -148,8 +202,8 @@ void NoteHanded(Stream& stream, Buffer& buffer, std::size_t group) {
   progress.contact = Contact::kHanded;
   if (progress.subscriber.empty() || !StillHolds(progress)) return;
   Lag& lag = stream.subscriptions.groups.at(progress.subscriber).lag;
-  if (StepSet before = lag.untold.TakeBefore(buffer.step); !before.empty()) {
-    lag.told_with[buffer.step] = std::move(before);
+  if (const StepSet before = lag.untold.TakeBefore(buffer.step); !before.empty()) {
+    lag.told_with[buffer.step].AddAll(before);
   }
 }
 
@@ -158,7 +212,7 @@ void NoteHolders(State& state, Stream& stream, const Buffer& buffer) {
   for (auto& [name, subscriber] : stream.subscriptions.groups) {
     const std::optional<std::size_t> place = FindGroup(buffer, name);
     if (!place || !StillHolds(buffer.groups[*place])) {
-      EndHolding(subscriber.lag, buffer.step, /*told=*/place.has_value());
+      EndHolding(subscriber, buffer.step, /*told=*/place.has_value());
     } else if (buffer.groups[*place].may_skip && buffer.complete()) {
       subscriber.lag.held.insert(buffer.step);
     }
@@ -170,15 +224,17 @@ void NoteHolders(State& state, Stream& stream, const Buffer& buffer) {
 
 void NoteNotHeld(Stream& stream, const Buffer& buffer) {
   for (Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
-    EndHolding(subscriber.lag, buffer.step, /*told=*/false);
+    EndHolding(subscriber, buffer.step, /*told=*/false);
   }
 }
 
-void ForgetSkipsFrom(Lag& lag, Step first) { lag.untold.EraseFrom(first); }
-
-void LetGoOfSteps(Lag& lag) {
-  lag.held.clear();
-  while (!lag.told_with.empty()) EndHolding(lag, lag.told_with.begin()->first, /*told=*/false);
+void ForgetSkipsFrom(Lag& lag, Step first) {
+  // These steps were still to be imported.
+  for (auto step = lag.told_with.lower_bound(first); step != lag.told_with.end();) {
+    lag.untold.AddAll(step->second);
+    step = lag.told_with.erase(step);
+  }
+  lag.untold.EraseFrom(first);
 }
 
 std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group, Step step) {
@@ -189,7 +245,13 @@ std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& gr
 
 std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group) {
   const Lag* const lag = FindLag(stream, group);
-  return lag != nullptr ? lag->untold.Ranges() : std::vector<StepRange>();
+  if (lag == nullptr) return {};
+  StepSet untold = lag->untold;
+  // An import may not have brought the step that was to tell of them.
+  for (const auto& [step, skips] : lag->told_with) {
+    if (!stream.live.contains(step)) untold.AddAll(skips);
+  }
+  return untold.Ranges();
 }
 
 }  // namespace sluice::core

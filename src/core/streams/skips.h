@@ -20,6 +20,10 @@ namespace sluice::core {
 // After a change of terms, or before a step that has just been `completed` is handed to the readers
 // that wait for it. That one is left for the caller to free.
 void SkipPastMaxLag(State& state, Stream& stream, Buffer* completed = nullptr);
+// For a rank that is about to begin a step for its group. The group skips it instead, if the steps
+// that its other ranks have yet to come to would otherwise take room that the model needs. The step
+// is left for the caller to free.
+bool SkipIfTooFarAhead(State& state, Stream& stream, Buffer& buffer, const Consumer& consumer);
 // Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
 // of those.
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
@@ -36,8 +40,6 @@ void NoteHolders(State& state, Stream& stream, const Buffer& buffer);
 void NoteNotHeld(Stream& stream, const Buffer& buffer);
 
 void ForgetSkipsFrom(Lag& lag, Step first);
-// As if no step that it holds had been opened.
-void LetGoOfSteps(Lag& lag);
 
 // Those that the group is told of with that step,
 [[nodiscard]] std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group,

@@ -1,8 +1,9 @@
 // What a stream's record holds of its subscriptions. Only subscriptions.cpp changes it, and leaves
-// each Lag to skips.cpp.
+// each Lag to skips.cpp, and Workers to workers.cpp.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -20,12 +21,31 @@ struct Lag {
   std::uint64_t skipped_steps = 0;
 };
 
+// The last open with which a worker took a step.
+struct Claim {
+  Token token{};
+  LogIndex asked_at = 0;  // The `as_of` of its last pin.
+  LogIndex taken_at = 0;
+  std::uint32_t earlier = 0;  // How many other opens may have given the step to their programs,
+  bool handed = false;        // and whether this one may.
+};
+
+struct Workers {
+  std::map<Step, Claim> claims{};  // Of steps that the group has yet to release.
+  // The last few steps that it released after more than one delivery, and when each was last taken.
+  std::map<Step, LogIndex> redelivered{};
+  LogIndex others_redelivered_at = 0;
+};
+
 struct Subscriber {
   Subscription terms;   // Its arrays are sorted, and each is there once.
   Step first = 0;       // It has no earlier step.
   Step terms_from = 0;  // From this step on it misses none that its present terms ask for.
   LogIndex changed_at = 0;
   Lag lag{};
+  // The ranks that had opened each step, and not released it, when the number of ranks changed.
+  std::map<Step, RankSet> old_readers{};
+  std::optional<Workers> workers{};
 };
 
 struct Subscriptions {

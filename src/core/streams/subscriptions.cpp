@@ -12,6 +12,7 @@
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
 #include "core/streams/skips.h"
+#include "core/streams/workers.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -46,8 +47,20 @@ void RemoveGroup(Buffer& buffer, std::size_t place) {
   buffer.groups.erase(buffer.groups.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
+void NoteOldReaders(const Buffer& buffer, const GroupProgress& group, Subscriber& subscriber) {
+  if (group.contact != Contact::kHanded) return;
+  const auto note = [&](const Consumer& reader) {
+    if (reader.group != group.subscriber || !group.released.Lacks(reader.rank)) return;
+    RankSet& old = subscriber.old_readers[buffer.step];
+    old.members.resize(std::max(old.members.size(), group.released.members.size()));
+    old.Add(reader.rank);
+  };
+  for (const auto& holder : std::views::keys(buffer.pins)) note(holder.first);
+  std::ranges::for_each(std::views::keys(buffer.unpinned_at), note);
+}
+
 // Makes the step's groups agree with one subscription.
-void Deal(const State& state, Buffer& buffer, const std::string& name, const Subscriber& subscriber,
+void Deal(const State& state, Buffer& buffer, const std::string& name, Subscriber& subscriber,
           bool missed) {
   const Subscription& terms = subscriber.terms;
   std::optional<std::size_t> place = FindGroup(buffer, name);
@@ -63,6 +76,7 @@ void Deal(const State& state, Buffer& buffer, const std::string& name, const Sub
   group.may_skip = terms.max_lag.has_value();
   if (group.released.members.size() == terms.ranks) return;
   // Each rank has another part of the step now, so none has read its own.
+  NoteOldReaders(buffer, group, subscriber);
   group.released = {std::vector<bool>(terms.ranks)};
   group.since = state.index;
   EndPinsOf(buffer, name, terms.ranks, kMaxRanks);
@@ -124,6 +138,10 @@ Step OldestThat(const State& state, const Stream& stream, const auto& is_of_kind
 bool HoldsBack(const Buffer& buffer, const std::string& name) {
   const std::optional<std::size_t> place = FindGroup(buffer, name);
   return place && !buffer.groups[*place].released.full();
+}
+
+bool HasRetirees(const Stream& stream, const std::string& name) {
+  return std::ranges::count(stream.retired, name, &Retiree::group) > 0;
 }
 
 Result<Subscriber> Joining(const StreamContext& context, const Subscription& terms) {
@@ -203,10 +221,13 @@ Status MakeRoomForSubscriber(StreamContext& context, const std::string& name,
               Quoted(name), Quoted(context.name));
 }
 
-// Ranks that are gone will never take their news, and new ones must not start out retired.
+// Ranks that are gone will never take their news.
 void KeepOnlyRanks(Stream& stream, const std::string& name, std::uint32_t ranks) {
   ForgetNewsFromRank(stream, name, ranks);
   ForgetGiveUpsFromRank(stream, name, ranks);
+}
+
+void EndRetirements(Stream& stream, const std::string& name) {
   std::erase_if(stream.retired, [&](const Retiree& retired) { return retired.group == name; });
 }
 
@@ -253,7 +274,7 @@ void FixGroups(State& state, Stream& stream, Buffer& buffer) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
     }
   }
-  for (const auto& [name, subscriber] : subscriptions.groups) {
+  for (auto& [name, subscriber] : subscriptions.groups) {
     Deal(state, buffer, name, subscriber, /*missed=*/false);
   }
   buffer.groups.shrink_to_fit();
@@ -268,7 +289,7 @@ void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::
   buffer.groups[place].may_skip = found->second.terms.max_lag.has_value();
   buffer.awaits_subscriber = false;
   ApplyRetirements(stream, buffer);
-  NoteHanded(stream, buffer, place);
+  buffer.groups[place].contact = Contact::kHanded;
 }
 
 Status Apply(StreamContext& context, Subscribe& subscribe) {
@@ -281,11 +302,19 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
 
   auto& groups = stream.subscriptions.groups;
   const Subscriber* const before = groups.contains(name) ? &groups.at(name) : nullptr;
+  const bool has_workers = before != nullptr && before->workers;
+  const bool gains_workers = subscribe.as_worker && !has_workers;
+  if (before != nullptr && subscribe.as_worker) terms = before->terms;
+  if ((has_workers || gains_workers) && terms.ranks != 1) {
+    return Fail(Code::kConflict,
+                "group {} of stream {} cannot have both workers and {} ranks; use another name",
+                Quoted(name), Quoted(context.name), terms.ranks);
+  }
   if (before != nullptr) {
     terms.first_step = before->terms.first_step;
     terms.from_oldest = before->terms.from_oldest;
     context.first_step = before->terms_from;
-    if (terms == before->terms) {
+    if (terms == before->terms && !gains_workers && !HasRetirees(stream, name)) {
       Reaffirm(context, name, subscribe.as_of);
       return {};
     }
@@ -302,11 +331,17 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   if (declared == nullptr && (before == nullptr || before->terms.ranks != terms.ranks)) {
     KeepOnlyRanks(stream, name, terms.ranks);
   }
+  if (HasRetirees(stream, name)) {
+    // They count as having released every step so far.
+    next->terms_from = std::max(next->terms_from, stream.End());
+    EndRetirements(stream, name);
+  }
   next->changed_at = context.state.index;
   context.first_step = next->terms_from;
   NoteSubscriber(stream, {name, terms.ranks}, next->first);
   stream.subscriptions.left.erase(name);
   groups[name] = *std::move(next);
+  if (gains_workers) TurnIntoWorkers(context.state, stream, name);
   DealAgain(context.state, stream, name);
   context.Changed();
   return {};
@@ -330,7 +365,10 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
 
   subscriptions.groups.erase(name);
   NoteLeft(subscriptions, name, context.state.index);
-  if (!declared) KeepOnlyRanks(stream, name, 0);
+  if (!declared) {
+    KeepOnlyRanks(stream, name, 0);
+    EndRetirements(stream, name);
+  }
   DealAgain(context.state, stream, name);
   context.Changed();
   return {};
@@ -343,12 +381,50 @@ Status CheckNotLeft(const std::string& name, const Stream& stream, const std::st
               Quoted(name));
 }
 
+Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer, const GroupProgress& group,
+                           const Release& release) {
+  const auto& [name, rank] = release.consumer;
+  const std::size_t ranks = group.released.members.size();
+  if (release.ranks != 0 && release.ranks != ranks) {
+    return Fail(Code::kConflict, "group {} has {} ranks for {}, so a job of {} cannot release it",
+                Quoted(name), ranks, buffer.Name(), release.ranks);
+  }
+  if (group.subscriber.empty()) return {};
+  const auto& old_readers = stream.subscriptions.groups.at(name).old_readers;
+  const auto old = old_readers.find(buffer.step);
+  // A process that has opened nothing may belong to either job.
+  const bool in_doubt = release.blind && release.ranks == 0 && old != old_readers.end() &&
+                        rank < old->second.members.size() && old->second.Has(rank);
+  const LogIndex seen_at = release.opened_at != 0 ? release.opened_at : release.as_of;
+  if (!in_doubt && seen_at >= group.since) return {};
+  return Fail(Code::kConflict,
+              "group {} has subscribed anew, with {} ranks, since consumer {} opened {}: {}",
+              Quoted(name), ranks, rank, buffer.Name(),
+              in_doubt ? "release it through the reader that opens it, or say how many ranks this "
+                         "job has, with `sluice release --ranks`"
+                       : "open it again");
+}
+
+Status NoteRetirement(StreamContext& context, const Retire& retire) {
+  const std::string& name = retire.who.group;
+  const auto found = context.stream.subscriptions.groups.find(name);
+  if (found == context.stream.subscriptions.groups.end()) return {};
+  if (!context.stream.retired.contains(retire.who)) {
+    if (Status may = CheckUnchangedSince(context, name, retire.as_of); !may) return may;
+  }
+  found->second.changed_at = context.state.index;
+  return {};
+}
+
 void RewindSubscriptions(Stream& stream, Step first) {
   for (Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
     const Step from = std::max(first, subscriber.terms.first_step.value_or(0));
     subscriber.first = std::min(subscriber.first, from);
     subscriber.terms_from = std::min(subscriber.terms_from, from);
     ForgetSkipsFrom(subscriber.lag, first);
+    if (subscriber.workers) ForgetDeliveriesFrom(*subscriber.workers, first);
+    auto& old_readers = subscriber.old_readers;
+    old_readers.erase(old_readers.lower_bound(first), old_readers.end());
   }
 }
 
@@ -360,21 +436,29 @@ void ForgetWhenChanged(Subscriptions& subscriptions) {
 
 Subscriptions Portable(const Subscriptions& subscriptions) {
   Subscriptions portable{.groups = subscriptions.groups, .left = {}};
-  for (Subscriber& subscriber : std::views::values(portable.groups)) LetGoOfSteps(subscriber.lag);
+  for (Subscriber& subscriber : std::views::values(portable.groups)) {
+    subscriber.lag.held.clear();
+    if (subscriber.workers) subscriber.workers = Workers{};
+  }
   ForgetWhenChanged(portable);
   return portable;
 }
 
 bool IsSound(const Subscriptions& portable) {
   return std::ranges::all_of(portable.groups, [](const auto& entry) {
-    const auto& [terms, first, terms_from, changed_at, lag] = entry.second;
+    const auto& [terms, first, terms_from, changed_at, lag, old_readers, workers] = entry.second;
     return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
-           first <= terms_from && lag.held.empty() && lag.told_with.empty() && lag.untold.Sound();
+           first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
+           std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
+           (!workers || terms.ranks == 1);
   });
 }
 
 void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& portable,
                          bool took_record) {
+  if (took_record) {
+    for (const auto& [name, here] : stream.subscriptions.groups) EndRetirements(stream, name);
+  }
   for (const auto& [name, exported] : portable.groups) {
     if (stream.subscriptions.left.contains(name)) continue;
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
@@ -382,6 +466,7 @@ void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& port
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
+      subscriber.old_readers = exported.old_readers;
       subscriber.first = exported.first;
       subscriber.terms_from = exported.terms_from;
     }
@@ -406,7 +491,8 @@ std::vector<SubscriptionStatus> StatusOfSubscriptions(const State& state, const 
                    .first_step = subscriber.terms_from,
                    .held_steps = static_cast<std::uint64_t>(
                        std::ranges::count_if(std::views::values(stream.live), held)),
-                   .skipped_steps = subscriber.lag.skipped_steps});
+                   .skipped_steps = subscriber.lag.skipped_steps,
+                   .workers = subscriber.workers.has_value()});
   }
   return all;
 }

@@ -20,6 +20,12 @@ void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::
 [[nodiscard]] Status CheckNotLeft(const std::string& name, const Stream& stream,
                                   const std::string& group);
 
+// Refuses a release that may be for another part of the step than the rank has now.
+[[nodiscard]] Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer,
+                                         const GroupProgress& group, const Release& release);
+// Subscribing ends a group's retirements, so neither may come late and undo the other.
+[[nodiscard]] Status NoteRetirement(StreamContext& context, const Retire& retire);
+
 // Once a rewind has discarded the steps from `first` on.
 void RewindSubscriptions(Stream& stream, Step first);
 // For a stream that goes dormant.

@@ -5,6 +5,7 @@
 #include "core/membership/lineage.h"
 #include "core/streams/portable.h"
 #include "core/streams/streams.h"
+#include "core/streams/workers.h"
 
 namespace sluice::node {
 namespace {
@@ -50,6 +51,8 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));
     for (const core::GroupProgress& group : buffer.groups) {
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
+      step.releases.back().deliveries =
+          core::DeliveriesOf(state, buffer, buffer.GroupName(step.releases.size() - 1));
       if (!group.subscriber.empty())
         step.releases.back().subscriber_ranks = group.released.members.size();
     }

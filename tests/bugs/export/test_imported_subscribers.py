@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.cluster import Cluster
 from sluice import Array, Client, Declaration
 
@@ -45,7 +45,6 @@ def test_group_that_subscribed_before_the_import_gets_its_backlog(lab: Lab) -> N
         expect(got == ([0, 1, 2, 3], []), got)
 
 
-@open_bug("import_skips_opened_step")
 def test_import_skips_opened_step(lab: Lab) -> None:
     first, second = lab.up(), lab.up(name="second")
     with first.connect() as old, second.connect() as new:
@@ -59,7 +58,6 @@ def test_import_skips_opened_step(lab: Lab) -> None:
         expect(got == ([0, 1], []), got)
 
 
-@open_bug("import_leaves_skip_untold")
 def test_import_leaves_skip_untold(lab: Lab) -> None:
     first, second = lab.up(), lab.up(name="second")
     with first.connect() as old, second.connect() as new:

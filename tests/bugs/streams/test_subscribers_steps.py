@@ -4,11 +4,10 @@ from contextlib import suppress
 
 import numpy as np
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 from sluice import Array, Declaration, errors
 
 
-@open_bug("old_job_releases_for_new")
 def test_old_job_releases_for_new(lab: Lab) -> None:
     cluster = lab.up()
     rank = ("--group", "plots", "--consumer", 0)
@@ -19,6 +18,12 @@ def test_old_job_releases_for_new(lab: Lab) -> None:
     cluster.sluice("subscribe", "s", "plots", "--ranks", 1).must()
     cluster.sluice("release", "s", 0, *rank)
     expect(cluster.steps() == [0], "a rank that read half of the step freed it")
+    cluster.sluice("next", "s", *rank).must()
+    cluster.sluice("release", "s", 0, *rank)
+    cluster.sluice("release", "s", 0, *rank, "--ranks", 2)
+    expect(cluster.steps() == [0], "the new job's `next` let the old job's release through")
+    cluster.sluice("release", "s", 0, *rank, "--ranks", 1).must()
+    assert cluster.steps() == []
 
 
 def test_import_drops_begun_step(lab: Lab) -> None:
@@ -41,7 +46,6 @@ def test_import_drops_begun_step(lab: Lab) -> None:
     assert second.steps() == []
 
 
-@open_bug("dead_monitor_rank_stalls_model")
 def test_dead_monitor_rank_stalls_model(lab: Lab) -> None:
     values = np.frombuffer(noise(8 * MIB), "u1")
     layout = Declaration([Array("a", "u1", values.size)])

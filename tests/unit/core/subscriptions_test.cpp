@@ -17,72 +17,13 @@
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 #include "unit/core/churn.h"
+#include "unit/core/followed.h"
 
 namespace sluice::test {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-std::vector<Step> StepsOf(const std::vector<StepRange>& ranges) {
-  std::vector<Step> steps;
-  for (const auto& [first, last, stride] : ranges) {
-    for (Step step = first; step <= last; step += stride) steps.push_back(step);
-  }
-  return steps;
-}
-
-// A model of one rank, and those who subscribe to it.
-struct Followed {
-  Rig& rig;
-  std::string name = "ocean";
-  Declaration declaration{.arrays = StepOf(kKiB).arrays, .fill_timeout = 1h};
-
-  [[nodiscard]] const core::Stream& stream() const { return rig.StreamOf(name); }
-  [[nodiscard]] LogIndex now() const { return rig.state().index; }
-  [[nodiscard]] std::optional<Code> Refusal(core::StreamCommand::Action action) const {
-    const core::Outcome outcome = rig.Apply(name, std::move(action));
-    return outcome.error ? std::optional(outcome.error->code) : std::nullopt;
-  }
-  void Must(core::StreamCommand::Action action) const {
-    EXPECT_EQ(Refusal(std::move(action)), std::nullopt);
-  }
-  [[nodiscard]] bool Puts(Step first, Step end) const {
-    for (Step step = first; step < end; ++step) {
-      rig.Apply(name, DeclareOf(step, declaration));
-      const core::Buffer* buffer = rig.Find(name, step);
-      if (buffer == nullptr || core::PutsWait(*buffer)) return false;
-      Must(rig.Store(name, {step, 0, 0, declaration.arrays[0].shape[0]}));
-    }
-    return true;
-  }
-  Step Subscribe(const std::string& group, const Subscription& terms = {}) {
-    const core::Outcome outcome = rig.Apply(name, core::Subscribe{group, terms, now()});
-    EXPECT_FALSE(outcome.error) << outcome.error.value_or(Error{}).message;
-    return outcome.first_step;
-  }
-  [[nodiscard]] Result<Step> Next(const core::Consumer& consumer) const {
-    return core::NextToRead(rig.state(), name, stream(), consumer, {}, {})
-        .map([](const core::Buffer* buffer) { return buffer->step; });
-  }
-  // Gives the skips that it is told of.
-  std::vector<Step> Open(const core::Consumer& consumer, Step step) {
-    Must(core::Pin{step, consumer, Token{1}});
-    return StepsOf(core::SkippedBefore(stream(), consumer.group, step));
-  }
-  std::vector<Step> ReadAll(const core::Consumer& consumer) {
-    std::vector<Step> read;
-    while (const Result<Step> step = Next(consumer)) {
-      Open(consumer, *step);
-      Must(core::Release{read.emplace_back(*step), consumer});
-    }
-    return read;
-  }
-  [[nodiscard]] std::vector<Step> Live() const {
-    const auto steps = std::views::keys(stream().live);
-    return {steps.begin(), steps.end()};
-  }
-};
 
 class Subscriptions : public testing::Test {
  protected:
@@ -171,6 +112,46 @@ TEST_F(Subscriptions, WithOtherRanksAllAreDueWhatTheGroupStillHolds) {
   EXPECT_THAT(ocean_.ReadAll({"g", 1}), ElementsAre(1, 2));
   EXPECT_THAT(ocean_.ReadAll({"g", 0}), ElementsAre(1, 2));
   EXPECT_THAT(ocean_.Live(), IsEmpty());
+}
+
+TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
+  ocean_.Subscribe("g", {.ranks = 2});
+  ASSERT_TRUE(ocean_.Puts(0, 3));
+  for (const Step step : {0, 1}) ocean_.Open({"g"}, step);
+  const LogIndex opened_at = ocean_.now();
+  rig_.Apply(core::BufferCommand{rig_.Find("ocean", 1)->generation, core::EndPins{}});
+  ocean_.Subscribe("g");
+  for (const Step step : {0, 1}) {
+    ocean_.Open({"g"}, step);
+    core::Release release{.step = step, .consumer = {"g"}, .opened_at = opened_at};
+    EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
+    release = {.step = step, .consumer = {"g"}, .blind = true};
+    EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
+    release.ranks = 2;
+    EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
+    release.ranks = 1;
+    ocean_.Must(release);
+  }
+  ocean_.Must(core::Release{.step = 2, .consumer = {"g"}, .blind = true});
+  EXPECT_THAT(ocean_.Live(), IsEmpty());
+  EXPECT_THAT(ocean_.stream().subscriptions.groups.at("g").old_readers, IsEmpty());
+}
+
+TEST_F(Subscriptions, ARetiredGroupThatSubscribesAgainHoldsItsSteps) {
+  for (const bool declared : {false, true}) {
+    Followed model{rig_, declared ? "declared" : "subscribed"};
+    if (declared) model.declaration.consumers = {{"g"}};
+    const core::Subscribe late_join{"g", {}, model.now()};
+    if (!declared) model.Must(late_join);
+    ASSERT_TRUE(model.Puts(0, 2));
+    const core::Retire retire{{"g", std::nullopt}, model.now()};
+    model.Must(retire);
+    EXPECT_TRUE(declared || model.Refusal(late_join) == Code::kUnavailable);
+    EXPECT_EQ(model.Subscribe("g"), 2);
+    EXPECT_EQ(model.Refusal(retire), Code::kUnavailable);
+    ASSERT_TRUE(model.Puts(2, 4));
+    EXPECT_THAT(model.ReadAll({"g"}), ElementsAre(2, 3));
+  }
 }
 
 TEST_F(Subscriptions, CannotWeakenADeclaredGroupOrFailAPut) {
@@ -344,6 +325,24 @@ TEST(MaxLagInFullMemory, NeverStallsTheModel) {
     Followed newcomer{rig, "ice", StepOf(20 * kMiB)};
     EXPECT_TRUE(bytes > 20 * kMiB || newcomer.Puts(0, 1)) << bytes / kMiB << " MiB";
     EXPECT_NE(rig.Find("ocean", 0), nullptr);
+  }
+}
+
+TEST(MaxLagInFullMemory, ADeadRankDoesNotStallTheModel) {
+  for (const Step reads_every : {1, 7, 150}) {
+    for (std::uint64_t bytes = kMiB; bytes <= 40 * kMiB; bytes += 3 * kMiB) {
+      Rig rig({.nodes = 10});
+      Followed ocean{rig};
+      ocean.declaration.arrays = StepOf(bytes).arrays;
+      ocean.Subscribe("monitor", {.ranks = 2, .max_lag = 1'000});
+      for (Step step = 0; step < 200; ++step) {
+        ocean.Must(DeclareOf(step, ocean.declaration));
+        if (reads_every == 1) ocean.Open({"monitor"}, step);
+        ASSERT_TRUE(ocean.Puts(step, step + 1)) << bytes / kMiB << " MiB, step " << step;
+        if (step % reads_every == 0) ocean.ReadAll({"monitor"});
+      }
+      EXPECT_EQ(ocean.ReadAll({"monitor", 1}).front(), 0);
+    }
   }
 }
 
