@@ -128,6 +128,7 @@ class SubscriptionStatus:
     first_step: int
     held_steps: int
     skipped_steps: int
+    workers: bool
 
 
 @dataclass(frozen=True)
