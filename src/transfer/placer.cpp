@@ -10,6 +10,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/coverage.h"
+#include "base/small_puts.h"
 
 namespace sluice::transfer {
 namespace {
@@ -30,9 +31,6 @@ constexpr std::size_t kShuffledDomains = 32;
 constexpr std::size_t kSpareNodes = 3;
 // Below this, differences between nodes are chance, and heeding them would only skew the load.
 constexpr Duration kReadyWithin = 15ms;
-// A small put gets up to this many data fragments, which are finer than the policy's least.
-constexpr std::uint32_t kSmallPutData = 3;
-constexpr std::uint32_t kLeastFinerBytes = 16 * kKiB;
 
 using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
 
@@ -152,13 +150,10 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
 // Between hosts a mirror's bytes cost more than two further messages do. On one host they cost
 // less. The ledger's room holds the usual cut, so a finer one needs no node that is full or slow.
 Striping Placer::Cut(std::uint64_t bytes, std::size_t width, std::size_t good_columns) const {
-  StripePolicy policy = links_.map().policy;
+  const StripePolicy& policy = links_.map().policy;
   const Striping usual = Striping::For(bytes, width - policy.parity, policy);
   if (!spans_hosts_ || usual.data >= kSmallPutData || good_columns <= usual.width()) return usual;
-  const auto max_data = std::min<std::uint32_t>(good_columns - policy.parity, kSmallPutData);
-  policy.min_fragment_bytes = std::max(policy.min_fragment_bytes / 8 * 3,
-                                       std::min(policy.min_fragment_bytes, kLeastFinerBytes));
-  return Striping::For(bytes, max_data, policy);
+  return FinerStriping(bytes, good_columns - policy.parity, policy);
 }
 
 std::size_t Placer::Columns(std::size_t domains) const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/small_puts.h"
 #include "core/admission/room.h"
 #include "protocol/declaration.h"
 
@@ -34,8 +35,8 @@ std::uint64_t HeapOf(const std::string& text) {
 }
 
 // An entry of a pool, and the block that shares the value.
-constexpr std::uint64_t kInternedDeclaration = Cost(308, 28);
-constexpr std::uint64_t kInternedList = Cost(400, 30);
+constexpr std::uint64_t kInternedDeclaration = Cost(324, 30);
+constexpr std::uint64_t kInternedList = Cost(416, 32);
 
 // Vectors of these are at most a fifth empty, and a PlaceTable takes up to 11 bytes an item.
 constexpr std::uint64_t kPut = Cost(20 + 11, 16);
@@ -108,8 +109,10 @@ std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& add
 // If the puts are packed and of equal size, and each chooses among a few more nodes than a stripe
 // has.
 std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t puts) {
+  const std::uint64_t each = std::max<std::uint64_t>(bytes / puts, 1);
   const Striping striping =
-      Striping::For(std::max<std::uint64_t>(bytes / puts, 1), state.policy.data, state.policy);
+      std::ranges::max(Striping::For(each, state.policy.data, state.policy),
+                       FinerStriping(each, state.policy.data, state.policy), {}, &Striping::data);
   const std::uint64_t nodes_bytes =
       striping.stripes() == 1 ? 2 * striping.width() : 32 + striping.fragments() / 2;
   const std::uint64_t lengths =
