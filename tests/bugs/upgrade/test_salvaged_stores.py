@@ -145,6 +145,7 @@ def test_a_step_in_the_wrong_folders_is_waited_for_too(lab: Lab, accepted: bool)
     before = files_of(SPILL_FILES) | files_of("ledger.*")
     start_with_folders(cluster, range(3))
     cluster.await_status(lambda now: "the steps that were put since" in now["awaiting"])
+    assert isinstance(error_at(cluster, ON_FLASH[1]), errors.UnavailableError)
     assert before
     assert before == files_of(SPILL_FILES) | files_of("ledger.*")
     if accepted:
@@ -187,6 +188,7 @@ def test_no_file_goes_until_forget(lab: Lab, store: Store) -> None:
     cluster.connect().rewind("ocean", 0)
     store.return_one_at_a_time(cluster)
     assert cluster.await_protected(store.wrong.stop)["keeps_lost_files"]
+    assert not set(ON_FLASH) & set(cluster.steps("ocean"))
     assert all(error_at(cluster, number) for number in ON_FLASH[:2])
     assert spilled
     assert spilled.items() <= files_of(SPILL_FILES).items()
