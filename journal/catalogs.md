@@ -85,10 +85,29 @@ The backlogs above do not need this, but four steps of the largest job that are 
 - Once the backlog's loan had reached three quarters of the arena, its next steps went on borrowing as if each were a stream's second. A backlog of nothing but attributes took nearly all memory. The limit now holds for the loans together.
 - One seed in 8,000 ended with a subscriber that a full ledger refused for good. Unlike a writer, it neither had freed steps forgotten nor borrowed. It now does both.
 
+## Steps that are too small to leave
+
+A backlog of steps with under about 60 puts still stopped when the ledger's own share was full, which is a fortieth of memory.
+
+| Design | Verdict |
+|---|---|
+| Send small catalogs away too | Not built. By the ledger's own count, a step of 48 puts on 12 nodes would fall from 17 KiB to about 12, for five synced files |
+| Put runs of steps away together | Not built. It alone would bound the ledger, but every rule that walks a stream's steps would have to do without some |
+| Let any number of small steps use the steps' loan | Not built, though it is ten lines. That loan never falls while some step is filling, and with many streams one always is. A stream numbered 0, 10, 20 would borrow twice what it uses |
+| **Widen the backlog's loan to every step that cannot shed more** | Chosen |
+
+Such a step is *settled*, and every complete step is now either settled or able to leave. The loan covers its own records, and the declarations, tilings and lists that any settled step refers to.
+Those have a second count of references for that. Charging them to the first step that used them would go wrong when ensemble members share a declaration, and that member is read first.
+The loan now also covers a step's share for each node, which had stayed in the ledger's own budget even while the catalog was away.
+
+In the unit test, 155 streams of 48 ranks put 4 KiB a rank to 12 nodes with arenas of 96 MiB. They reach 1,811 steps, with 60 MiB of data and 29 MiB of records on each node. The ledger's own budget of 6 MiB could hold at most 370.
+
+The price is that the replicated ledger grows with such a backlog, and the nodes' timeouts with it. I took a slower failover over a stalled model.
+
 ## What is left
 
 - Repair of a deep backlog of tiny puts is still four times as slow as with everything in the ledger, since on small nodes the catalogs come one at a time.
 - The ledger still grows with the depth: by 3 KiB a step, 0.3 KiB for each node, and 5 bytes for each consumer rank. By that count, the wait for a dead node passes 6 s behind some 6,000 such steps on 128 nodes.
-- Steps of under about 60 puts gain nothing by leaving, and neither do the lists of arrays in declarations. A backlog of those still stops when the ledger's share is full, and on large nodes it still lengthens the timeouts. That needs runs of steps put away together, and snapshots in parts.
+- Small steps, and the lists of arrays in declarations, stay on every node. By the ledger's count, the wait for a dead node passes 6 s behind some 18,000 steps of 48 puts. That needs runs of steps put away together, and snapshots in parts.
 - Cutting a catalog, summing it and taking it back each walk the whole step in one entry, on every node's control thread.
 - Every node still applies every commit. Groups remain the answer to that.

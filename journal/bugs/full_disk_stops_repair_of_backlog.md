@@ -10,4 +10,4 @@
 
 **Test.** `test_full_disk_stops_repair_of_backlog`.
 
-**Cost.** The loan takes memory that new steps or rebuilt fragments could use. Where nothing can be borrowed, [the bug remains](catalogs_with_nowhere_to_go.md).
+**Cost.** The loan takes memory that new steps or rebuilt fragments could use. Where nothing can be borrowed, [another rule](catalogs_with_nowhere_to_go.md) applies.

@@ -57,7 +57,7 @@ struct Overview {
   std::uint64_t flash_spread = 0;        // How many those are, if any has flash, and otherwise 0.
   std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
   std::uint64_t loan_bytes = 0;          // For steps,
-  std::uint64_t backlog_loan_bytes = 0;  // for those whose catalogs are away,
+  std::uint64_t backlog_loan_bytes = 0;  // for those that are settled,
   std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
 
   FoundingId founded_as = kUnnamedFounding;

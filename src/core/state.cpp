@@ -5,6 +5,7 @@
 
 #include "core/admission/promise.h"
 #include "core/admission/shortfall.h"
+#include "core/budget/backlog_loan.h"
 #include "core/budget/metadata.h"
 #include "protocol/declaration.h"
 
@@ -135,6 +136,7 @@ void State::Reckon(Buffer& buffer) {
   if (buffer.lasting() && !buffer.lost && buffer.flash.all_synced()) buffer.flash.NoteWhole();
   const std::uint64_t before = std::exchange(buffer.metadata_bytes, MetadataOf(buffer));
   metadata_bytes += buffer.metadata_bytes - before;
+  ReckonSettled(*this, buffer);
   if (buffer.complete()) {
     streams.at(buffer.stream).unfinished.erase(buffer.step);
     buffer.short_of.reset();

@@ -28,6 +28,7 @@ struct Interned {
   std::uint64_t references = 0;
   std::uint64_t metadata_bytes = 0;
   TilingId tiling = kNoTiling;  // A declaration's newest, for its next buffer.
+  std::uint64_t settled_references = 0;
 };
 // Its order differs between replicas, so no rule may walk it.
 template <class T>
@@ -39,6 +40,7 @@ struct SharedTiling {
   std::uint64_t references = 0;
   std::uint64_t metadata_bytes = 0;
   Unsaved<std::shared_ptr<Tiling>> index;
+  std::uint64_t settled_references = 0;
 };
 
 // What an entry changed that someone may be waiting for. A put that is not the last is no change.
@@ -82,6 +84,7 @@ struct Records {
   std::set<Generation> short_of_metadata;
   std::uint64_t promised_bytes = 0;
   std::uint64_t promised_metadata = 0;
+  std::uint64_t settled_metadata = 0;  // See budget/backlog_loan.h.
   std::set<std::pair<LogIndex, std::string>> finished_streams;
   Unsaved<std::set<Generation>> line;  // See admission/line.h.
   Unsaved<Load> windows;               // See admission/window.h.

@@ -71,6 +71,7 @@ struct Tags<core::State> {
     field(280, state.disputed_since);
     field(350, state.withheld);
     field(360, state.unnoted_disks);
+    field(410, state.settled_metadata);
   }
 };
 
@@ -219,6 +220,7 @@ struct Tags<core::Buffer> {
     field(240, buffer.catalog);
     field(310, buffer.awaits_subscriber);
     field(361, buffer.gave_way);
+    field(410, buffer.settled_metadata);
   }
 };
 

@@ -16,13 +16,19 @@ struct CutCatalog {
   std::vector<NodeId> spared{};  // They have been slow to write other pages.
 };
 
-// Whether the node has its pages of an edition. It says so once they are in its memory and synced
-// to its disk, and denies it once both copies are proven gone.
+enum class PagesOnNode : std::uint8_t {
+  kAwaited,
+  kHeld,     // In its memory, and synced to its disk.
+  kGone,     // Both copies are proven so.
+  kOffDisk,  // It may return them, but its disk cannot be counted on.
+};
+
+// What a node has of its pages of an edition.
 struct ReportPages {
   Receipt node;
   LogIndex edition = 0;
   Checksum checksum = 0;  // The edition's, in the node's own replica.
-  bool held = false;
+  PagesOnNode pages = PagesOnNode::kAwaited;
 };
 
 // From the leader. The ledger drops the catalog, if all holders have their pages.

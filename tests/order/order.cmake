@@ -16,6 +16,7 @@ set_tests_properties(
   Memory.NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
   bindings.examples
+  bugs.catalogs.catalogs_with_nowhere_to_go
   bugs.catalogs.full_disk_stops_repair_of_backlog
   bugs.mounts.a_device_that_comes_back_empty_needs_nobody
   bugs.mounts.a_device_that_never_returns_needs_nobody

@@ -10,6 +10,7 @@
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
 #include "core/admission/victims.h"
+#include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"

@@ -14,10 +14,6 @@
 namespace sluice::core {
 namespace {
 
-void TellNodes(State& state) {
-  for (Node& node : state.nodes) node.lent_bytes = state.lent_bytes();
-}
-
 bool IsAffordable(const State& state) { return FreeRoom(state).all >= 0 && LoanIsCovered(state); }
 
 // By how much the ledger's own share falls short.
@@ -82,8 +78,12 @@ std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) 
   return std::max(std::min(in_use, state.loan_bytes), in_vain ? 0 : std::min(wanted, most));
 }
 
+void TellNodesOfLoans(State& state) {
+  for (Node& node : state.nodes) node.lent_bytes = state.lent_bytes();
+}
+
 void SetLoan(State& state, std::uint64_t bytes) {
-  if (std::exchange(state.loan_bytes, bytes) != bytes) TellNodes(state);
+  if (std::exchange(state.loan_bytes, bytes) != bytes) TellNodesOfLoans(state);
 }
 
 std::uint64_t LendableBy(const NodeInfo& node) {
@@ -124,23 +124,10 @@ std::uint64_t MostDormantLoan(const State& state) { return state.lendable_bytes 
 
 void TrySetDormantLoan(State& state, std::uint64_t bytes) {
   const std::uint64_t before = std::exchange(state.dormant_loan_bytes, bytes);
-  TellNodes(state);
+  TellNodesOfLoans(state);
   if (bytes <= before || IsAffordable(state)) return;
   state.dormant_loan_bytes = before;
-  TellNodes(state);
-}
-
-std::uint64_t BacklogLoanWanted(const State& state) {
-  const std::uint64_t lent = state.backlog_loan_bytes;
-  if (state.catalogs.away_metadata - lent <= OwnBudget(state) / 8) return lent;
-  return std::min(state.catalogs.away_metadata,
-                  lent + Excess(state.lendable_bytes, state.lent_bytes()));
-}
-
-void SetBacklogLoan(State& state, std::uint64_t bytes) {
-  if (bytes == state.backlog_loan_bytes) return;
-  state.metadata_bytes += std::exchange(state.backlog_loan_bytes, bytes) - bytes;
-  TellNodes(state);
+  TellNodesOfLoans(state);
 }
 
 bool LoanIsCovered(const State& state) {

@@ -2,7 +2,8 @@
 //
 // Every node lends the same amount, and admission counts it as memory in use. The loan is set anew
 // whenever a step is admitted, and grows in between if a step is cut more finely than was foreseen.
-// Dormant streams have a loan of their own, which only an operator ends.
+// Dormant streams have a loan of their own, which only an operator ends. Backlogs have another:
+// see backlog_loan.h.
 #pragma once
 
 #include <algorithm>
@@ -26,6 +27,8 @@ namespace sluice::core {
 // It first forgets what it can do without.
 [[nodiscard]] std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need);
 void SetLoan(State& state, std::uint64_t bytes);
+// After a change to any of the loans.
+void TellNodesOfLoans(State& state);
 // Whether each node has the memory that it is to lend.
 [[nodiscard]] bool LoanIsCovered(const State& state);
 // Raises the loan by `bytes` or somewhat more, if so much is free. Whether it did.
@@ -40,10 +43,5 @@ void SetLoan(State& state, std::uint64_t bytes);
 [[nodiscard]] std::uint64_t MostDormantLoan(const State& state);
 // Does nothing if that is a rise, and so much is not free.
 void TrySetDormantLoan(State& state, std::uint64_t bytes);
-
-// Steps whose catalogs are away have a loan of their own too, and what that covers is no part of
-// `metadata_bytes`. It never exceeds what they cost.
-[[nodiscard]] std::uint64_t BacklogLoanWanted(const State& state);
-void SetBacklogLoan(State& state, std::uint64_t bytes);
 
 }  // namespace sluice::core

@@ -46,15 +46,13 @@ struct CatalogRecord {
   // Its parts of the ledger's sums of the same names.
   std::uint64_t metadata_bytes = 0;
   std::uint64_t page_bytes = 0;
-  std::uint64_t away_metadata = 0;
+  std::uint64_t settled_metadata = 0;
 };
 
 struct Catalogs {
   std::map<Generation, CatalogRecord> records;
   std::set<Generation> wanted;    // Those with a use that are away,
   std::set<Generation> recalled;  // and those that are returning or here.
-  // What steps cost a node while their catalogs are away, with their pages and index entries.
-  std::uint64_t away_metadata = 0;
 
   [[nodiscard]] const CatalogRecord* Find(Generation generation) const {
     const auto found = records.find(generation);

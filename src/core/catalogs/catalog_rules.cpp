@@ -8,6 +8,7 @@
 
 #include "core/admission/grants.h"
 #include "core/admission/room.h"
+#include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -28,11 +29,10 @@ void ReckonCatalog(State& state, const Buffer& buffer, CatalogRecord& record) {
   Catalogs& all = state.catalogs;
   const bool away = buffer.catalog.stage == CatalogStage::kAway;
   const bool returning = buffer.catalog.stage == CatalogStage::kReturning;
-  set(record.metadata_bytes, state.metadata_bytes,
-      MetadataOf(record) + record.page_bytes + (returning ? buffer.whole_metadata : 0));
-  set(record.away_metadata, all.away_metadata,
-      away ? record.metadata_bytes + buffer.puts_metadata + LeastBufferMetadata(buffer) : 0);
-  SetBacklogLoan(state, std::min(state.backlog_loan_bytes, all.away_metadata));
+  const std::uint64_t own = MetadataOf(record) + record.page_bytes;
+  set(record.metadata_bytes, state.metadata_bytes, own + (returning ? buffer.whole_metadata : 0));
+  set(record.settled_metadata, state.settled_metadata, own);
+  RepayBacklogLoan(state);
 
   all.wanted.erase(buffer.generation);
   all.recalled.erase(buffer.generation);
@@ -58,6 +58,17 @@ std::uint64_t RecalledFor(const State& state, CatalogUse use) {
   return bytes;
 }
 
+// Whether the ledger has room for `more`, once it has borrowed what memory is spare. Repair leaves
+// a quarter of the budget to the steps that are put meanwhile.
+bool BorrowForCatalogs(State& state, CatalogUse use, std::uint64_t more) {
+  const std::uint64_t total = state.metadata_bytes + state.promised_metadata + more;
+  const std::uint64_t over =
+      Excess(use == CatalogUse::kRepair ? total / 3 * 4 : total, MetadataBudget(state));
+  if (over == 0) return true;
+  const std::int64_t spare = FreeRoom(state).all - Grants(state).KeptForNextSteps();
+  return std::cmp_greater_equal(spare, over * Members(state)) && Borrow(state, over, 0);
+}
+
 bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
   const std::uint64_t others = RecalledFor(state, use);
   const auto total = [&] {
@@ -75,21 +86,15 @@ bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
   return true;
 }
 
-// Too few disks work for this catalog to leave again, and others must not wait for that. So the
-// ledger borrows its room, and it no longer counts against its use.
-void EndTurnWithoutLeaving(State& state, const Buffer& buffer) {
-  if (!state.catalogs.recalled.contains(buffer.generation)) return;
+// Too few disks work for this catalog to leave as it should, and others must not wait for that. So
+// the ledger borrows its room if it can, and it no longer counts against its use.
+bool EndTurnWithoutLeaving(State& state, const Buffer& buffer) {
   CatalogRecord& record = state.catalogs.records.at(buffer.generation);
-  const std::uint64_t total = state.metadata_bytes + state.promised_metadata;
-  const std::uint64_t over =
-      Excess(record.use == CatalogUse::kRepair ? total / 3 * 4 : total, MetadataBudget(state));
-  if (over > 0) {
-    const std::int64_t spare = FreeRoom(state).all - Grants(state).KeptForNextSteps();
-    if (std::cmp_less(spare, over * Members(state)) || !Borrow(state, over, 0)) return;
-  }
+  if (!BorrowForCatalogs(state, record.use, 0)) return false;
   record.use = CatalogUse::kNone;
   ReckonCatalog(state, buffer, record);
   state.changes->room = true;
+  return true;
 }
 
 // One that can no longer be finished must not keep others waiting.
@@ -127,7 +132,12 @@ void Apply(State& state, Buffer& buffer, const CutCatalog& cut) {
       (last != nullptr && last->cut_at > cut.as_of)) {
     return;
   }
-  if (!CanHoldEdition(state, cut.spared)) return EndTurnWithoutLeaving(state, buffer);
+  if (!CanHoldEdition(state, cut.spared) &&
+      (!state.catalogs.recalled.contains(buffer.generation) ||
+       EndTurnWithoutLeaving(state, buffer) ||
+       !CanHoldMakeshift(state, cut.spared, buffer.lasting()))) {
+    return;
+  }
   CatalogRecord& record = state.catalogs.records[buffer.generation];
   SetEdition(state, record, CutEdition(state, EncodeCatalog(buffer), cut.page_bytes, cut.spared));
   ReckonCatalog(state, buffer, record);
@@ -137,11 +147,12 @@ void Apply(State& state, Buffer& buffer, const ReportPages& report) {
   const Edition* edition = state.catalogs.FindEdition(buffer.generation);
   if (edition == nullptr || edition->cut_at != report.edition ||
       edition->checksum != report.checksum || !edition->holders.contains(report.node.node) ||
-      state.FindNode(report.node) == nullptr) {
+      state.FindNode(report.node) == nullptr || report.pages == PagesOnNode::kAwaited ||
+      report.pages > PagesOnNode::kOffDisk) {
     return;
   }
   state.catalogs.records.at(buffer.generation).edition.value().holders.at(report.node.node) =
-      report.held ? PagesOnNode::kHeld : PagesOnNode::kGone;
+      report.pages;
   state.changes->catalogs.insert(buffer.generation);
   if (!buffer.catalog.present()) state.Touch(buffer);
 }
@@ -151,7 +162,7 @@ void Apply(State& state, Buffer& buffer, const PutCatalogAway& command) {
   if (edition == nullptr || !buffer.catalog.present()) return;
   CatalogRecord& record = state.catalogs.records.at(buffer.generation);
   if (std::max(record.wanted_at, buffer.catalog.returned_at) > command.as_of ||
-      !IsWellPlaced(state, *edition) || !AwaitedHolders(*edition).empty()) {
+      !IsWellPlaced(state, *edition) || !IsWritten(state, *edition, buffer.lasting())) {
     return;
   }
   record.summary = SummarisePlacements(state, buffer);
@@ -268,13 +279,13 @@ void ForgetCatalog(State& state, const Buffer& buffer) {
   if (!forgotten) return;
   CatalogRecord& record = forgotten.mapped();
   SetEdition(state, record, std::nullopt);
-  all.away_metadata -= record.away_metadata;
-  SetBacklogLoan(state, std::min(state.backlog_loan_bytes, all.away_metadata));
   state.metadata_bytes -= record.metadata_bytes;
+  state.settled_metadata -= record.settled_metadata;
+  RepayBacklogLoan(state);
   all.wanted.erase(buffer.generation);
   all.recalled.erase(buffer.generation);
   state.changes->catalogs.insert(buffer.generation);
-  Check(!all.records.empty() || all.away_metadata + state.page_bytes == 0,
+  Check(!all.records.empty() || state.page_bytes == 0,
         "the catalogs' sums are those of their records");
 }
 

@@ -28,12 +28,6 @@ Declaration WithoutAttributes(Declaration declaration) {
   return declaration;
 }
 
-void ReplaceDeclaration(State& state, Buffer& buffer, const Digest& digest, Declaration value) {
-  buffer.lookups->declaration =
-      HoldDeclaration(state, digest, std::make_shared<const Declaration>(std::move(value))).value;
-  LetGoOfDeclaration(state, buffer.pooled_as());
-}
-
 }  // namespace
 
 Bytes EncodeCatalog(const Buffer& buffer) {

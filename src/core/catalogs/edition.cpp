@@ -1,6 +1,8 @@
 #include "core/catalogs/edition.h"
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 
 #include <boost/container/flat_set.hpp>
 
@@ -33,16 +35,17 @@ std::size_t LeastPageCopies(const Overview& state) {
   return std::clamp(DomainsAmong(state, PossibleHolders(state, {})), covered + 1, covered + 2);
 }
 
-std::vector<NodeId> DrawHolders(const Overview& state, std::vector<NodeId> nodes,
-                                std::uint64_t seed) {
-  std::vector<NodeId> holders;
-  while (holders.size() < kPageCopies && !nodes.empty()) {
-    const NodeId drawn = holders.emplace_back(nodes[HashOf(seed, holders.size()) % nodes.size()]);
-    std::erase_if(
-        nodes, [&](NodeId node) { return state.nodes[node].domain == state.nodes[drawn].domain; });
+void DrawMoreHolders(const Overview& state, std::vector<NodeId> nodes, std::uint64_t seed,
+                     std::vector<NodeId>& holders) {
+  const auto domain_of = [&](NodeId node) { return state.nodes[node].domain; };
+  while (holders.size() < kPageCopies) {
+    std::erase_if(nodes, [&](NodeId node) {
+      return std::ranges::count(holders, domain_of(node), domain_of) > 0;
+    });
+    if (nodes.empty()) break;
+    holders.push_back(nodes[HashOf(seed, holders.size()) % nodes.size()]);
   }
   holders.shrink_to_fit();
-  return holders;
 }
 
 const Edition::Page* FindPageWithNo(const Edition& edition, const auto& such_a_holder) {
@@ -58,17 +61,26 @@ bool CanHoldEdition(const Overview& state, std::span<const NodeId> spared) {
   return DomainsAmong(state, PossibleHolders(state, spared)) >= LeastPageCopies(state);
 }
 
+bool CanHoldMakeshift(const Overview& state, std::span<const NodeId> spared, bool lasting) {
+  return CanHoldEdition(state, {}) &&
+         (!lasting ||
+          DomainsAmong(state, PossibleHolders(state, spared)) > DisksThatMayBeLost(state));
+}
+
 Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_bytes,
                    std::span<const NodeId> spared) {
   Edition edition{state.index, ChecksumOf(catalog), catalog.size(),
                   std::max<std::uint32_t>(page_bytes, DivideUp(catalog.size(), kMostPages))};
   const std::vector<NodeId> nodes = PossibleHolders(state, spared);
+  edition.makeshift = !CanHoldEdition(state, spared);
   edition.pages.resize(DivideUp(edition.bytes, edition.page_bytes));
   for (std::size_t page = 0; page < edition.pages.size(); ++page) {
-    edition.pages[page] = {
-        ChecksumOf(catalog.subspan(edition.OffsetOf(page), edition.LengthOf(page))),
-        DrawHolders(state, nodes, HashOf(edition.checksum, page))};
-    for (const NodeId node : edition.pages[page].holders) edition.holders.try_emplace(node);
+    auto& [checksum, holders] = edition.pages[page];
+    checksum = ChecksumOf(catalog.subspan(edition.OffsetOf(page), edition.LengthOf(page)));
+    const std::uint64_t seed = HashOf(edition.checksum, page);
+    DrawMoreHolders(state, nodes, seed, holders);
+    if (edition.makeshift) DrawMoreHolders(state, PossibleHolders(state, {}), seed, holders);
+    for (const NodeId node : holders) edition.holders.try_emplace(node);
   }
   return edition;
 }
@@ -85,17 +97,35 @@ bool IsWellPlaced(const Overview& state, const Edition& edition) {
          std::ranges::all_of(edition.pages, has_enough);
 }
 
-std::vector<NodeId> AwaitedHolders(const Edition& edition) {
+std::vector<NodeId> HoldersOffDisk(const Edition& edition) {
   std::vector<NodeId> nodes;
   for (const auto& [node, pages] : edition.holders) {
-    if (pages == PagesOnNode::kAwaited) nodes.push_back(node);
+    if (pages != PagesOnNode::kHeld) nodes.push_back(node);
   }
   return nodes;
 }
 
+bool OutlastsReboot(const Overview& state, const Edition& edition) {
+  return std::ranges::all_of(edition.pages, [&](const Edition::Page& page) {
+    std::vector<NodeId> disks;
+    std::ranges::copy_if(page.holders, std::back_inserter(disks), [&](NodeId node) {
+      return CanReturnPages(state, edition, node) && edition.holders.at(node) == PagesOnNode::kHeld;
+    });
+    return DomainsAmong(state, disks) > DisksThatMayBeLost(state);
+  });
+}
+
+bool IsWritten(const Overview& state, const Edition& edition, bool lasting) {
+  if (!edition.makeshift) return HoldersOffDisk(edition).empty();
+  return std::ranges::count(std::views::values(edition.holders), PagesOnNode::kAwaited) == 0 &&
+         (!lasting || OutlastsReboot(state, edition));
+}
+
 bool CanReturnPages(const Overview& state, const Edition& edition, NodeId holder) {
   const Node& node = state.nodes[holder];
-  return !node.dead && !node.removed && edition.holders.at(holder) == PagesOnNode::kHeld;
+  const PagesOnNode pages = edition.holders.at(holder);
+  return !node.dead && !node.removed &&
+         (pages == PagesOnNode::kHeld || pages == PagesOnNode::kOffDisk);
 }
 
 const Edition::Page* FindUnreachablePage(const Overview& state, const Edition& edition) {

@@ -12,14 +12,13 @@
 
 #include "base/checksum.h"
 #include "core/overview.h"
+#include "protocol/catalog_commands.h"
 
 namespace sluice::core {
 
 // Each in another failure domain. That is as many as the ledger has voters, and three more than
 // any parity, for a few hundred bytes a put.
 inline constexpr std::size_t kPageCopies = 5;
-
-enum class PagesOnNode : std::uint8_t { kAwaited, kHeld, kGone };
 
 struct Edition {
   struct Page {
@@ -33,6 +32,9 @@ struct Edition {
   std::uint32_t page_bytes = 0;
   std::vector<Page> pages{};
   boost::container::flat_map<NodeId, PagesOnNode> holders{};
+  // It was cut while too few disks worked, for a catalog that could not stay. So some holders may
+  // have their pages only in memory, until their disks work again.
+  bool makeshift = false;
 
   [[nodiscard]] std::uint64_t OffsetOf(std::size_t page) const { return page * page_bytes; }
   [[nodiscard]] std::size_t LengthOf(std::size_t page) const {
@@ -42,13 +44,20 @@ struct Edition {
 
 // Whether enough failure domains could take pages, without the `spared` nodes.
 [[nodiscard]] bool CanHoldEdition(const Overview& state, std::span<const NodeId> spared);
-// Enough can.
+// The same, if the `spared` need not use their disks. See IsWritten for `lasting`.
+[[nodiscard]] bool CanHoldMakeshift(const Overview& state, std::span<const NodeId> spared,
+                                    bool lasting);
+// One of those two holds.
 [[nodiscard]] Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_bytes,
                                  std::span<const NodeId> spared);
 
 // Each of its holders is staying and has lost nothing, and they are enough. Some may be awaited.
 [[nodiscard]] bool IsWellPlaced(const Overview& state, const Edition& edition);
-[[nodiscard]] std::vector<NodeId> AwaitedHolders(const Edition& edition);
+[[nodiscard]] std::vector<NodeId> HoldersOffDisk(const Edition& edition);
+// Each page is on the disks of more living domains than may be lost.
+[[nodiscard]] bool OutlastsReboot(const Overview& state, const Edition& edition);
+// Whether the ledger may drop the catalog. That of a `lasting` step must outlast a reboot.
+[[nodiscard]] bool IsWritten(const Overview& state, const Edition& edition, bool lasting);
 
 // Whether the ledger counts on this holder to return its pages now.
 [[nodiscard]] bool CanReturnPages(const Overview& state, const Edition& edition, NodeId holder);

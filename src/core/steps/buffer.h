@@ -143,6 +143,7 @@ struct Buffer {
   std::uint64_t whole_metadata = 0;     // With all that it refers to, shared or not.
   std::uint64_t added_metadata = 0;     // What its puts have added to the ledger,
   std::uint64_t promised_metadata = 0;  // and what is kept for those that are to come.
+  std::uint64_t settled_metadata = 0;   // Its own part of the state's.
   // The ledger refused a put that needed this. Others wait too, and so store nothing in vain.
   std::optional<Growth> short_of;
 
@@ -160,6 +161,8 @@ struct Buffer {
     return catalog.present() ? declared : catalog.bare;
   }
   [[nodiscard]] bool complete() const { return sealed.full(); }
+  // See core/budget/backlog_loan.h.
+  [[nodiscard]] bool settled() const { return settled_metadata > 0; }
   [[nodiscard]] bool has_room() const { return reservation && !short_of; }
   // It is to outlive a reboot of every node. See core/membership/disk_copies.h.
   [[nodiscard]] bool lasting() const { return flash.sent() && complete(); }

@@ -8,6 +8,7 @@
 #include "base/growth.h"
 #include "core/admission/line.h"
 #include "core/admission/window.h"
+#include "core/budget/backlog_loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/catalog_rules.h"
@@ -52,6 +53,8 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   NoteFreed(stream, buffer.step);
   NoteNotHeld(stream, buffer);
   buffer.freed_as = ++stream.freed_steps;
+  ReckonSettled(state, buffer);
+  Check(state.buffers.size() > 1 || state.settled_metadata == 0, "only live steps are settled");
   UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
 }

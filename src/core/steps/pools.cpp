@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/budget/backlog_loan.h"
 #include "core/budget/metadata.h"
 
 namespace sluice::core {
@@ -33,6 +34,23 @@ typename Map::node_type LetGo(State& state, Map& pool, const typename Map::key_t
   return unused;
 }
 
+// Returns whether that was the entry's first such reference, or its last.
+template <class Entry>
+bool CountAsSettled(State& state, Entry& entry, bool settled) {
+  if (settled ? entry.settled_references++ > 0 : --entry.settled_references > 0) return false;
+  state.settled_metadata += settled ? entry.metadata_bytes : -entry.metadata_bytes;
+  return true;
+}
+
+void CountTilingAsSettled(State& state, TilingId id, bool settled) {
+  if (id == kNoTiling) return;
+  SharedTiling& tiling = state.tilings.at(id);
+  if (!CountAsSettled(state, tiling, settled)) return;
+  for (const Digest& list : tiling.index.value->Lists()) {
+    CountAsSettled(state, state.box_lists.at(list), settled);
+  }
+}
+
 // Moves a reference from one tiling to another. Either may be none.
 void Refer(State& state, TilingId& reference, TilingId tiling) {
   if (tiling != kNoTiling) ++state.tilings.at(tiling).references;
@@ -46,6 +64,10 @@ void Refer(State& state, TilingId& reference, TilingId tiling) {
 }
 
 void Use(State& state, Buffer& buffer, TilingId tiling) {
+  if (buffer.settled()) {
+    CountTilingAsSettled(state, tiling, true);
+    CountTilingAsSettled(state, buffer.tiling, false);
+  }
   Refer(state, buffer.tiling, tiling);
   buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
 }
@@ -126,6 +148,21 @@ void LetGoOfDeclaration(State& state, const Digest& digest) {
   }
 }
 
+void ReplaceDeclaration(State& state, Buffer& buffer, const Digest& digest, Declaration value) {
+  buffer.lookups->declaration =
+      HoldDeclaration(state, digest, std::make_shared<const Declaration>(std::move(value))).value;
+  if (buffer.settled()) {
+    CountAsSettled(state, state.declarations.at(digest), true);
+    CountAsSettled(state, state.declarations.at(buffer.pooled_as()), false);
+  }
+  LetGoOfDeclaration(state, buffer.pooled_as());
+}
+
+void CountPooledAsSettled(State& state, const Buffer& buffer, bool settled) {
+  CountAsSettled(state, state.declarations.at(buffer.pooled_as()), settled);
+  CountTilingAsSettled(state, buffer.tiling, settled);
+}
+
 void UseNewestTiling(State& state, Buffer& buffer) {
   const TilingId newest = state.declarations.at(buffer.declared).tiling;
   newest == kNoTiling ? Retile(state, buffer) : Use(state, buffer, newest);
@@ -171,7 +208,12 @@ Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes) {
   const std::uint64_t bytes = TiledMetadata(boxes, addition, index.axes());
   tiling.metadata_bytes += bytes;
   state.metadata_bytes += bytes;
-  for (const auto& [digest, list] : addition.new_lists) Hold(state, state.box_lists, digest, list);
+  const bool settled = tiling.settled_references > 0;
+  if (settled) state.settled_metadata += bytes;
+  for (const auto& [digest, list] : addition.new_lists) {
+    Hold(state, state.box_lists, digest, list);
+    if (settled) CountAsSettled(state, state.box_lists.at(digest), true);
+  }
   return index.Add(boxes);
 }
 
@@ -261,12 +303,14 @@ bool PruneTilings(State& state, const Stream& stream) {
     if (apart >= HeldOnlyBy(state, tiling, buffers)) continue;
     if (newest == id) Refer(state, newest, kNoTiling);
     for (Buffer* buffer : buffers) Retile(state, *buffer);
+    RepayBacklogLoan(state);
     return true;
   }
   return false;
 }
 
 void TakeIntoPools(State& state, Buffer& buffer, TakenTilings& taken) {
+  buffer.settled_metadata = 0;  // It was part of the other state's.
   buffer.lookups->declaration =
       HoldDeclaration(state, buffer.declared, buffer.lookups->declaration).value;
   TilingId& own = taken[std::exchange(buffer.tiling, kNoTiling)];

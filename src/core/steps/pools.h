@@ -10,6 +10,10 @@ namespace sluice::core {
 const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
                                              std::shared_ptr<const Declaration> declaration);
 void LetGoOfDeclaration(State& state, const Digest& digest);
+// Before the buffer's `pooled_as` becomes `digest`.
+void ReplaceDeclaration(State& state, Buffer& buffer, const Digest& digest, Declaration value);
+// For what the buffer refers to, when it becomes settled or ceases to be.
+void CountPooledAsSettled(State& state, const Buffer& buffer, bool settled);
 
 // The tiling of its declaration's latest buffer, if there is one. For a buffer with no puts.
 void UseNewestTiling(State& state, Buffer& buffer);

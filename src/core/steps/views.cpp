@@ -16,8 +16,12 @@
 namespace sluice::core {
 namespace {
 
-// Every fragment is synced on a living node's flash, and the ledger on disk says where.
-bool Durable(const Overview& state, const Buffer& buffer) {
+// Every fragment is synced on a living node's flash, and the disks say where.
+bool Durable(const State& state, const Buffer& buffer) {
+  if (!buffer.catalog.present() && buffer.lasting() &&
+      !OutlastsReboot(state, *state.catalogs.FindEdition(buffer.generation))) {
+    return false;
+  }
   const auto gone = [&](NodeId node) {
     return state.nodes[node].dead || state.nodes[node].removed;
   };

@@ -62,6 +62,11 @@ Result<Bytes> PageFile::Read(io::Directory& folder) const {
   return contents;
 }
 
+Status PageFile::Write(io::Directory& folder, ByteView contents) const {
+  const Result<Bytes> copy = folder.Write(name_, contents).and_then([&] { return Read(folder); });
+  return copy ? Status() : Fail(Code::kUnavailable, "{}", copy.error().message);
+}
+
 Status PageFile::Mend(io::Directory& memory, io::Directory* disk, std::optional<Bytes> contents,
                       std::uint64_t room_to_leave) const {
   if (disk == nullptr) return Fail(Code::kUnavailable, "this node's own folder is not mounted");
@@ -85,9 +90,7 @@ Status PageFile::Mend(io::Directory& memory, io::Directory* disk, std::optional<
                   "cannot write {}: No space left on device, apart from that for the ledger's copy",
                   name_);
     }
-    const Result<Bytes> copy =
-        folder->Write(name_, *contents).and_then([&] { return Read(*folder); });
-    if (!copy) return Fail(Code::kUnavailable, "{}", copy.error().message);
+    if (Status written = Write(*folder, *contents); !written) return written;
   }
   return {};
 }

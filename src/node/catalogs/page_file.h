@@ -30,6 +30,8 @@ class PageFile {
   [[nodiscard]] Bytes ContentsFrom(ByteView catalog) const;
   // Fails with kDataLost if the page is proven missing or damaged.
   [[nodiscard]] Result<Bytes> ReadPage(io::Directory& folder, std::uint32_t page) const;
+  // And reads it back.
+  [[nodiscard]] Status Write(io::Directory& folder, ByteView contents) const;
   // Gives both folders a good copy, from the other one or else from `contents`. Fails with
   // kDataLost only if it is proven that none of the three has one. `disk` is null if not mounted.
   // No write may take the last `room_to_leave` bytes of it.

@@ -10,7 +10,10 @@
 namespace sluice::node {
 namespace {
 
+using core::PagesOnNode;
+
 constexpr Duration kPageRetry = 500ms;
+constexpr Duration kRetryLaterPerFile = 5ms;
 constexpr Duration kListingPeriod = 2s;
 constexpr Duration kFileScrubPeriod = 1s;
 
@@ -53,6 +56,11 @@ void PageKeeper::OnDiskLoop(Job job, Done done) {
 
 void PageKeeper::NoteChanges(const core::Changes& changes) {
   due_.insert(changes.catalogs.begin(), changes.catalogs.end());
+  if (!Enrolled()) return;
+  for (const Generation generation : changes.catalogs) {
+    EndOtherEditions(generation);
+    HoldMakeshiftInMemory(generation);
+  }
 }
 
 void PageKeeper::RecheckAll() {
@@ -93,8 +101,8 @@ void PageKeeper::OnListed(const std::multiset<PageFileName>& names) {
     RecheckAll();
   }
   for (auto& [name, file] : files_) {
-    if (file.finding != Finding::kHeld || names.count(name) == 2) continue;
-    file.finding = Finding::kUnchecked;
+    if (file.finding != PagesOnNode::kHeld || names.count(name) == 2) continue;
+    file.checked = false;
     due_.insert(name.generation);
   }
 }
@@ -118,30 +126,51 @@ void PageKeeper::Work() {
 
 bool PageKeeper::Review(Generation generation) {
   if (busy_) return false;
+  EndOtherEditions(generation);
+  const core::Edition* edition = OwnEdition(generation);
+  if (edition == nullptr) return true;
+
+  const PageFileName name{generation, edition->cut_at};
+  File& file = FileOf(name, *edition);
+  const PagesOnNode recorded = edition->holders.at(self_.id());
+  // Only a makeshift can do with pages that have never reached the disk.
+  const bool is_news = file.finding == PagesOnNode::kOffDisk
+                           ? recorded == PagesOnNode::kHeld
+                           : file.checked && file.finding != recorded;
+  if (is_news) Report(name, *edition, file);
+  if (!file.checked && self_.loop.Now() >= file.retry_at) Mend(name, *edition);
+  return file.checked && !is_news;
+}
+
+void PageKeeper::EndOtherEditions(Generation generation) {
   const core::Edition* edition = OwnEdition(generation);
   for (auto next = files_.lower_bound({generation});
        next != files_.end() && next->first.generation == generation;) {
     const PageFileName name = (next++)->first;
-    if (edition != nullptr && edition->cut_at == name.edition) continue;
+    if (name == mending_ || (edition != nullptr && edition->cut_at == name.edition)) continue;
     std::ignore = folders_.memory.Remove(name.Text());  // The ledger counts its room as free.
     files_.erase(name);
     ended_[name] = state_.disk_due;
   }
-  if (edition == nullptr) return true;
+}
 
-  const PageFileName name{generation, edition->cut_at};
+PageKeeper::File& PageKeeper::FileOf(const PageFileName& name, const core::Edition& edition) {
   File& file = files_[name];
-  if (file.edition != edition->checksum) file = {edition->checksum};
-  if (file.finding == Finding::kUnchecked) {
-    if (self_.loop.Now() >= file.retry_at) Mend(name, *edition);
-    return false;
-  }
-  const bool held = file.finding == Finding::kHeld;
-  if (edition->holders.at(self_.id()) ==
-      (held ? core::PagesOnNode::kHeld : core::PagesOnNode::kGone))
-    return true;
+  if (file.edition != edition.checksum) file = {edition.checksum};
+  return file;
+}
+
+// If that fails, the leader cuts the catalog again.
+void PageKeeper::HoldMakeshiftInMemory(Generation generation) {
+  const core::Edition* edition = OwnEdition(generation);
+  if (edition == nullptr || !edition->makeshift || edition->cut_at != state_.index) return;
+  const PageFile pages(generation, *edition, self_.id());
+  const Bytes contents = pages.ContentsFrom(core::EncodeCatalog(*state_.FindBuffer(generation)));
+  if (!pages.Write(folders_.memory, contents)) return;
+  const PageFileName name{generation, edition->cut_at};
+  File& file = FileOf(name, *edition);
+  file.finding = PagesOnNode::kOffDisk;
   Report(name, *edition, file);
-  return false;
 }
 
 void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
@@ -149,7 +178,8 @@ void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
   const core::Buffer& buffer = *state_.FindBuffer(name.generation);
   std::optional<Bytes> contents;
   if (buffer.catalog.present()) contents = file.ContentsFrom(core::EncodeCatalog(buffer));
-  const bool is_new = edition.holders.at(self_.id()) == core::PagesOnNode::kAwaited;
+  mending_ = name;
+  const bool is_new = edition.makeshift || edition.holders.at(self_.id()) == PagesOnNode::kAwaited;
   const std::uint64_t room = is_new ? RoomThatPagesLeave(state_, self_.info) : 0;
   OnDiskLoop(
       [file = std::move(file), folders = folders_, contents = std::move(contents), room]() mutable {
@@ -161,11 +191,16 @@ void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
 void PageKeeper::OnMended(const PageFileName& name, const Status& mended) {
   const Instant now = self_.loop.Now();
   File& file = files_.at(name);
-  file.finding = Finding::kHeld;
-  if (!mended)
-    file.finding = mended.error().code == Code::kDataLost ? Finding::kGone : Finding::kUnchecked;
+  mending_.reset();
+  file.finding = PagesOnNode::kHeld;
+  if (!mended) {
+    file.finding =
+        mended.error().code == Code::kDataLost ? PagesOnNode::kGone : PagesOnNode::kOffDisk;
+  }
+  file.checked = file.finding != PagesOnNode::kOffDisk;
   due_.insert(name.generation);
-  file.retry_at = now + kPageRetry;
+  // A full disk fails every file, and each must have its turn.
+  file.retry_at = now + kPageRetry + kRetryLaterPerFile * due_.size();
   if (!mended && warnings_.Due(now, kWarningPeriod)) {
     spdlog::warn("this node cannot keep its part of a backlog's records: {}",
                  mended.error().message);
@@ -176,8 +211,7 @@ void PageKeeper::OnMended(const PageFileName& name, const Status& mended) {
 
 void PageKeeper::Report(const PageFileName& name, const core::Edition& edition, File& file) {
   if (std::exchange(file.reporting, true)) return;
-  const core::ReportPages report{self_.receipt(), edition.cut_at, edition.checksum,
-                                 file.finding == Finding::kHeld};
+  const core::ReportPages report{self_.receipt(), edition.cut_at, edition.checksum, file.finding};
   proposer_.Propose(core::BufferCommand{name.generation, report}, [this, name](const auto&) {
     if (const auto found = files_.find(name); found != files_.end())
       found->second.reporting = false;
@@ -206,7 +240,7 @@ Result<Bytes> PageKeeper::ReadPage(Generation generation, std::uint32_t page) {
   const core::Edition& edition = *OwnEdition(generation);
   Result<Bytes> bytes = PageFile(generation, edition, self_.id()).ReadPage(folders_.memory, page);
   if (!bytes) {
-    files_[{generation, edition.cut_at}].finding = Finding::kUnchecked;
+    files_[{generation, edition.cut_at}].checked = false;
     due_.insert(generation);
   }
   return bytes;
@@ -217,7 +251,9 @@ bool PageKeeper::Sound() const {
     const core::Edition* edition = OwnEdition(generation);
     if (edition == nullptr || state_.FindBuffer(generation)->catalog.present()) return false;
     const auto file = files_.find({generation, edition->cut_at});
-    return file == files_.end() || file->second.finding != Finding::kHeld;
+    if (file == files_.end()) return true;
+    if (edition->makeshift && file->second.finding == PagesOnNode::kOffDisk) return false;
+    return !file->second.checked || file->second.finding != PagesOnNode::kHeld;
   });
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "core/state.h"
@@ -39,10 +40,10 @@ class PageKeeper {
   [[nodiscard]] bool Sound() const;
 
  private:
-  enum class Finding : std::uint8_t { kUnchecked, kHeld, kGone };
   struct File {
     Checksum edition = 0;  // What it was checked against.
-    Finding finding = Finding::kUnchecked;
+    core::PagesOnNode finding = core::PagesOnNode::kAwaited;
+    bool checked = false;  // Otherwise it is to be mended, and the finding is only the last.
     Instant retry_at{};
     bool reporting = false;
   };
@@ -57,6 +58,10 @@ class PageKeeper {
   void ScrubNext();
   // Returns whether nothing is left to do for the step.
   bool Review(Generation generation);
+  void EndOtherEditions(Generation generation);
+  File& FileOf(const PageFileName& name, const core::Edition& edition);
+  // Does not wait for the disk's loop, which may hang.
+  void HoldMakeshiftInMemory(Generation generation);
   void Mend(const PageFileName& name, const core::Edition& edition);
   void OnMended(const PageFileName& name, const Status& mended);
   void Report(const PageFileName& name, const core::Edition& edition, File& file);
@@ -73,6 +78,7 @@ class PageKeeper {
   std::map<PageFileName, LogIndex> ended_;  // With the entry that must be on disk before it goes.
   std::set<Generation> due_;
   PageFileName scrubbed_;
+  std::optional<PageFileName> mending_;
   bool listed_ = false;
   bool busy_ = false;
   Pace listings_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -13,8 +14,6 @@
 namespace sluice::node {
 namespace {
 
-// About sixty puts.
-constexpr std::uint64_t kLeastCatalogGain = 16 * kKiB;
 // A repair may be stuck, so one that is in use gives way after this long to others that wait.
 constexpr Duration kCatalogTurn = 3s;
 // For a holder to write its pages. Then it is given none for a while.
@@ -61,7 +60,7 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
   // A backlog whose steps are not numbered in ones must stop at half of the budget.
   round.tight = round.starved || Exceeds(state_, 0, /*eighths=*/3);
   if (!round.tight && !limits_.longest_stay && state_.catalogs.records.empty() &&
-      state_.metadata_bytes <= IdleAllowance(state_)) {
+      state_.metadata_bytes + state_.backlog_loan_bytes <= IdleAllowance(state_)) {
     return {};
   }
   std::erase_if(ages_, [this](const auto& one) { return !state_.buffers.contains(one.first); });
@@ -103,8 +102,9 @@ void CatalogPolicy::Review(const std::string& name, const core::Stream& stream, 
 bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
                                 Round& round) {
   const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
-  const std::uint64_t gain = GainFrom(buffer);
-  if (gain == 0 && record == nullptr && !limits_.longest_stay) return false;
+  const std::uint64_t gain = core::GainFromLeaving(state_, buffer);
+  // One that is not settled has no loan, though its gain may have gone since it was judged.
+  if (gain == 0 && buffer.settled() && record == nullptr && !limits_.longest_stay) return false;
 
   Ages& ages = ages_[buffer.generation];
   const LogIndex returned_at = buffer.catalog.returned_at;
@@ -127,20 +127,6 @@ bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool 
   return false;
 }
 
-std::uint64_t CatalogPolicy::GainFrom(const core::Buffer& buffer) const {
-  if (buffer.whole_metadata < kLeastCatalogGain) return 0;
-  const auto& declaration = state_.declarations.at(buffer.declared);
-  const core::SharedTiling& tiling = state_.tilings.at(buffer.tiling);
-  const std::uint64_t users = tiling.references - (declaration.tiling == buffer.tiling ? 1 : 0);
-  const std::uint64_t gain = buffer.puts_metadata - buffer.index_bytes +
-                             tiling.metadata_bytes / users +
-                             declaration.metadata_bytes / declaration.references;
-  // Its pages hold what it shares with other steps too.
-  const std::uint64_t most_bytes =
-      (buffer.whole_metadata - buffer.index_bytes) / (core::kSnapshotCopies + 1);
-  return gain >= kLeastCatalogGain + core::PagesMetadata(state_, most_bytes) ? gain : 0;
-}
-
 void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   // Each of these commands takes every node a walk over the step.
   if (round.leaving_bytes > IdleAllowance(state_)) return;
@@ -149,19 +135,20 @@ void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   const core::Edition* edition = state_.catalogs.FindEdition(buffer.generation);
   const bool well_placed = edition != nullptr && core::IsWellPlaced(state_, *edition);
   if (well_placed) {
-    const std::vector<NodeId> awaited = core::AwaitedHolders(*edition);
-    if (awaited.empty()) {
+    if (core::IsWritten(state_, *edition, buffer.lasting())) {
       round.commands.emplace_back(
           core::BufferCommand{buffer.generation, core::PutCatalogAway{state_.index}});
       return;
     }
     const Duration waited = ages_[buffer.generation].cut.Of(edition->cut_at, round.now);
     if (waited < kPagePatience + Timeouts(state_).slack) return;
-    for (const NodeId node : awaited) spared_until_[node] = round.now + kSparedFor;
+    for (const NodeId node : core::HoldersOffDisk(*edition)) {
+      spared_until_[node] = round.now + kSparedFor;
+    }
   }
   const auto spared = std::views::keys(spared_until_);
   core::CutCatalog cut{state_.index, limits_.page_bytes, {spared.begin(), spared.end()}};
-  // A cut that too few disks could hold only ends the catalog's turn.
+  // A cut that too few disks could hold ends the catalog's turn, or makes a makeshift.
   const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
   const bool holds_others_up = record != nullptr && round.waiting.contains(record->use);
   if (!holds_others_up && !core::CanHoldEdition(state_, cut.spared)) {

@@ -54,8 +54,6 @@ class CatalogPolicy {
   void Review(const std::string& name, const core::Stream& stream, Round& round);
   [[nodiscard]] bool ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
                                  Round& round);
-  // What the ledger would save, or 0 if that is not worth some writes to disk.
-  [[nodiscard]] std::uint64_t GainFrom(const core::Buffer& buffer) const;
   void SendAway(const core::Buffer& buffer, Round& round);
   void FetchAhead(const core::Buffer& buffer, Round& round) const;
 

@@ -4,7 +4,7 @@ import shutil
 
 from backlogs import STEPS, Backlog
 
-from lab import MIB, Lab, eventually, expect, open_bug, wait_until
+from lab import MIB, Lab, eventually, expect, wait_until
 
 DEEP = range(48)
 
@@ -47,8 +47,10 @@ def test_full_disk_stops_repair_of_backlog(lab: Lab) -> None:
     backlog.expect_whole(DEEP)
 
 
-@open_bug("catalogs_with_nowhere_to_go")
 def test_catalogs_with_nowhere_to_go(lab: Lab) -> None:
     """The same, with a ledger that cannot borrow."""
     backlog = lose_a_node_beside_a_full_disk(lab, "--ledger-memory", "8MiB")
-    expect(backlog.cluster.reaches(lambda now: now["protected"], 10), "the repair has stopped")
+    expect(backlog.cluster.reaches(lambda now: now["protected"]), "the repair has stopped")
+    expect(backlog.cluster.sluice("export", "--to", "saved").code == 0, "the export has stopped")
+    backlog.cluster.wipe(0)
+    backlog.expect_whole(DEEP)

@@ -32,9 +32,9 @@ class CatalogNodes {
       const core::Buffer& buffer = *state_.FindBuffer(generation);
       Bytes& whole = written_[{generation, edition.cut_at}];
       if (whole.empty()) whole = core::EncodeCatalog(buffer);
-      for (const NodeId node : core::AwaitedHolders(edition)) {
+      for (const NodeId node : core::HoldersOffDisk(edition)) {
         const core::ReportPages report{rig_.ReceiptOf(node), edition.cut_at, edition.checksum,
-                                       true};
+                                       core::PagesOnNode::kHeld};
         commands.emplace_back(core::BufferCommand{generation, report});
       }
       if (buffer.catalog.stage != core::CatalogStage::kReturning) continue;
@@ -153,6 +153,49 @@ TEST(Catalogs, LetABacklogGoOnUntilMemoryIsFull) {
   }
 }
 
+// Returns whether the step got room. Each has a declaration of its own, if its array is `renamed`.
+bool PutSmallStep(Rig& rig, const std::string& stream, Step step, Rank ranks, bool renamed) {
+  constexpr std::uint64_t kBytes = 4096;
+  Declaration declaration = StepOf(ranks * kBytes, ranks);
+  if (renamed) declaration.arrays[0].name = fmt::format("{:0>200}", step);
+  if (rig.Apply(stream, DeclareOf(step, declaration)).error ||
+      !rig.Find(stream, step)->has_room()) {
+    return false;
+  }
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    const Slice slice{step, rank, rank * kBytes, (rank + 1) * kBytes};
+    EXPECT_FALSE(rig.Apply(stream, rig.Store(stream, slice)).error);
+  }
+  return true;
+}
+
+TEST(Catalogs, ThatAreTooSmallToLeaveLetBacklogsGoOnUntilMemoryIsFull) {
+  for (const auto& [streams, ranks, stride, renamed] :
+       {std::tuple<Step, Rank, Step, bool>{155, 48, 1, false},
+        {155, 48, 6, true},
+        {1, 4, 10, true}}) {
+    SCOPED_TRACE(fmt::format("{} streams of {} ranks, by {}", streams, ranks, stride));
+    Rig rig({.nodes = 12, .memory_bytes = 96 * kMiB, .ledger_bytes = 8 * kMiB, .lends = true});
+    const core::State& state = rig.state();
+    CatalogNodes nodes(rig);
+    Step count = 0;
+    while (PutSmallStep(rig, fmt::to_string(count % streams), count / streams * stride, ranks,
+                        renamed)) {
+      ASSERT_LE(state.metadata_bytes, core::MetadataBudget(state));
+      if (++count % 500 == 0) nodes.Settle();
+    }
+    const core::Node& node = state.nodes[0];
+    EXPECT_GT(node.memory_used(), node.info.memory_bytes / 4 * 3) << count;
+    EXPECT_LE(node.memory_used(), node.info.memory_bytes);
+    RecordProperty(fmt::format("steps_by_{}", stride),
+                   fmt::format("{} {} {}", count, node.resident_bytes, node.lent_bytes));
+    for (Step stream = 0; stream < streams; ++stream) {
+      rig.Apply(fmt::to_string(stream), core::Rewind{0, Token{1}});
+    }
+    EXPECT_EQ(state.backlog_loan_bytes, 0);
+  }
+}
+
 TEST(Catalogs, LetABacklogGoOnWhoseEveryStepOutgrowsTheLedgersShare) {
   for (const Step stride : {1, 10}) {
     Rig rig({.nodes = 12, .memory_bytes = kGiB, .ledger_bytes = kMiB, .lends = true});
@@ -168,7 +211,7 @@ TEST(Catalogs, CostANodeLessThanAThirdOnEightTimesAsManyNodes) {
     EXPECT_EQ(PileUp(rig, nodes, 6, 16384, 4096), 6);
     EXPECT_LT(node::Timeouts(rig.state()).dead, 6s);
     const core::Catalogs& catalogs = rig.state().catalogs;
-    return catalogs.away_metadata / std::max<std::size_t>(catalogs.records.size(), 1);
+    return rig.state().settled_metadata / std::max<std::size_t>(catalogs.records.size(), 1);
   };
   const std::uint64_t on_few = cost_of_a_step(16);
   const std::uint64_t on_many = cost_of_a_step(128);

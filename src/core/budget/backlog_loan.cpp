@@ -1,0 +1,71 @@
+#include "core/budget/backlog_loan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/budget/loan.h"
+#include "core/budget/metadata.h"
+#include "core/steps/pools.h"
+
+namespace sluice::core {
+namespace {
+
+// About sixty puts.
+constexpr std::uint64_t kLeastCatalogGain = 16 * kKiB;
+// A snapshot travels as one message, of at most 2 GiB.
+constexpr std::uint64_t kMostReplicatedOnLoan = kSnapshotCopies * kGiB;
+
+}  // namespace
+
+std::uint64_t GainFromLeaving(const State& state, const Buffer& buffer) {
+  if (buffer.whole_metadata < kLeastCatalogGain) return 0;
+  const auto& declaration = state.declarations.at(buffer.declared);
+  const SharedTiling& tiling = state.tilings.at(buffer.tiling);
+  const std::uint64_t users = tiling.references - (declaration.tiling == buffer.tiling ? 1 : 0);
+  const std::uint64_t gain = buffer.puts_metadata - buffer.index_bytes +
+                             tiling.metadata_bytes / users +
+                             declaration.metadata_bytes / declaration.references;
+  // Its pages hold what it shares with other steps too.
+  const std::uint64_t most_bytes =
+      (buffer.whole_metadata - buffer.index_bytes) / (kSnapshotCopies + 1);
+  return gain >= kLeastCatalogGain + PagesMetadata(state, most_bytes) ? gain : 0;
+}
+
+void ReckonSettled(State& state, Buffer& buffer) {
+  const bool settled = buffer.complete() && buffer.freed_as == 0 &&
+                       (!buffer.catalog.present() || GainFromLeaving(state, buffer) == 0);
+  if (settled != buffer.settled()) CountPooledAsSettled(state, buffer, settled);
+  const std::uint64_t bytes = settled ? buffer.metadata_bytes + buffer.puts_metadata : 0;
+  state.settled_metadata += bytes - std::exchange(buffer.settled_metadata, bytes);
+  RepayBacklogLoan(state);
+}
+
+// Unfinished steps may still hold what they shared with the backlog. If the budget has no room for
+// that, the steps' loan takes it over.
+void RepayBacklogLoan(State& state) {
+  const std::uint64_t repaid = Excess(state.backlog_loan_bytes, state.settled_metadata);
+  if (repaid == 0) return;
+  SetBacklogLoan(state, state.settled_metadata);
+  SetLoan(state,
+          state.loan_bytes + std::min(repaid, Excess(state.metadata_bytes, MetadataBudget(state))));
+}
+
+// A backlog whose steps are not numbered in ones must stop at half of the budget, so it borrows
+// before that. It does so in lumps, since each makes every node give up pages.
+std::uint64_t BacklogLoanWanted(const State& state) {
+  const std::uint64_t lent = state.backlog_loan_bytes;
+  if (state.metadata_bytes + state.promised_metadata <= OwnBudget(state) / 4 ||
+      state.settled_metadata - lent <= OwnBudget(state) / 32 ||
+      state.replicated_bytes() > kMostReplicatedOnLoan) {
+    return lent;
+  }
+  return std::min(state.settled_metadata, lent + Excess(state.lendable_bytes, state.lent_bytes()));
+}
+
+void SetBacklogLoan(State& state, std::uint64_t bytes) {
+  if (bytes == state.backlog_loan_bytes) return;
+  state.metadata_bytes += std::exchange(state.backlog_loan_bytes, bytes) - bytes;
+  TellNodesOfLoans(state);
+}
+
+}  // namespace sluice::core
