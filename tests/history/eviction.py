@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from .liveness import troubled_times
-from .record import Call, Record
+from .order import Moment
+from .record import Call, Event, Record
 from .safety import OPENS, RELEASES, sightings
 
 BEST_PACKING = 2  # At least half of each of the recorder's values is noise.
@@ -52,11 +53,35 @@ def _pins(record: Record) -> Iterator[tuple[Call, float]]:
 
 def durable_steps_are_on_flash(record: Record) -> Iterator[str]:
     """`restarts` checks that they outlast reboots."""
+    for answered, buffer, size in _with_sizes(record):
+        least = max(size, buffer["written_bytes"] / BEST_PACKING)
+        if buffer["durable"] and not (_is_complete(buffer) and buffer["flash_bytes"] >= least):
+            yield f"{answered}: {buffer} is called durable, and has taken {size} bytes of memory"
+
+
+def _is_complete(buffer: Event) -> bool:
+    return buffer["state"] in {"ready", "reading"}
+
+
+def _with_sizes(record: Record) -> Iterator[tuple[Moment, Event, int]]:
+    """Each sighting, with the most that this very step has been seen to have in memory.
+
+    Only that shows how well it packed. One that is put again may pack better, so a size is carried
+    only from one sample to the next. If the step is not durable, a restart may have lost it too.
+    """
+    sizes: dict[tuple[object, ...], int] = {}
+    durable_sizes = sizes
+    processes = None
     for answered, status in record.events("status"):
+        running = [node["pid"] for node in status["nodes"]]
+        earlier = sizes if running == processes and status["quorum"] else durable_sizes
+        sizes, durable_sizes, processes = {}, {}, running
         for buffer in status["buffers"]:
-            written = buffer["written_bytes"]
-            # Once a step has left memory, nothing shows how well it packed.
-            least = min(written, max(buffer["memory_bytes"], written / BEST_PACKING))
-            complete = buffer["state"] in {"ready", "reading"}
-            if buffer["durable"] and not (complete and buffer["flash_bytes"] >= least):
-                yield f"{answered}: {buffer} is called durable"
+            step = buffer["stream"], buffer["step"], buffer["attempt"]
+            key = answered.machine, status["founding"], step
+            size = max(earlier.get(key, 0), buffer["memory_bytes"] - buffer["moving_bytes"])
+            if _is_complete(buffer):
+                sizes[key] = size
+            if buffer["durable"]:
+                durable_sizes[key] = size
+            yield answered, buffer, size

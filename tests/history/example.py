@@ -54,9 +54,8 @@ class History:
 
     def show_buffer(self, second: int, **fields: Any) -> None:
         buffer = {"stream": "s", "step": 0, "state": "ready", "written_bytes": 8, "flash_bytes": 0}
-        self.buffers[second] = [
-            buffer | {"memory_bytes": 16, "moving_bytes": 0, "durable": False} | fields
-        ]
+        buffer |= {"attempt": 0, "memory_bytes": 16, "moving_bytes": 0, "durable": False}
+        self.buffers[second] = [buffer | fields]
 
     def record(self) -> Record:
         machines = {machine: self._machine_log(machine) for machine in (0, 1)}

@@ -23,6 +23,7 @@ NODE_SIZES = ("memory_used", "flash_used", "peak_rss_bytes")
 BUFFER_FIELDS = (
     "stream",
     "step",
+    "attempt",
     "state",
     "written_bytes",
     "memory_bytes",

@@ -46,3 +46,11 @@ class FoundingsTest(DoctoredHistory):
         self.assert_violates()
         self.history.show_buffer(5, durable=True)
         self.assert_violates("durable_steps_are_on_flash")
+
+    def test_evicted_step_that_is_only_partly_on_flash(self) -> None:
+        evicted = {"durable": True, "memory_bytes": 0, "flash_bytes": 15}
+        self.history.show_buffer(4)
+        self.history.show_buffer(5, **evicted)
+        self.assert_violates("durable_steps_are_on_flash")
+        self.history.show_buffer(5, **evicted, attempt=1)
+        self.assert_violates()
