@@ -56,6 +56,7 @@ void AddClusterCommands(const CommandGroup& group);
 void AddNodeCommands(const CommandGroup& group);
 void AddRecoverCommand(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
+void AddStatsCommand(const CommandGroup& group);
 void AddSubscriptionCommands(const CommandGroup& group);
 void AddStreamCommands(const CommandGroup& group);
 void AddArchiveCommands(const CommandGroup& group);

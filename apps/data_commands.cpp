@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <deque>
+#include <fstream>
 #include <optional>
 #include <set>
 
@@ -13,6 +14,7 @@
 #include "extracts.h"
 #include "geometry/box.h"
 #include "launch/interrupt.h"
+#include "observed_step.h"
 
 namespace sluice::cli {
 namespace {
@@ -238,6 +240,12 @@ class Get {
     app.add_option("--length", lengths_, "How many bytes [default: the rest]")
         ->allow_extra_args(false)
         ->transform(Size());
+    app.add_option("--select", slices_, "Only these elements, as in NumPy: 0,::8,100:200")
+        ->allow_extra_args(false)
+        ->excludes("--offset", "--length");
+    app.add_option("--points", points_file_,
+                   "Only the points in this file: on each line, indices along the last axes")
+        ->excludes("--offset", "--length");
     connection_.Define(app);
   }
 
@@ -245,11 +253,19 @@ class Get {
     RequireUsage(CheckCounts());
     if (!observe_ && rank_given_->empty()) throw CLI::RequiredError("--consumer or --observe");
     if (!observe_ && step_ == kLatest) throw CLI::ValidationError("`latest` needs --observe");
+    if (Status read = ReadPoints(); !read) return read;
     // No signal may leave a draft or a pin behind.
     launch::CatchInterrupts();
     std::signal(SIGPIPE, SIG_IGN);
     if (Status opened = OpenOutputs(); !opened) return opened;
-    if (observe_) return Observe();
+    if (observe_) {
+      return Observe(connection_, consumer_.stream, step_, [&](const OpenStep& step) {
+        const bool latest = std::exchange(step_, step.step()) == kLatest;
+        return Write(step).map([&] {
+          if (latest) Say(fmt::format("step {}", step_));
+        });
+      });
+    }
     const Result<Reader> reader = consumer_.Open(connection_);
     if (!reader) return Fail(reader.error());
     return ExitIfNews(
@@ -260,39 +276,17 @@ class Get {
   }
 
  private:
-  static constexpr Step kLatest = kMaxStep + 1;
-
-  static CLI::Validator StepOrLatest() {
-    const auto transform = [number = Number(0, kMaxStep)](std::string& text) {
-      if (text != "latest") return number(text);
-      text = std::to_string(kLatest);
-      return std::string();
-    };
-    return {transform, "N"};
-  }
-
-  [[nodiscard]] Status Observe() {
-    const Result<Observer> observer = connection_.Connect().and_then(
-        [&](const Client& client) { return client.OpenObserver(consumer_.stream); });
-    if (!observer) return Fail(observer.error());
-    const bool latest = step_ == kLatest;
-    const Result<OpenStep> step = latest ? observer->Latest(connection_.Remaining())
-                                         : observer->Open(step_, connection_.Remaining());
-    if (!step) return Fail(step.error());
-    step_ = step->step();
-    Status done = Write(*step);
-    if (latest && done) Say(fmt::format("step {}", step_));
-    if (latest && !done && done.error().code == Code::kAlreadyFreed) {
-      return Fail(Code::kNotYet, "stream {} step {} was freed while it was read; try again",
-                  Quoted(consumer_.stream), step_);
-    }
-    return done;
+  [[nodiscard]] Status ReadPoints() {
+    if (!points_file_) return {};
+    std::ifstream file(*points_file_ == "-" ? "/dev/stdin" : *points_file_);
+    for (std::string line; std::getline(file, line);) points_ += line + "\n";
+    if (file.eof() && !file.bad()) return {};
+    return Fail(Code::kInvalidArgument, "cannot read --points {}", Quoted(*points_file_));
   }
 
   [[nodiscard]] Status Write(const OpenStep& step) {
-    Status done = ExtractsOf(step.declaration()).and_then([&](const auto& extracts) {
-      return CopyOut(step, extracts, connection_.Patience());
-    });
+    Status done = ExtractsOf(step).and_then(
+        [&](const auto& extracts) { return CopyOut(step, extracts, connection_.Patience()); });
     std::ignore = step.Unpin(GoodbyeAfter(done, connection_));
     // A network file system may report a full disk only at the close.
     for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
@@ -313,10 +307,11 @@ class Get {
   }
 
   [[nodiscard]] Status CheckCounts() const {
-    for (const std::size_t count : {arrays_.size(), offsets_.size(), lengths_.size()}) {
+    for (const std::size_t count :
+         {arrays_.size(), slices_.size(), offsets_.size(), lengths_.size()}) {
       if (count <= 1 || count == files_.size()) continue;
       return Fail(Code::kInvalidArgument,
-                  "give --array, --offset and --length once, or once for each --output");
+                  "give --array, --select, --offset and --length once, or once for each --output");
     }
     return {};
   }
@@ -328,36 +323,27 @@ class Get {
     return values[values.size() == 1 ? 0 : output];
   }
 
-  [[nodiscard]] Result<std::vector<Extract>> ExtractsOf(const Declaration& declaration) {
+  [[nodiscard]] Result<std::vector<Extract>> ExtractsOf(const OpenStep& step) {
     std::vector<Extract> extracts;
     for (std::size_t i = 0; i < outputs_.size(); ++i) {
-      const auto array = FindArray(declaration, For(i, arrays_).value_or(kPlainArray));
+      const auto array = FindArray(consumer_.stream, step, For(i, arrays_).value_or(kPlainArray));
       if (!array) return Fail(array.error());
+      const std::string slices = For(i, slices_).value_or("");
+      Result<Picked> picked = points_file_ ? Pick(**array, slices, points_) : Pick(**array, slices);
+      if (!picked) return Fail(picked.error());
       const std::uint64_t offset = For(i, offsets_).value_or(0);
-      const auto length = LengthIn(**array, offset, For(i, lengths_));
+      const auto length = LengthIn(**array, picked->box, offset, For(i, lengths_));
       if (!length) return Fail(length.error());
-      extracts.push_back({*array, offset, *length, &outputs_[i]});
+      extracts.push_back({*array, *std::move(picked), offset, *length, &outputs_[i]});
     }
     return extracts;
   }
 
-  [[nodiscard]] Result<const ArraySpec*> FindArray(const Declaration& declaration,
-                                                   const std::string& name) const {
-    const auto found = std::ranges::find(declaration.arrays, name, &ArraySpec::name);
-    if (found != declaration.arrays.end()) return &*found;
-    std::vector<std::string> names;
-    for (const ArraySpec& array : declaration.arrays) {
-      if (names.size() < kMaxListedRanks) names.push_back(Quoted(array.name));
-    }
-    return Fail(Code::kNoSuchArray, "stream {} step {} has no array {}: give --array one of {}{}",
-                Quoted(consumer_.stream), step_, Quoted(name), fmt::join(names, ", "),
-                names.size() < declaration.arrays.size() ? ", ..." : "");
-  }
-
-  [[nodiscard]] Result<std::uint64_t> LengthIn(const ArraySpec& array, std::uint64_t offset,
+  [[nodiscard]] Result<std::uint64_t> LengthIn(const ArraySpec& array, const Box& picked,
+                                               std::uint64_t offset,
                                                std::optional<std::uint64_t> given) const {
     const std::size_t element = SizeOf(array.dtype);
-    const std::uint64_t total = geometry::Elements(array.shape) * element;
+    const std::uint64_t total = geometry::Elements(picked.count) * element;
     const std::uint64_t length = given.value_or(total - std::min(offset, total));
     if (offset + length <= total && offset % element == 0 && length % element == 0) return length;
     return Fail(
@@ -375,6 +361,9 @@ class Get {
   Step step_ = 0;
   std::vector<std::string> files_;
   std::vector<std::string> arrays_;
+  std::vector<std::string> slices_;
+  std::optional<std::string> points_file_;
+  std::string points_;
   std::vector<std::uint64_t> offsets_;
   std::vector<std::uint64_t> lengths_;
   std::deque<OutputFile> outputs_;  // as files_

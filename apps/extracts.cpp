@@ -25,6 +25,25 @@ Box RunFrom(std::uint64_t first, std::uint64_t limit, std::span<const std::uint6
   return box;
 }
 
+// `part` is a box of the grid that is picked.
+Target PieceOf(const ArraySpec& array, const Picked& picked, const Box& part, ByteSpan memory) {
+  Target piece{.array = array.name,
+               .box = part,
+               .dtype = array.dtype,
+               .data = memory.data(),
+               .every = picked.every};
+  for (std::size_t axis = 0; axis < part.start.size(); ++axis) {
+    piece.box.start[axis] = picked.box.start[axis] + part.start[axis] * picked.every[axis];
+  }
+  if (picked.point_axes > 0) {
+    const auto points = std::span(picked.points).subspan(part.start.back(), part.count.back());
+    piece.list = IndexList::Of(points, picked.point_axes).value();
+    piece.axis = part.start.size() - 1;
+    piece.box.start.back() = 0;
+  }
+  return piece;
+}
+
 // One get, and where its bytes then go.
 struct Batch {
   std::vector<Target> pieces;
@@ -42,16 +61,17 @@ struct Batch {
 Batch TakeBatch(std::span<Extract>& left, ByteSpan memory) {
   Batch batch;
   while (!left.empty() && batch.pieces.size() < kMaxPieces) {
-    auto& [array, offset, length, file] = left.front();
+    auto& [array, picked, offset, length, file] = left.front();
     if (length == 0) {
       left = left.subspan(1);
       continue;
     }
     const std::size_t element = SizeOf(array->dtype);
     if (memory.size() < element) break;
-    Box box = RunFrom(offset / element, std::min(length, memory.size()) / element, array->shape);
+    const Box box =
+        RunFrom(offset / element, std::min(length, memory.size()) / element, picked.box.count);
     const ByteSpan run = memory.first(geometry::Elements(box.count) * element);
-    batch.pieces.push_back({array->name, std::move(box), array->dtype, run.data()});
+    batch.pieces.push_back(PieceOf(*array, picked, box, run));
     batch.writes.emplace_back(file, run);
     memory = memory.subspan(run.size());
     offset += run.size();

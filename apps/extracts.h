@@ -4,13 +4,15 @@
 #include <span>
 
 #include "data_files.h"
+#include "picking.h"
 #include "sluice/client.h"
 
 namespace sluice::cli {
 
-// Whole elements of an array, counted in bytes and in C order.
+// Whole elements of what is picked of an array, counted in bytes and in C order.
 struct Extract {
   const ArraySpec* array = nullptr;
+  Picked picked;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   OutputFile* file = nullptr;

@@ -63,6 +63,7 @@ int Main(int count, char** arguments) {
   AddClusterCommands({program, "A cluster on one machine", exit_code});
   AddNodeCommands({program, "A cluster on many", exit_code});
   AddDataCommands({program, "Steps", exit_code});
+  AddStatsCommand({program, "Steps", exit_code});
   AddSubscriptionCommands({program, "Readers that the model does not name", exit_code});
   AddStreamCommands({program, "Ends of streams, and ways out of a backlog", exit_code});
   AddArchiveCommands({program, "Steps that outlive their cluster", exit_code});

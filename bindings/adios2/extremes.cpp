@@ -1,6 +1,6 @@
 #include "extremes.h"
 
-#include "geometry/box.h"
+#include <tuple>
 
 namespace sluice::adios {
 namespace {
@@ -32,79 +32,14 @@ Range RangeOfRun(const std::byte* run, std::size_t count) {
   return {std::ranges::min(least), -static_cast<long double>(std::ranges::max(most))};
 }
 
-// Reads boxes, many to a get, and keeps only each variable's range.
-class Scan {
- public:
-  static constexpr std::size_t kMostBytes = 16 * kMiB;
-
-  Scan(const OpenStep& step, const std::vector<Variable>& variables, const Patience& patience)
-      : step_(step),
-        variables_(variables),
-        patience_(patience),
-        ranges_(variables.size(), {kInfinity, kInfinity}) {}
-
-  void Add(std::size_t variable, Box box, DType dtype) {
-    const std::size_t bytes = ElementsIn(box.count) * SizeOf(dtype);
-    if (used_ + bytes > kMostBytes || targets_.size() == kMostBoxes) Flush();
-    targets_.push_back({variables_[variable].name, std::move(box), dtype, &buffer_[used_]});
-    owners_.push_back(variable);
-    used_ += RoundUp(bytes, alignof(std::max_align_t));
-  }
-
-  std::vector<Range> Finish() {
-    Flush();
-    return ranges_;
-  }
-
- private:
-  static constexpr std::size_t kMostBoxes = 1024;
-
-  void Flush() {
-    if (targets_.empty()) return;
-    Must(Patiently(patience_, [&](Timeout each) { return step_.Get(targets_, each); }));
-    for (std::size_t index = 0; const Target& target : targets_) {
-      const std::size_t variable = owners_[index++];
-      const std::size_t element = SizeOf(target.dtype);
-      const Dims& count = target.box.count;
-      const auto dense =
-          geometry::Strided::Of(count, MemoryOf(count, {}, element).strides, element);
-      Widen(ranges_[variable],
-            RangeOf(variables_[variable].type, static_cast<std::byte*>(target.data), dense));
-    }
-    targets_.clear();
-    owners_.clear();
-    used_ = 0;
-  }
-
-  const OpenStep& step_;
-  const std::vector<Variable>& variables_;
-  const Patience& patience_;
-  std::vector<Range> ranges_;
-  std::vector<Target> targets_;
-  std::vector<std::size_t> owners_;
-  // NOLINTNEXTLINE(*-avoid-c-arrays): untouched, it costs nothing.
-  std::unique_ptr<std::byte[]> buffer_ = std::make_unique_for_overwrite<std::byte[]>(kMostBytes);
-  std::size_t used_ = 0;
-};
-
-// What was put of the array, in boxes of up to `most` elements.
-std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std::uint64_t most,
-                             const Patience& patience) {
-  std::vector<Box> boxes =
-      geometry::Uncovered(geometry::Whole(variable.shape), HolesOf(step, variable.name, patience));
-  std::erase_if(boxes, [](const Box& box) { return ElementsIn(box.count) == 0; });
-  for (std::size_t index = 0; index < boxes.size(); ++index) {
-    while (ElementsIn(boxes[index].count) > most) {
-      Box rest = boxes[index];
-      std::size_t axis = 0;
-      while (rest.count[axis] == 1) ++axis;
-      const std::uint64_t half = boxes[index].count[axis] /= 2;
-      rest.start[axis] += half;
-      rest.count[axis] -= half;
-      boxes.push_back(std::move(rest));
-    }
-  }
-  return boxes;
+Range RangeOfStatistics(DType dtype, const Statistics& found) {
+  if (found.count == 0) return {kInfinity, kInfinity};
+  if (!IsInteger(dtype)) return {found.minimum, -found.maximum};
+  const auto exact = [&](std::int64_t integer) -> long double {
+    if (dtype == DType::kUint64) return static_cast<std::uint64_t>(integer);
+    return integer;
+  };
+  return {exact(found.integer_minimum), -exact(found.integer_maximum)};
 }
 
 }  // namespace
@@ -153,19 +88,21 @@ Extremes ExtremesOfValue(const std::string& type, const std::string& value) {
 
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
                                    const Ranks& ranks, const Patience& patience) {
-  Scan scan(step, variables, patience);
-  std::vector<long double> least;
+  std::vector<long double> least(2 * variables.size(), kInfinity);
   Together(ranks, [&] {
-    std::size_t turn = 0;
-    for (std::size_t index = 0; index < variables.size(); ++index) {
-      const Variable& variable = variables[index];
-      if (!IsArithmetic(variable.type)) continue;
-      const DType dtype = DTypeFor(variable.type);
-      for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype), patience)) {
-        if (turn++ % ranks.size() == ranks.rank()) scan.Add(index, std::move(box), dtype);
-      }
+    std::vector<std::size_t> own;
+    std::vector<Region> regions;
+    for (std::size_t index = ranks.rank(); index < variables.size(); index += ranks.size()) {
+      if (!IsArithmetic(variables[index].type)) continue;
+      own.push_back(index);
+      regions.push_back({.array = variables[index].name, .skips_marks = false});
     }
-    for (const Range& range : scan.Finish()) least.insert(least.end(), {range.first, range.second});
+    const std::vector<Statistics> found =
+        Must(Patiently(patience, [&](Timeout each) { return step.GetStatistics(regions, each); }));
+    for (std::size_t at = 0; const std::size_t index : own) {
+      std::tie(least[2 * index], least[2 * index + 1]) =
+          RangeOfStatistics(DTypeFor(variables[index].type), found[at++]);
+    }
   });
   least = ranks.Least(std::move(least));
   std::vector<Extremes> extremes(variables.size());

@@ -25,7 +25,7 @@ void Widen(Range& range, const Range& by);
 [[nodiscard]] std::vector<Box> HolesOf(const OpenStep& step, const std::string& array,
                                        const Patience& patience);
 
-// Of what was put of each global variable. It is collective, and each rank reads a share.
+// Of what was put of each global variable. It is collective, and each rank asks for a share.
 [[nodiscard]] std::vector<Extremes> ReadExtremes(const OpenStep& step,
                                                  const std::vector<Variable>& variables,
                                                  const Ranks& ranks, const Patience& patience);

@@ -1,4 +1,5 @@
 // Opening, describing, getting and releasing steps.
+#include <algorithm>
 #include <utility>
 
 #include "base/text.h"
@@ -57,6 +58,29 @@ Result<std::span<const sluice_attribute>> AttributesOf(const sluice_step* step, 
   if (array == nullptr) return Required(step, "step")->attributes.back();
   return IndexOf(step, array).map([&](std::size_t index) {
     return std::span(step->attributes[index]);
+  });
+}
+
+std::vector<Target> ToTargets(const sluice_target* pieces, const sluice_along* along,
+                              const uint64_t* const* every, std::size_t count) {
+  std::vector<Target> targets = ToPieces(pieces, along, count);
+  for (std::size_t at = 0; every != nullptr && at < count; ++at) {
+    if (every[at] == nullptr) continue;
+    targets[at].every.assign(every[at], every[at] + targets[at].box.count.size());
+  }
+  return targets;
+}
+
+Result<Region> ToRegion(const sluice_step* step, const sluice_region& given) {
+  return IndexOf(step, given.array).map([&](std::size_t index) {
+    const std::vector<std::uint64_t>& shape = step->step.declaration().arrays[index].shape;
+    Box box;
+    for (std::size_t axis = 0; axis < shape.size(); ++axis) {
+      box.start.push_back(given.start != nullptr ? given.start[axis] : 0);
+      const std::uint64_t rest = shape[axis] - std::min(shape[axis], box.start.back());
+      box.count.push_back(given.count != nullptr ? given.count[axis] : rest);
+    }
+    return Region{given.array, box};
   });
 }
 
@@ -211,8 +235,14 @@ sluice_code sluice_get(const sluice_step* step, const sluice_target* pieces, siz
 
 sluice_code sluice_get_along(const sluice_step* step, const sluice_target* pieces,
                              const sluice_along* along, size_t piece_count, int64_t timeout_ms) {
+  return sluice_get_every(step, pieces, along, nullptr, piece_count, timeout_ms);
+}
+
+sluice_code sluice_get_every(const sluice_step* step, const sluice_target* pieces,
+                             const sluice_along* along, const uint64_t* const* every,
+                             size_t piece_count, int64_t timeout_ms) {
   return Guard([&] {
-    return Unwrap(step).Get(ToPieces(pieces, along, piece_count), ToTimeout(timeout_ms));
+    return Unwrap(step).Get(ToTargets(pieces, along, every, piece_count), ToTimeout(timeout_ms));
   });
 }
 
@@ -224,8 +254,34 @@ sluice_code sluice_start_get(const sluice_step* step, const sluice_target* piece
 sluice_code sluice_start_get_along(const sluice_step* step, const sluice_target* pieces,
                                    const sluice_along* along, size_t piece_count,
                                    int64_t timeout_ms, sluice_call** call) {
+  return sluice_start_get_every(step, pieces, along, nullptr, piece_count, timeout_ms, call);
+}
+
+sluice_code sluice_start_get_every(const sluice_step* step, const sluice_target* pieces,
+                                   const sluice_along* along, const uint64_t* const* every,
+                                   size_t piece_count, int64_t timeout_ms, sluice_call** call) {
   return StartCall(call, [&] {
-    return Unwrap(step).StartGet(ToPieces(pieces, along, piece_count), ToTimeout(timeout_ms));
+    return Unwrap(step).StartGet(ToTargets(pieces, along, every, piece_count),
+                                 ToTimeout(timeout_ms));
+  });
+}
+
+sluice_code sluice_get_statistics(const sluice_step* step, const sluice_region* regions,
+                                  size_t region_count, int64_t timeout_ms,
+                                  sluice_statistics* statistics) {
+  return Guard([&]() -> Status {
+    std::vector<Region> wanted;
+    if (region_count > 0) Required(statistics, "place for the statistics");
+    for (std::size_t at = 0; at < region_count; ++at) {
+      Result<Region> region = ToRegion(step, Required(regions, "list of regions")[at]);
+      if (!region) return Fail(region.error());
+      wanted.push_back(*std::move(region));
+    }
+    return Unwrap(step).GetStatistics(wanted, ToTimeout(timeout_ms)).map([&](const auto& found) {
+      for (const auto& [count, minimum, maximum, mean, integer_minimum, integer_maximum] : found) {
+        *statistics++ = {count, minimum, maximum, mean, integer_minimum, integer_maximum};
+      }
+    });
   });
 }
 

@@ -36,6 +36,17 @@ module sluice_c_api
     integer(c_int) :: axis = 0, padding = 0
   end type
 
+  type, bind(c) :: c_region
+    type(c_ptr) :: array = c_null_ptr, start = c_null_ptr, count = c_null_ptr
+  end type
+
+  ! Of the values that are not missing. If there are none, the three reals are NaN.
+  type, bind(c) :: sluice_statistics
+    integer(c_int64_t) :: count = 0
+    real(c_double) :: minimum = 0, maximum = 0, mean = 0
+    integer(c_int64_t) :: integer_minimum = 0, integer_maximum = 0  ! Of an array of integers.
+  end type
+
   type, bind(c) :: c_subscription
     integer(c_int32_t) :: ranks = 0, max_lag = 0
     integer(c_int64_t) :: every = 0
@@ -387,24 +398,35 @@ module sluice_c_api
       type(c_ptr), intent(out) :: boxes
       integer(c_size_t), intent(out) :: count
     end function
-    integer(c_int) function c_get(step, pieces, along, count, timeout) &
-        bind(c, name="sluice_get_along")
+    integer(c_int) function c_get(step, pieces, along, every, count, timeout) &
+        bind(c, name="sluice_get_every")
       import
       type(c_ptr), value :: step
       type(c_piece), intent(in) :: pieces(*)
       type(c_along), intent(in) :: along(*)
+      type(c_ptr), intent(in) :: every(*)
       integer(c_size_t), value :: count
       integer(c_int64_t), value :: timeout
     end function
-    integer(c_int) function c_start_get(step, pieces, along, count, timeout, request) &
-        bind(c, name="sluice_start_get_along")
+    integer(c_int) function c_start_get(step, pieces, along, every, count, timeout, request) &
+        bind(c, name="sluice_start_get_every")
       import
       type(c_ptr), value :: step
       type(c_piece), intent(in) :: pieces(*)
       type(c_along), intent(in) :: along(*)
+      type(c_ptr), intent(in) :: every(*)
       integer(c_size_t), value :: count
       integer(c_int64_t), value :: timeout
       type(c_ptr), intent(out) :: request
+    end function
+    integer(c_int) function c_get_statistics(step, region, count, timeout, found) &
+        bind(c, name="sluice_get_statistics")
+      import
+      type(c_ptr), value :: step
+      type(c_region), intent(in) :: region
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: timeout
+      type(sluice_statistics), intent(inout) :: found
     end function
   end interface
 

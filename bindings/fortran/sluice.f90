@@ -5,6 +5,7 @@
 module sluice
   use sluice_arrays
   use sluice_attributes, only: sluice_attribute
+  use sluice_c_api, only: sluice_statistics
   use sluice_handles
   use sluice_lists
   use sluice_pieces
@@ -12,5 +13,5 @@ module sluice
   implicit none
   public
   private :: handle_of, from_c_array, describe, to_c_pieces, inspect, to_int64, to_milliseconds
-  private :: place, place_along, list_handle, report, refuse
+  private :: place, place_along, take_every, list_handle, report, refuse
 end module

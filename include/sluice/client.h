@@ -18,6 +18,7 @@
 #include "sluice/cluster_status.h"
 #include "sluice/error.h"
 #include "sluice/model.h"
+#include "sluice/statistics.h"
 #include "sluice/subscription.h"
 
 namespace sluice {
@@ -128,6 +129,10 @@ class SLUICE_API OpenStep {
   [[nodiscard]] Status Get(std::span<const Target> pieces, Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<void> StartGet(std::span<const Target> pieces,
                                        Timeout timeout = kDefaultTimeout) const;
+
+  // One for each region. The nodes compute them, so the values are not moved.
+  [[nodiscard]] Result<std::vector<Statistics>> GetStatistics(
+      std::span<const Region> regions, Timeout timeout = kDefaultTimeout) const;
 
   // Disjoint boxes that cover what nobody put of `array`.
   [[nodiscard]] Result<std::vector<Box>> Holes(std::string_view array,

@@ -318,6 +318,37 @@ sluice_code sluice_get_along(const sluice_step* step, const sluice_target* piece
 sluice_code sluice_start_get_along(const sluice_step* step, const sluice_target* pieces,
                                    const sluice_along* along, size_t piece_count,
                                    int64_t timeout_ms, sluice_call** call);
+// The same for every Nth index. Place i along an axis of piece p holds the array's index
+// start + i * every[p][axis], so its count is of what is taken. `every[p]` may be NULL.
+sluice_code sluice_get_every(const sluice_step* step, const sluice_target* pieces,
+                             const sluice_along* along, const uint64_t* const* every,
+                             size_t piece_count, int64_t timeout_ms);
+sluice_code sluice_start_get_every(const sluice_step* step, const sluice_target* pieces,
+                                   const sluice_along* along, const uint64_t* const* every,
+                                   size_t piece_count, int64_t timeout_ms, sluice_call** call);
+
+// A box of an array that is not complex.
+typedef struct sluice_region {
+  const char* array;
+  const uint64_t* start;  // NULL: the origin.
+  const uint64_t* count;  // NULL: up to the end of each axis.
+} sluice_region;
+
+// Of the stored values, without holes, NaNs, and those that equal a fill value other than 0 or the
+// attribute _FillValue or missing_value.
+typedef struct sluice_statistics {
+  uint64_t count;  // If it is 0, the next three are NaN.
+  double minimum;
+  double maximum;
+  double mean;
+  int64_t integer_minimum;  // Of integers, which a double may round. Cast those of a uint64.
+  int64_t integer_maximum;
+} sluice_statistics;
+
+// Fills one for each region. The nodes compute them, so the values are not moved.
+sluice_code sluice_get_statistics(const sluice_step* step, const sluice_region* regions,
+                                  size_t region_count, int64_t timeout_ms,
+                                  sluice_statistics* statistics);
 
 // This consumer is done with the step, for good. The handle must still be freed.
 sluice_code sluice_release(const sluice_step* step, int64_t timeout_ms);

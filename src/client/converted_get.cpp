@@ -1,6 +1,7 @@
 #include "client/converted_get.h"
 
 #include "base/effort.h"
+#include "client/every.h"
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "transfer/converted.h"
@@ -40,7 +41,7 @@ void ConvertedGet::CutFirst() {
       Target& rest = waiting_.front().wanted;
       const std::uint64_t half = rest.box.count[axis] / 2;
       waiting_.emplace_front(waiting_.front()).wanted.box.count[axis] = half;
-      rest.box.start[axis] += half;
+      rest.box.start[axis] += half * EveryAlong(rest, axis);
       rest.box.count[axis] -= half;
       rest.data =
           static_cast<std::byte*>(rest.data) + static_cast<std::int64_t>(half) * rest.strides[axis];

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "client/converted_get.h"
+#include "client/every.h"
 #include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
@@ -29,8 +30,8 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
   Status shared = GetShared(*step->schema, step->shared, *boxes);
   if (shared && wants_any && boxes->empty()) shared = co_await CheckNotDiscarded(tries, *step);
   if (!shared || boxes->empty()) co_return shared;
-  const auto has_list = [](const Numbered<Target>& each) { return bool{each.piece->list}; };
-  if (!step->listed_cut && std::ranges::none_of(*boxes, has_list)) {
+  const auto is_box = [](const Numbered<Target>& each) { return IsBox(*each.piece); };
+  if (!step->listed_cut && std::ranges::all_of(*boxes, is_box)) {
     co_return co_await GetBoxes(tries, step, *boxes);
   }
 
@@ -106,8 +107,9 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
   if (get.boxes().size() > gateway_.max_request_items()) {
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
+  const MakeJob make_job = std::bind_front(&ListedGet::Prepare, &get);
   auto fetched = Fetch(tries, step->reader->stream, step->index,
-                       [&] { return PrepareListed(tries, *step, get); });
+                       [&] { return PrepareListed(tries, *step, get, make_job); });
   const Status got = co_await fetched;
   if (!got) co_return got;
   const auto finish = [&] {
@@ -119,7 +121,8 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
 }
 
 Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState& step,
-                                                        const ListedGet& get) {
+                                                        const ListedGet& get,
+                                                        const MakeJob& make_job) {
   Result<core::Plan> of_layouts;
   Result<core::Plan> of_boxes;
   if (!get.layouts().empty()) {
@@ -136,7 +139,7 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
     of_boxes = co_await located;
     if (!of_boxes) co_return Fail(of_boxes.error());
   }
-  auto preparing = sideline_.Run([&] { return get.Prepare(*of_layouts, *of_boxes); });
+  auto preparing = sideline_.Run([&] { return make_job(*of_layouts, *of_boxes); });
   co_return co_await preparing;
 }
 
@@ -218,10 +221,7 @@ Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::st
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
   const Box region = within.value_or(geometry::Whole(spec.shape));
-  if (!geometry::Inside(region, spec.shape)) {
-    co_return Fail(Code::kInvalidArgument, "array {}: the box {} is outside its shape [{}]",
-                   Quoted(array), geometry::Describe(region), fmt::join(spec.shape, ", "));
-  }
+  if (Status inside = CheckInside(region, spec); !inside) co_return Fail(inside.error());
   if (geometry::Elements(region.count) == 0 || step->shared.contains(*index)) {
     const Status there = co_await CheckNotDiscarded(tries, *step);
     if (!there) co_return Fail(there.error());

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/effort.h"
 #include "base/text.h"
+#include "client/every.h"
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
@@ -45,10 +46,10 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
     if (const Status fits = CheckListed(piece, array.shape); !fits) {
       return Fail(fits.error().code, "array {}: {}", Quoted(array.name), fits.error().message);
     }
-  } else if (!geometry::Inside(piece.box, array.shape)) {
-    return fail(fmt::format("the box {} is outside its shape [{}]", geometry::Describe(piece.box),
-                            fmt::join(array.shape, ", ")));
+  } else if (Status inside = CheckInside(piece.box, array); !inside) {
+    return inside;
   }
+  if (const Status fits = CheckEvery(piece, array.shape); !fits) return fail(fits.error().message);
   const std::size_t axes = piece.box.count.size();
   if (!piece.strides.empty() && piece.strides.size() != axes) {
     return fail(fmt::format("{} strides for {} axes", piece.strides.size(), axes));
@@ -154,6 +155,12 @@ packing::Grid GridOf(DType dtype, const Source& piece) {
 }
 
 }  // namespace
+
+Status CheckInside(const Box& box, const ArraySpec& array) {
+  if (geometry::Inside(box, array.shape)) return {};
+  return Fail(Code::kInvalidArgument, "array {}: the box {} is outside its shape [{}]",
+              Quoted(array.name), geometry::Describe(box), fmt::join(array.shape, ", "));
+}
 
 Result<std::shared_ptr<const Schema>> Schema::Of(Declaration declaration) {
   if (Status valid = core::CheckDeclaration(declaration); !valid) return Fail(valid.error());

@@ -38,6 +38,9 @@ struct Numbered {
   const P* piece = nullptr;
 };
 
+// The error names the array.
+[[nodiscard]] Status CheckInside(const Box& box, const ArraySpec& array);
+
 // The pieces without the empty ones, by array and then by place, so that the order in which they
 // were given makes no difference.
 template <class P>

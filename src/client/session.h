@@ -19,6 +19,7 @@
 #include "client/tries.h"
 #include "client/turned_away.h"
 #include "io/coroutine.h"
+#include "sluice/statistics.h"
 #include "transfer/transfer.h"
 
 namespace sluice::directory {
@@ -113,6 +114,8 @@ class Session {
   // With `within`, it may have only the boxes and cells that meet that.
   Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array,
                              std::optional<Box> within = std::nullopt);
+  Steps<std::vector<Statistics>> GetStatistics(Tries& tries, StepPtr step,
+                                               std::vector<Region> regions);
   Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array) {
     return HolesWithin(tries, std::move(step), std::move(array), std::nullopt);
   }
@@ -243,7 +246,12 @@ class Session {
                                        const Arranged<Target>& targets, std::size_t& part_size);
   Steps<void> GetListed(Tries& tries, const StepPtr& step, std::shared_ptr<KnownCut> known,
                         Targets pieces);
-  Steps<transfer::GetJob> PrepareListed(Tries& tries, StepState& step, const ListedGet& get);
+  using MakeJob = std::function<Result<transfer::GetJob>(const core::Plan& of_layouts,
+                                                         const core::Plan& of_boxes)>;
+  Steps<transfer::GetJob> PrepareListed(Tries& tries, StepState& step, const ListedGet& get,
+                                        const MakeJob& make_job);
+  Steps<void> Summarize(Tries& tries, StepState& step, std::span<const Region> regions,
+                        std::span<Statistics> found);
   // Runs the job that `prepare` makes, and a fresh one if that fails. `prepare` asks the ledger as
   // of `index`, which this advances.
   Steps<void> Fetch(Tries& tries, const std::string& stream, LogIndex& index,

@@ -40,6 +40,22 @@ SharedIndices MeetLists(const Choice& shorter, const Choice& longer) {
   return {Choice::Of(Picks(std::move(in_shorter))), Choice::Of(Picks(std::move(in_longer)))};
 }
 
+// `even` has no picks.
+SharedIndices MeetEven(const Choice& any, const Choice& even) {
+  std::vector<std::int64_t> in_any;
+  std::vector<std::int64_t> in_even;
+  const std::uint64_t from = any.CountBelow(even.first);
+  const std::uint64_t end = even.count == 0 ? from : any.CountBelow(even[even.count - 1] + 1);
+  Exert(end - from);
+  for (std::uint64_t at = from; at < end; ++at) {
+    const std::int64_t distance = any[at] - even.first;
+    if (distance % even.step != 0) continue;
+    in_any.push_back(static_cast<std::int64_t>(at));
+    in_even.push_back(distance / even.step);
+  }
+  return {Choice::Of(Picks(std::move(in_any))), Choice::Of(Picks(std::move(in_even)))};
+}
+
 SharedIndices Swapped(SharedIndices meeting) {
   return {std::move(meeting.in_second), std::move(meeting.in_first)};
 }
@@ -114,26 +130,28 @@ Choice Choice::Of(Picks picks, std::int64_t origin) {
 }
 
 Choice Choice::Slice(std::uint64_t from, std::uint64_t length) const {
-  if (picks.empty()) return {first + static_cast<std::int64_t>(from), length};
+  if (picks.empty()) return {(*this)[from], length, {}, step};
   return Of(picks.Slice(from, length), picks[0] - first);
 }
 
 std::uint64_t Choice::CountBelow(std::int64_t limit) const {
   if (limit <= first) return 0;
-  if (picks.empty()) return std::min<std::uint64_t>(limit - first, count);
+  if (picks.empty()) return std::min<std::uint64_t>((limit - first - 1) / step + 1, count);
   return picks.CountBelow(limit - first + picks[0]);
 }
 
 SharedIndices Meet(const Choice& first, const Choice& second) {
-  if (second.picks.empty()) return MeetRange(first, second);
-  if (first.picks.empty()) return Swapped(MeetRange(second, first));
+  if (second.consecutive()) return MeetRange(first, second);
+  if (first.consecutive()) return Swapped(MeetRange(second, first));
+  if (second.picks.empty()) return MeetEven(first, second);
+  if (first.picks.empty()) return Swapped(MeetEven(second, first));
   return first.count <= second.count ? MeetLists(first, second) : Swapped(MeetLists(second, first));
 }
 
 Choice Compose(const Choice& outer, const Choice& inner) {
   if (inner.count == 0) return {};
-  if (inner.picks.empty()) return outer.Slice(inner.first, inner.count);
-  if (outer.picks.empty()) return {outer.first + inner.first, inner.count, inner.picks};
+  if (inner.consecutive()) return outer.Slice(inner.first, inner.count);
+  if (outer.consecutive()) return {outer.first + inner.first, inner.count, inner.picks, inner.step};
   Exert(inner.count / 2);
   std::vector<std::int64_t> values(inner.count);
   for (std::uint64_t at = 0; at < inner.count; ++at) values[at] = outer[inner[at]];

@@ -42,17 +42,19 @@ class Picks {
 };
 
 // Which indices of an axis are taken, in which order: `count` of them, beginning with `first`.
-// Without picks they are consecutive, and with picks they are as far apart as those.
+// Without picks they are `step` apart, and with picks they are as far apart as those.
 struct Choice {
   std::int64_t first = 0;
   std::uint64_t count = 0;
   Picks picks{};
+  std::int64_t step = 1;
 
   // The picks, less `origin`.
   static Choice Of(Picks picks, std::int64_t origin = 0);
+  [[nodiscard]] bool consecutive() const { return picks.empty() && step == 1; }
   [[nodiscard]] Choice Slice(std::uint64_t from, std::uint64_t length) const;
   [[nodiscard]] std::int64_t operator[](std::uint64_t at) const {
-    return first + (picks.empty() ? static_cast<std::int64_t>(at) : picks[at] - picks[0]);
+    return first + (picks.empty() ? static_cast<std::int64_t>(at) * step : picks[at] - picks[0]);
   }
   // How many lie below `limit`. They must ascend.
   [[nodiscard]] std::uint64_t CountBelow(std::int64_t limit) const;
@@ -63,7 +65,7 @@ struct SharedIndices {
   Choice in_first;
   Choice in_second;
 };
-// It takes a search if either is consecutive, and otherwise a walk along both.
+// It takes a search if either is consecutive, and otherwise a walk.
 [[nodiscard]] SharedIndices Meet(const Choice& first, const Choice& second);
 // outer[inner[i]] for each i.
 [[nodiscard]] Choice Compose(const Choice& outer, const Choice& inner);

@@ -148,6 +148,13 @@ Selection Selection::Of(std::span<const std::uint64_t> shape, const Box& box,
   return selection;
 }
 
+void Selection::TakeEvery(std::span<const std::uint64_t> every) {
+  for (std::size_t at = 0; at < every.size(); ++at) {
+    Choice& indices = axes[at].indices;
+    if (indices.count > 1) indices.step = static_cast<std::int64_t>(every[at]);
+  }
+}
+
 std::uint64_t Selection::elements() const { return PointsOf({axes.data(), axes.size()}); }
 
 Spreads Selection::spreads() const {

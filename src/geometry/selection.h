@@ -47,6 +47,9 @@ struct Selection {
                       std::span<const std::int64_t> strides, std::size_t element_bytes,
                       const std::optional<List>& list = std::nullopt);
 
+  // Spreads the indices of each range so far apart, from the same first one.
+  void TakeEvery(std::span<const std::uint64_t> every);
+
   [[nodiscard]] std::uint64_t elements() const;
   [[nodiscard]] Spreads spreads() const;
   // A box that holds it.

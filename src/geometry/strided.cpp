@@ -275,10 +275,11 @@ Strided Strided::Of(std::span<const std::uint64_t> count, std::span<const std::i
 void Strided::Repeat(const Choice& indices, std::int64_t stride) {
   offset += indices.first * stride;
   if (indices.count == 1) return;
-  const bool consecutive = indices.picks.empty();
-  if (consecutive && axes.empty() && std::cmp_equal(stride, run_bytes)) {
+  stride *= indices.step;
+  const bool even = indices.picks.empty();
+  if (even && axes.empty() && std::cmp_equal(stride, run_bytes)) {
     run_bytes *= indices.count;
-  } else if (consecutive && !axes.empty() && axes.front().picks.empty() &&
+  } else if (even && !axes.empty() && axes.front().picks.empty() &&
              stride == Along(axes.front(), axes.front().count)) {
     axes.front().count *= indices.count;
   } else {

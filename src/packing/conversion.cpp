@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "packing/float_bits.h"
+#include "packing/marks.h"
 #include "packing/unaligned.h"
 
 namespace sluice::packing {
@@ -24,24 +25,15 @@ std::optional<std::uint64_t> AsFloat64(DType dtype, const std::byte* element) {
                                           : static_cast<double>(static_cast<std::uint64_t>(whole)));
 }
 
-// The values that stand for missing ones, as float64: the fill value, and those that the CF
-// conventions name. Each costs a pass over the data, so only so many of one attribute count.
+// As float64.
 std::vector<std::uint64_t> DeclaredMarks(const ArraySpec& array) {
-  constexpr std::size_t kMostOfOne = 16;
   std::vector<std::uint64_t> marks;
-  const auto add = [&](DType dtype, ByteView elements) {
-    const std::size_t count = std::min(elements.size() / SizeOf(dtype), kMostOfOne);
-    for (std::size_t index = 0; index < count; ++index) {
-      const std::optional<std::uint64_t> mark = AsFloat64(dtype, &elements[index * SizeOf(dtype)]);
-      if (mark && std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
-    }
+  const auto add = [&](DType dtype, ByteView element) {
+    const std::optional<std::uint64_t> mark = AsFloat64(dtype, element.data());
+    if (mark && std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
   };
-  add(array.dtype, array.fill);
-  for (const std::string_view name : {"_FillValue", "missing_value"}) {
-    if (const Attribute* named = FindAttribute(array.attributes, name)) {
-      add(named->dtype, named->numbers);
-    }
-  }
+  if (!array.fill.empty()) add(array.dtype, array.fill);
+  ForEachNamedMark(array, add);
   return marks;
 }
 

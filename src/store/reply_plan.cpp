@@ -8,6 +8,7 @@
 
 #include "packing/packed_fragment.h"
 #include "packing/section.h"
+#include "summary/scan.h"
 
 namespace sluice::store {
 namespace {
@@ -52,7 +53,7 @@ std::optional<ReplyPlan> PlanFragment(Parts parts, std::uint32_t length, bool pa
 }
 
 // The further fragments' parts are checked against their lengths only as they are read.
-std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
+std::optional<ReplyPlan> PlanGathering(const wire::ReadSelection& read, std::uint32_t length) {
   const Parts parts = read.parts;
   if (read.further.empty()) return PlanFragment(parts, length, read.packed);
   if (!std::ranges::is_sorted(read.further, {}, &wire::ReadSelection::Further::first_part) ||
@@ -67,6 +68,17 @@ std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uin
     if (from > to || to - from > kMaxFragmentBytes - plan->data_bytes) return std::nullopt;
     plan->data_bytes += to - from;
   }
+  return plan;
+}
+
+std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
+  std::optional<ReplyPlan> plan = PlanGathering(read, length);
+  if (!plan || read.summarized.empty()) return plan;
+  if (read.summarized.size() != read.parts.size() || read.ReplyBytes() > kMaxFragmentBytes ||
+      !std::ranges::all_of(read.summarized, summary::CanScan)) {
+    return std::nullopt;
+  }
+  plan->data_bytes = read.ReplyBytes();
   return plan;
 }
 
@@ -135,24 +147,34 @@ UnpackingMemory& UnpackingMemoryOfThread() {
   return all[own];
 }
 
-bool GatherFromPacked(Parts parts, ByteView stored, ByteSpan out) {
+bool UnpackFor(Parts parts, ByteView stored, const packing::PackedFragment::Visit& visit) {
   const auto blocks = packing::PackedFragment::Open(stored);
   const std::optional<ReplyPlan> unpacked =
       blocks ? PlanParts(parts, blocks->span()) : std::nullopt;
   if (!unpacked) return false;
   UnpackingMemory& memory = UnpackingMemoryOfThread();
   const std::scoped_lock lock(memory.mutex);
-  return blocks->Unpack(
-      unpacked->blocks.begin, unpacked->blocks.end, memory.room,
-      [&](std::uint32_t offset, ByteView block) { GatherFromBlock(parts, offset, block, out); },
-      &memory.work);
+  return blocks->Unpack(unpacked->blocks.begin, unpacked->blocks.end, memory.room, visit,
+                        &memory.work);
 }
 
-// The body has been checked.
-bool Select(Parts parts, bool packed, ByteView fragment, ByteSpan out) {
-  if (packed) return GatherFromPacked(parts, fragment, out);
-  GatherParts(parts, fragment, out);
-  return true;
+// `parts` are some of the read's. The body has been checked.
+bool Select(const wire::ReadSelection& read, Parts parts, ByteView fragment, ByteSpan out) {
+  if (!read.summarized.empty()) {
+    summary::Scan scan(parts, std::span(read.summarized).subspan(parts.data() - read.parts.data()));
+    const auto take = std::bind_front(&summary::Scan::Take, &scan);
+    if (!read.packed) take(0, fragment);
+    if (read.packed && !UnpackFor(parts, fragment, take)) return false;
+    scan.Write(out);
+    return true;
+  }
+  if (!read.packed) {
+    GatherParts(parts, fragment, out);
+    return true;
+  }
+  return UnpackFor(parts, fragment, [&](std::uint32_t offset, ByteView block) {
+    GatherFromBlock(parts, offset, block, out);
+  });
 }
 
 }  // namespace
@@ -187,7 +209,7 @@ bool TouchedBlocksMatch(const wire::DataRequest& request, const ReplyPlan& plan,
 bool BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
                 ByteSpan reply) {
   if (const auto* read = std::get_if<wire::ReadSelection>(&request.what)) {
-    if (!Select(read->parts, read->packed, body.first(plan.length), reply)) return false;
+    if (!Select(*read, read->parts, body.first(plan.length), reply)) return false;
     WriteChecksums(reply.first(plan.data_bytes), reply.subspan(plan.data_bytes));
   } else if (std::holds_alternative<wire::ReadBlocks>(request.what)) {
     CopyBlocks(plan, body, reply);
@@ -206,9 +228,8 @@ bool BuildJointReply(const wire::ReadSelection& read, const FindBody& find_body,
     if (body.empty() || !PlanFragment(parts, length, read.packed)) return false;
     const bool sound =
         read.packed ? BlocksMatch(body, length, {0, length}) : PartsMatch(parts, length, body);
-    if (!sound || !Select(parts, read.packed, body.first(length), reply.subspan(selected)))
-      return false;
-    selected += SelectedBytes(parts);
+    if (!sound || !Select(read, parts, body.first(length), reply.subspan(selected))) return false;
+    selected += read.summarized.empty() ? SelectedBytes(parts) : parts.size() * wire::kSummaryBytes;
     if (!last) id = {id.generation, read.further[next].put, read.further[next].index};
     first_part = end;
   }

@@ -33,8 +33,8 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
       job_(job),
       holder_(node),
       fragment_(request.fragment),
+      length_(request.ReplyBytes()),
       done_(std::move(done)) {
-  for (const wire::ReadSelection::Part& part : request.parts) length_ += part.to - part.from;
   Ask(node, FirstRouting(context, job));
 }
 

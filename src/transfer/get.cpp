@@ -135,8 +135,9 @@ class GetTransfer final : public Job {
     read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
       read->in_flight = Take(wanted.GatheringCost());
-      read->direct.emplace(context_, *this, node,
-                           wire::ReadSelection{id, wanted.Selection(), {}, wanted.packed()},
+      wire::ReadSelection request{.fragment = id, .packed = wanted.packed()};
+      wanted.AddTo(request);
+      read->direct.emplace(context_, *this, node, request,
                            [this, read](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
                              read->wanted.CopyFromSelection(selection);

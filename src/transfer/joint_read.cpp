@@ -1,7 +1,5 @@
 #include "transfer/joint_read.h"
 
-#include <algorithm>
-
 namespace sluice::transfer {
 namespace {
 
@@ -49,16 +47,13 @@ wire::ReadSelection JointSelection(Generation generation, const ReadBundles::Bun
       joint.further.push_back(
           {read.placement->put, read.fragment, static_cast<std::uint32_t>(joint.parts.size())});
     }
-    std::ranges::move(read.Selection(), std::back_inserter(joint.parts));
+    read.AddTo(joint);
   }
   return joint;
 }
 
 void CopyFromJoint(const ReadBundles::Bundle& reads, ByteView selection) {
-  for (const FragmentRead& read : reads) {
-    read.CopyFromSelection(selection.first(read.selected_bytes));
-    selection = selection.subspan(read.selected_bytes);
-  }
+  for (const FragmentRead& read : reads) selection = read.CopyFromSelection(selection);
 }
 
 }  // namespace sluice::transfer

@@ -140,7 +140,9 @@ class ParallelPath final : public DataPath {
 
   std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
     const std::uint64_t bytes = job.bytes();
-    if (!Large(bytes) || job.on_flash) return own_->Get(std::move(job), std::move(done));
+    const bool summarizes = !job.parts.empty() && job.parts.front().total != nullptr;
+    if (!Large(bytes) || job.on_flash || summarizes)
+      return own_->Get(std::move(job), std::move(done));
     Team& team = OwnTeam();
     const std::size_t threads = Muster(team, team.get_threads, bytes);
     if (threads == 1) {

@@ -13,7 +13,8 @@
 
 namespace sluice::transfer {
 
-// All that a get wants from one data fragment. It points into the job.
+// What a get wants from one data fragment: all of it, or as much as one request can name. It points
+// into the job.
 struct FragmentRead {
   struct Slice {
     const GetJob::Part* part = nullptr;
@@ -32,26 +33,32 @@ struct FragmentRead {
   std::uint32_t hull_bytes = 0;
   std::uint32_t packed_bytes = 0;  // The fragment's length, if it is packed.
 
+  // Sets the selected bytes and the hull, from the slices.
+  void Measure();
+
   // What is fetched of the stored fragment, unless the node gathers. A packed one comes whole.
   [[nodiscard]] std::uint32_t fetched_offset() const { return packed() ? 0 : hull_offset; }
   [[nodiscard]] std::uint32_t fetched_bytes() const { return packed() ? packed_bytes : hull_bytes; }
   [[nodiscard]] bool packed() const { return packed_bytes != 0; }
+  [[nodiscard]] bool summarized() const { return slices.front().part->total != nullptr; }
   // What it costs to have the node gather: the selected bytes, and some for unpacking.
   [[nodiscard]] std::uint64_t GatheringCost() const;
 
   // Whether to have the node gather the selection, instead of sending the hull.
   [[nodiscard]] bool Thin() const;
-  [[nodiscard]] std::vector<wire::ReadSelection::Part> Selection() const;
+  void AddTo(wire::ReadSelection& request) const;
   // The most that asking for the selection takes.
   [[nodiscard]] std::uint64_t RequestBytes() const;
   // Where the hull belongs, if it is best received there: it is wanted whole, in one run of memory,
   // by a get that fits in cache. Else empty.
   [[nodiscard]] ByteSpan HullTarget() const;
 
+  // Where the parts have totals, these three add to them instead.
   void CopyFromHull(ByteView hull) const;
   // False unless it unpacks to what the producer had. `room` is as for PackedFragment::Unpack.
   [[nodiscard]] bool CopyFromPacked(ByteView stored, ByteSpan room) const;
-  void CopyFromSelection(ByteView selection) const;
+  // Takes its share from the front of a reply, and returns the rest.
+  ByteView CopyFromSelection(ByteView selection) const;
 };
 
 // Keeps one cursor for each part, however many fragments it spans.
@@ -64,7 +71,7 @@ class ReadPlan {
   ReadPlan(const GetJob& job, std::uint64_t random);
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
-  [[nodiscard]] bool empty() const { return cursors_.empty(); }
+  [[nodiscard]] bool empty() const { return cursors_.empty() && halves_.empty(); }
   [[nodiscard]] FragmentRead Next();
 
  private:
@@ -78,12 +85,14 @@ class ReadPlan {
     }
   };
 
+  [[nodiscard]] FragmentRead NextFragment();
   [[nodiscard]] std::uint64_t FragmentAt(const GetJob::Part& part, std::uint64_t position) const;
   void Push(std::uint64_t lap, const FragmentRead::Slice& rest);
 
   const GetJob& job_;
   std::uint64_t bytes_;
   PreloadedQueue<Cursor> cursors_;
+  std::vector<FragmentRead> halves_;  // What is left of a read that was too much for one request.
 };
 
 }  // namespace sluice::transfer

@@ -18,6 +18,10 @@
 #include "wire/handshake.h"
 #include "wire/shunning.h"
 
+namespace sluice::summary {
+class Total;
+}
+
 namespace sluice::transfer {
 
 // Work in progress. Destroying it cancels it: the caller's memory is not touched again and the
@@ -107,6 +111,8 @@ struct GetJob {
     geometry::Strided target;
     std::uint64_t from = 0;
     std::uint64_t limit = std::numeric_limits<std::uint64_t>::max();
+    // If set, as it then is in every part, the elements are added to this and go nowhere else.
+    summary::Total* total = nullptr;
 
     [[nodiscard]] std::uint64_t end() const { return std::min(limit, source.bytes()); }
   };

@@ -31,6 +31,8 @@ struct ReadBlocks {
   bool for_repair = false;  // It gets the flash device before other reads do.
 };
 
+inline constexpr std::size_t kSummaryBytes = 48;
+
 // For thin selections. The node checks the blocks that it touches; the reply's body is the
 // selected bytes, end to end (at most kMaxFragmentBytes), then fresh checksums of them.
 struct ReadSelection {
@@ -45,12 +47,28 @@ struct ReadSelection {
     std::uint32_t index = 0;
     std::uint32_t first_part = 0;
   };
+  // What a part's bytes are. Its elements begin at the positions that their size divides.
+  struct Elements {
+    DType dtype = DType::kUint8;
+    Bytes marks{};  // Elements that stand for missing ones.
+  };
   FragmentId fragment;
   std::vector<Part> parts;
   // With any, only memory is read, and a failure says nothing of any one fragment.
   std::vector<Further> further{};
   // All the fragments are packed. Offsets are into their unpacked bytes, which the node checks.
   bool packed = false;
+  // One for each part, or none. The reply then has a summary::Partial in place of each part's
+  // bytes.
+  std::vector<Elements> summarized{};
+
+  // Without the checksums.
+  [[nodiscard]] std::uint64_t ReplyBytes() const {
+    if (!summarized.empty()) return parts.size() * kSummaryBytes;
+    std::uint64_t bytes = 0;
+    for (const Part& part : parts) bytes += part.to - part.from;
+    return bytes;
+  }
 };
 
 // A reader found a bad checksum. The node checks its copy, and discards it for repair if it is bad.
@@ -109,9 +127,7 @@ struct DataRequest {
 [[nodiscard]] inline std::uint64_t BytesRead(const DataRequest::What& what) {
   std::uint64_t bytes = 0;
   if (const auto* blocks = std::get_if<ReadBlocks>(&what)) bytes = blocks->length;
-  if (const auto* selection = std::get_if<ReadSelection>(&what)) {
-    for (const ReadSelection::Part& part : selection->parts) bytes += part.to - part.from;
-  }
+  if (const auto* selection = std::get_if<ReadSelection>(&what)) bytes = selection->ReplyBytes();
   return bytes <= kMaxFragmentBytes ? bytes : 0;
 }
 

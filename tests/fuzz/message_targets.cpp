@@ -32,7 +32,7 @@ bool Follow(const core::Plan& plan) {
       **schema, client::Arrange<Target>(client::CheckPieces(**schema, pieces).value()), plan,
       plan.matches);
   if (!job) return false;
-  for (const auto& [put, source, base, target, from, limit] : job->parts) {
+  for (const auto& [put, source, base, target, from, limit, total] : job->parts) {
     Check(source.Within(0, target.bytes(), job->puts[put].striping.bytes), "a read is in its put");
     geometry::Scatter(Bytes(target.bytes()), base, target, 0);
   }

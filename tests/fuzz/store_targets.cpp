@@ -101,6 +101,9 @@ Corpus<Requests> RequestLists() {
   const wire::ReadSelection::Part part{{8, 4, {{4, 100}}}, 2, 14};
   corpus.sound.push_back(
       {{1, wire::ReadSelection{Id(2, 1), {part, part}, {{Id(2, 3).put, Id(2, 3).index, 1}}}}});
+  const wire::ReadSelection::Elements doubles{DType::kFloat64, Bytes(16)};
+  corpus.sound.push_back(
+      {{1, wire::ReadSelection{Id(1), {{pattern, 2, 44}}, {}, false, {doubles}}}});
   return corpus;
 }
 

@@ -33,7 +33,7 @@ void Follow(const std::shared_ptr<client::KnownCut>& known, const std::vector<st
   const client::ListedGet get(known, checked);
   const auto job = get.Prepare({.puts = std::vector<Placement>(get.layouts().size())}, {});
   if (!job) return;
-  for (const auto& [put, source, base, target, from, limit] : job->parts) {
+  for (const auto& [put, source, base, target, from, limit, total] : job->parts) {
     Check(source.Within(0, target.bytes(), sizes[get.layouts()[put].low]), "a read is in its put");
     geometry::Scatter(Bytes(target.bytes()), base, target, 0);
   }

@@ -94,6 +94,22 @@ py::tuple Holes(const OpenStep& step, Arg array, Arg start, Arg count, Arg timeo
                                                 std::span(numbers).size_bytes()));
 }
 
+py::list StatisticsOf(const OpenStep& step, const std::vector<py::tuple>& boxes, Arg timeout) {
+  std::vector<Region> regions;
+  regions.reserve(boxes.size());
+  for (const py::tuple& each : boxes) {
+    regions.push_back({ToText(each[0], "an array"),
+                       Box{ToNaturals(each[1], "a start"), ToNaturals(each[2], "a count")}});
+  }
+  py::list found;
+  for (const Statistics& each :
+       Await(&OpenStep::GetStatistics, step, regions, ToTimeout(timeout))) {
+    found.append(py::make_tuple(each.count, std::pair(each.minimum, each.maximum),
+                                std::pair(each.integer_minimum, each.integer_maximum), each.mean));
+  }
+  return found;
+}
+
 void BindWriter(const py::module_& module) {
   py::class_<PendingPut>(module, "PendingPut")
       .def("done", [](const PendingPut& self) { return self.call.Done(); })
@@ -123,6 +139,7 @@ void BindReader(const py::module_& module) {
              const Borrowed<Target> memory = Borrow<Target>(pieces);
              Await(&OpenStep::Get, self, memory.pieces, ToTimeout(timeout));
            })
+      .def("statistics", &StatisticsOf)
       .def("holes", &Holes)
       .def("release", Timed(&OpenStep::Release))
       .def("unpin", Timed(&OpenStep::Unpin))

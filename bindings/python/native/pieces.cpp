@@ -120,9 +120,9 @@ void SetStart(py::handle start, P& piece) {
 
 template <class P>
 void Append(py::handle triple, Borrowed<P>& borrowed) {
-  if (!PyTuple_Check(triple.ptr()) || PyTuple_GET_SIZE(triple.ptr()) != 3) {
-    RaiseWrongType("each piece", "a sluice.Piece", triple);
-  }
+  const Py_ssize_t fields = PyTuple_Check(triple.ptr()) ? PyTuple_GET_SIZE(triple.ptr()) : 0;
+  const bool has_every = std::is_same_v<P, Target> && fields == 4;
+  if (fields != 3 && !has_every) RaiseWrongType("each piece", "a sluice.Piece", triple);
   const auto field = [&](int at) { return py::handle(PyTuple_GET_ITEM(triple.ptr(), at)); };
   P& piece = borrowed.pieces.emplace_back();
   piece.array = ToText(field(0), "an array's name");
@@ -136,6 +136,7 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
     piece.strides.assign(buffer.strides, buffer.strides + buffer.ndim);
   }
 
+  if (has_every) piece.every = ToNaturals(field(3), "a slice's step");
   piece.box.count.assign(buffer.shape, buffer.shape + buffer.ndim);
   field(2).is_none() ? piece.box.start.resize(buffer.ndim) : SetStart(field(2), piece);
   if (piece.box.start.size() != piece.box.count.size()) {

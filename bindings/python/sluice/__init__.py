@@ -15,6 +15,7 @@ from ._lists import IndexList
 from ._model import DEFAULT_TIMEOUT, Array, Declaration, Piece
 from ._observer import Observer
 from ._reader import Reader
+from ._statistics import Statistics
 from ._step import Step
 from ._variable import Variable
 from ._writer import PendingPut, Writer
@@ -33,6 +34,7 @@ __all__ = [
     "Piece",
     "Reader",
     "SluiceError",
+    "Statistics",
     "Step",
     "Variable",
     "Writer",

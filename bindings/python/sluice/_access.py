@@ -6,17 +6,20 @@ A consumer's way, which can release the step, is in `_holds`.
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Sequence
+from itertools import islice
+from typing import Any, TypeVar
+
+from numpy.typing import NDArray
 
 from . import _native
 from ._handle import Handle
-from ._model import Piece
 from ._selection import Selection
 from ._workers import Origin, Place, forget_clients, observe
 from .errors import InvalidArgumentError, SystemFailureError
 
 _Answer = TypeVar("_Answer")
+_PIECES_AT_ONCE = 65_536
 
 
 class Access(ABC):
@@ -46,20 +49,16 @@ class Access(ABC):
     def end_block(self, *, raised: bool) -> None:
         """The step's `with` block is over."""
 
-    def get(self, pieces: Sequence[_native.Piece]) -> None:
+    def get(self, pieces: Sequence[_native.Target]) -> None:
         """Fills the pieces' memory, in one request."""
         self.call(lambda native: native.get(pieces, self.timeout))
 
-    def fill(self, selections: Iterable[Selection]) -> None:
-        """Reads the selections. All that are plain boxes go in one request."""
-        boxes: list[Piece] = []
-        for selection in selections:
-            if piece := selection.as_piece():
-                boxes.append(piece)
-            else:
-                selection.gather(self.get)
-        if boxes:
-            self.get(boxes)
+    def read(self, selections: Sequence[Selection]) -> list[NDArray[Any]]:
+        """Reads the selections together."""
+        pieces = (piece for selection in selections for piece in selection.pieces())
+        while some := list(islice(pieces, _PIECES_AT_ONCE)):
+            self.get(some)
+        return [selection.values() for selection in selections]
 
 
 class Opened(Access):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Mapping
 from typing import Any, TypeAlias
 
@@ -18,6 +19,7 @@ Coding: TypeAlias = dict[str, Any]
 """CF attributes that must be applied while the values are integers, which cannot hold NaN."""
 
 _LARGEST_EXACT_DOUBLE = 2**53
+_MOST_CROSSINGS = 2**18
 _OF_NUMBERS = {"_Unsigned", "scale_factor", "add_offset", "missing_value", "_FillValue"}
 _OF_TIMES = {"units", "calendar"}
 
@@ -70,6 +72,10 @@ def _decoded(values: NDArray[Any], coding: Coding) -> NDArray[Any]:
 
 def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
     """Which of the elements that `index` selects nobody put."""
+    for axis, term in enumerate(index):
+        if isinstance(term, IndexList) and term.axes > 1:
+            points = np.unravel_index(term.indices, variable.shape[axis : axis + term.axes])
+            return _points_in_holes(variable, index[:axis], np.array(points), index[axis + 1 :])
     picks = [_picked(term, length) for length, term in zip(variable.shape, index, strict=True)]
     if not picks:
         return np.array(bool(variable.holes()))
@@ -81,6 +87,20 @@ def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
     for axis, (_, places) in enumerate(axes):
         mask = mask.take(places.ravel(), axis)
     return mask.reshape([len(pick) for pick in picks if np.ndim(pick)])
+
+
+def _points_in_holes(
+    variable: Variable, before: _Index, points: NDArray[np.int64], after: _Index
+) -> NDArray[np.bool_]:
+    """Takes them from the grid through all of them, or from several if that would be large."""
+    lines = [np.unique(along, return_inverse=True) for along in points]
+    if math.prod(len(indices) for indices, _ in lines) > _MOST_CROSSINGS:
+        halves = np.array_split(points, 2, axis=1)
+        masks = [_points_in_holes(variable, before, half, after) for half in halves]
+        return np.concatenate(masks, len(before))
+    grid = _in_holes(variable, (*before, *(IndexList(indices) for indices, _ in lines), *after))
+    crossings: Any = (*[slice(None)] * len(before), *(places for _, places in lines))
+    return np.asarray(grid[crossings])
 
 
 def _marked(ascending: list[NDArray[np.int64]], boxes: NDArray[np.int64]) -> NDArray[np.bool_]:

@@ -1,38 +1,65 @@
-"""NumPy's basic indexing and index lists, in terms of the pieces that the service reads."""
+"""NumPy's indexing and index lists, in terms of the pieces that the service reads."""
 
 from __future__ import annotations
 
 import math
 import operator
-from collections.abc import Callable, Iterable
+from collections.abc import Iterator
 from types import EllipsisType
 from typing import Any, SupportsIndex, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _native
 from ._lists import IndexList
-from ._model import Array, Piece
-from .errors import HoleError, InvalidArgumentError
+from ._model import Array
+from ._points import Indices, Points, from_zero, is_indices
+from .errors import InvalidArgumentError
 
-_Term: TypeAlias = SupportsIndex | slice | list[int] | IndexList | EllipsisType | None
+_Term: TypeAlias = (
+    SupportsIndex | slice | list[Any] | NDArray[Any] | IndexList | EllipsisType | None
+)
 Index: TypeAlias = _Term | tuple[_Term, ...]
-Getter: TypeAlias = Callable[[list[Piece]], None]
 
-SCRATCH_BYTES = 8 << 20
+
+def select(array: Array, index: Index, out: NDArray[Any] | None = None) -> Selection:
+    terms: list[Any] = list(index) if isinstance(index, tuple) else [index]
+    others = [axis for axis, term in enumerate(terms) if not isinstance(term, slice)]
+    if not any(is_indices(terms[axis]) for axis in others):
+        return Selection(array, index, out)
+    axis = others[0]
+    if len(others) > 1 or np.ndim(terms[axis]) > 1 or len(terms) > len(array.shape):
+        return _Scattered(array, terms, out)
+    terms[axis] = IndexList(from_zero(terms[axis], axis, array.shape))
+    return Selection(array, tuple(terms), out)
+
+
+def box_of(array: Array, index: Index) -> tuple[list[int], list[int]]:
+    """The start and the count of what an index picks, which must be a box."""
+    start, count = [], []
+    for axis, term in enumerate(term for term in _expand(index, array) if term is not None):
+        listed = isinstance(term, IndexList) or is_indices(term)
+        picked = range(0) if listed else _pick(term, array, axis)
+        along = range(picked, picked + 1) if isinstance(picked, int) else picked
+        if listed or abs(along.step) > 1:
+            raise IndexError("statistics are of a box, so its index has no steps and no lists")
+        start.append(min(along[0], along[-1]) if along else 0)
+        count.append(len(along))
+    return start, count
 
 
 class Selection:
     """The elements that an index picks from an array, and the memory that is to receive them."""
 
     def __init__(self, array: Array, index: Index, out: NDArray[Any] | None = None) -> None:
-        self._name = array.name
+        self._array = array
         self._ranges: list[range] = []  # Ascending, one for each of the piece's axes.
         self._lists: dict[int, IndexList] = {}  # By axis of the piece.
         axis = 0  # Of the array.
         shape: list[int] = []
         view: list[Any] = []  # The index that gives `out` the axes and direction of the ranges.
-        for term in _expand(_with_index_list(index, array.shape), array):
+        for term in _expand(index, array):
             if term is None:
                 shape.append(1)
                 view.append(0)
@@ -49,78 +76,98 @@ class Selection:
                 self._ranges.append(picked[direction])
                 shape.append(len(picked))
                 view.append(direction)
-        self._skips = any(each._skips for each in self._lists.values())
-        if out is None and self._skips:
+        if out is None and any(each._skips for each in self._lists.values()):
             raise InvalidArgumentError(
                 f"array '{array.name}': the index list skips entries (-1), which would be left "
                 "unset; pass `out`"
             )
-        if out is None:
-            out = np.empty(shape, array.dtype)
-        elif out.shape != tuple(shape) or (out.dtype != array.dtype and not array.convertible):
-            raise InvalidArgumentError(
-                f"array '{array.name}': the selection is {array.dtype} of shape {tuple(shape)}, "
-                f"but `out` is {out.dtype} of shape {out.shape}"
-            )
-        self.out = out
-        self._view: NDArray[Any] = out[(*view, ...)]
+        self._out = _memory(array, tuple(shape), out)
+        self._view: NDArray[Any] = self._out[(*view, ...)]
 
-    def as_piece(self) -> Piece | None:
-        """The one box that reads the selection in place, unless it skips elements."""
+    def pieces(self) -> Iterator[_native.Target]:
+        """They read it in place."""
+        start = [self._lists.get(axis, along.start) for axis, along in enumerate(self._ranges)]
+        every = [along.step if len(along) > 1 else 1 for along in self._ranges]
         if self._view.size == 0:
-            return Piece(self._name, self._view, self._start([0] * len(self._ranges)))
-        if self._view.shape == _extent(self._ranges):
-            return Piece(self._name, self._view, self._start(axis.start for axis in self._ranges))
-        return None
+            start = [term if isinstance(term, IndexList) else 0 for term in start]
+        return _with_one_list(self._array, self._view, start, every)
 
-    def _start(self, numbers: Iterable[int]) -> list[int | IndexList]:
-        return [self._lists.get(axis, number) for axis, number in enumerate(numbers)]
+    def values(self) -> NDArray[Any]:
+        """Once the pieces have been read."""
+        return self._out
 
-    def gather(self, get: Getter) -> None:
-        """Reads a selection that skips elements, through a bounded scratch array."""
-        self._gather(get, self._ranges, self._view)
 
-    def _gather(self, get: Getter, ranges: list[range], out: NDArray[Any]) -> None:
-        """Reads the enclosing box and picks from it, or halves a selection whose box won't do."""
-        start, extent = self._start(axis.start for axis in ranges), _extent(ranges)
-        if extent == out.shape:
-            get([Piece(self._name, out, start)])
-            return
-        if math.prod(extent) * out.itemsize <= SCRATCH_BYTES:
-            box = np.empty(extent, out.dtype)
-            picked = tuple(slice(None, None, axis.step) for axis in ranges)
-            if self._skips:
-                box[picked] = out
-            try:
-                get([Piece(self._name, box, start)])
-            except HoleError:
-                del box  # The hole may lie between the selected elements.
+class _Scattered(Selection):
+    """NumPy's advanced indexing, in which several arrays of indices name points together."""
+
+    def __init__(self, array: Array, given: list[Any], out: NDArray[Any] | None) -> None:
+        if any(isinstance(term, IndexList) for term in given):
+            raise IndexError("a sluice.IndexList cannot be combined with an array of indices")
+        terms: list[Indices | range] = []
+        keeps: list[slice | None] = []  # The index that adds the new axes among the ranges'.
+        ahead = None
+        for term in _expand(tuple(given), array):
+            axis = len(terms)
+            if term is None:
+                keeps.append(None)
+                continue
+            picked = term if is_indices(term) else _pick(term, array, axis)
+            if isinstance(picked, range):
+                keeps.append(slice(None))
             else:
-                out[...] = box[picked]
-                return
-        cut = next(at for at, axis in enumerate(ranges) if len(axis) > 1 and at not in self._lists)
-        middle = len(ranges[cut]) // 2
-        for half in slice(middle), slice(middle, None):
-            part = [*ranges[:cut], ranges[cut][half], *ranges[cut + 1 :]]
-            self._gather(get, part, out[(slice(None),) * cut + (half,)])
+                picked = from_zero(picked, axis, array.shape)
+                ahead = len(keeps) if ahead is None else ahead
+            terms.append(picked)
+        joint = [
+            at for at, term in enumerate(given) if not isinstance(term, slice | EllipsisType | None)
+        ]
+        before = keeps[:ahead] if joint[-1] - joint[0] < len(joint) else []
+        self._points = Points(terms, before.count(slice(None)), array.shape)
+        self._new_axes: Any = (*before, ..., *keeps[len(before) :])
+        shape = np.broadcast_to(0, self._points.shape)[self._new_axes].shape
+        self._result = _memory(array, shape, out)
+        counts = [_count(term) for term in self._points.index]
+        super().__init__(array, self._points.index, np.empty(counts, self._result.dtype))
+
+    def values(self) -> NDArray[Any]:
+        self._result[...] = self._points.arrange(self._out)[self._new_axes]
+        return self._result
 
 
-def _with_index_list(index: Any, shape: tuple[int, ...]) -> Any:
-    """Among slices, turns NumPy's one list of integers into an IndexList, and nothing else."""
-    terms = index if isinstance(index, tuple) else (index,)
-    others = [axis for axis, term in enumerate(terms) if not isinstance(term, slice)]
-    if len(others) != 1 or len(terms) > len(shape):
-        return index
-    axis = others[0]
-    if not isinstance(terms[axis], list | np.ndarray):
-        return index
-    picks = np.asarray(terms[axis])
-    if picks.ndim != 1 or (picks.size > 0 and picks.dtype.kind not in "iu"):
-        return index
-    if picks.size > 0 and not -shape[axis] <= int(picks.min()) <= int(picks.max()) < shape[axis]:
-        raise IndexError(f"an index is out of bounds for axis {axis} of shape {shape}")
-    listed = IndexList(picks.astype(np.int64) % max(shape[axis], 1))
-    return (*terms[:axis], listed, *terms[axis + 1 :])
+def _with_one_list(
+    array: Array, view: NDArray[Any], start: list[int | IndexList], every: list[int]
+) -> Iterator[_native.Target]:
+    """A piece has only one, so all but the longest are taken entry by entry."""
+    lists = [(axis, term) for axis, term in enumerate(start) if isinstance(term, IndexList)]
+    if len(lists) < 2:
+        yield array.name, view, start, every
+        return
+    axis, shortest = min(lists, key=lambda each: len(each[1]))
+    lengths = array.shape[sum(map(_axes_of, start[:axis])) :][: shortest.axes]
+    if shortest.indices.max(initial=-1) >= math.prod(lengths):
+        raise IndexError(f"an index list is out of bounds for array '{array.name}'")
+    points = np.transpose(np.unravel_index(shortest.indices.clip(0), lengths)).tolist()
+    steps = [*every[:axis], *[1] * shortest.axes, *every[axis + 1 :]]
+    for entry in np.flatnonzero(shortest.indices >= 0):
+        place: Any = (*[slice(None)] * axis, entry, *[None] * shortest.axes)
+        yield from _with_one_list(
+            array, view[place], [*start[:axis], *points[entry], *start[axis + 1 :]], steps
+        )
+
+
+def _count(term: slice | IndexList) -> int:
+    return len(term) if isinstance(term, IndexList) else len(range(term.stop)[term])
+
+
+def _memory(array: Array, shape: tuple[int, ...], out: NDArray[Any] | None) -> NDArray[Any]:
+    if out is None:
+        return np.empty(shape, array.dtype)
+    if out.shape != shape or (out.dtype != array.dtype and not array.convertible):
+        raise InvalidArgumentError(
+            f"array '{array.name}': the selection is {array.dtype} of shape {shape}, "
+            f"but `out` is {out.dtype} of shape {out.shape}"
+        )
+    return out
 
 
 def _axes_of(term: Any) -> int:
@@ -147,8 +194,8 @@ def _pick(term: Any, array: Array, axis: int) -> int | range:
         return range(length)[term]
     if isinstance(term, bool | np.bool_) or not hasattr(term, "__index__") or np.ndim(term) > 0:
         raise IndexError(
-            f"array '{array.name}' takes integers, slices, `...`, None and a sluice.IndexList as "
-            f"indices, not {type(term).__name__}"
+            f"array '{array.name}' takes integers, arrays of them, slices, `...`, None and a "
+            f"sluice.IndexList as indices, not {type(term).__name__}"
         )
     position = operator.index(term)
     if not -length <= position < length:
@@ -157,7 +204,3 @@ def _pick(term: Any, array: Array, axis: int) -> int | range:
             f"of shape {array.shape}"
         )
     return position % length
-
-
-def _extent(ranges: list[range]) -> tuple[int, ...]:
-    return tuple(axis[-1] - axis[0] + 1 for axis in ranges)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from ._access import Access
 from ._lists import IndexList, Start
 from ._model import Array, Declaration, Targets, flatten, require_list
-from ._selection import Index, Selection
+from ._selection import Index, select
+from ._statistics import Statistics, statistics_of
 from ._variable import Variable
 from .errors import NoSuchArrayError
 
@@ -95,9 +96,8 @@ class Step(Mapping[str, Variable]):
     ) -> dict[str, NDArray[Any]]:
         """Reads several arrays in one request: all, those named, or a selection of each."""
         if isinstance(arrays, Mapping):
-            selections = {name: Selection(self._array(name), at) for name, at in arrays.items()}
-            self._access.fill(selections.values())
-            return {name: selection.out for name, selection in selections.items()}
+            selections = [select(self._array(name), at) for name, at in arrays.items()]
+            return dict(zip(arrays, self._access.read(selections), strict=True))
         whole = {array.name: np.empty(array.shape, array.dtype) for array in self._named(arrays)}
         self.read_into(whole)
         return whole
@@ -110,11 +110,20 @@ class Step(Mapping[str, Variable]):
         """
         self._access.get(flatten(pieces, start))
 
+    def statistics(
+        self, arrays: str | Sequence[str] | Mapping[str, Index] | None = None
+    ) -> dict[str, Statistics]:
+        """As `Variable.statistics`, of all but complex arrays, those named, or a box of each."""
+        boxes = arrays if isinstance(arrays, Mapping) else {}
+        named = [each for each in self._named(arrays) if arrays or each.dtype.kind != "c"]
+        found = statistics_of(self._access, [(each, boxes.get(each.name, ...)) for each in named])
+        return {array.name: each for array, each in zip(named, found, strict=True)}
+
     def to_xarray(
         self,
         arrays: str | Sequence[str] | None = None,
         *,
-        isel: Mapping[str, int | slice | IndexList] | None = None,
+        isel: Mapping[str, int | slice | list[int] | NDArray[Any] | IndexList] | None = None,
         lazy: bool = False,
         decode_times: bool = True,
     ) -> xarray.Dataset:
@@ -157,7 +166,7 @@ class Step(Mapping[str, Variable]):
             raise NoSuchArrayError(f"{self._access.place} has no array {name!r}")
         return self._arrays[name]
 
-    def _named(self, names: str | Sequence[str] | None) -> Sequence[Array]:
+    def _named(self, names: str | Collection[str] | None) -> Sequence[Array]:
         if names is None:
             return self.declaration.arrays
         require_list(names, "names", "one str, or a list of them")

@@ -13,7 +13,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from ._access import Access
 from ._model import Array
-from ._selection import Index, Selection
+from ._selection import Index, select
+from ._statistics import Statistics, statistics_of
 
 
 class Variable:
@@ -98,9 +99,11 @@ class Variable:
 
     def read(self, index: Index = ..., *, out: NDArray[Any] | None = None) -> NDArray[Any]:
         """Reads a selection into a new array, or in place into `out`, which may be any view."""
-        selection = Selection(self._array, index, out)
-        self._access.fill([selection])
-        return selection.out
+        return self._access.read([select(self._array, index, out)])[0]
+
+    def statistics(self, box: Index = ...) -> Statistics:
+        """Has the nodes find the minimum, maximum and mean, so that the values are not moved."""
+        return statistics_of(self._access, [(self._array, box)])[0]
 
     def holes(self) -> list[tuple[slice, ...]]:
         """Disjoint boxes that cover what nobody put, each usable as an index."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Mapping, Sequence
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from xarray.core import indexing
 from ._lists import IndexList
 from ._missing import Coding, is_time, masked, masked_type, take_coding
 from ._model import Array
+from ._points import Indices, Points, from_zero, is_indices
 from ._selection import Index
 from ._variable import Variable
 from .errors import InvalidArgumentError
@@ -26,7 +28,7 @@ def to_dataset(
     read: Callable[[Mapping[str, Index]], dict[str, NDArray[Any]]],
     arrays: Sequence[Array],
     step_attrs: Mapping[str, Any],
-    isel: Mapping[str, int | slice | IndexList],
+    isel: Mapping[str, Any],
     lazy: bool,
     decode_times: bool,
 ) -> xarray.Dataset:
@@ -36,9 +38,12 @@ def to_dataset(
         raise InvalidArgumentError(f"no dimensions {sorted(unknown)} among {sorted(known)}")
     if any(isinstance(term, IndexList) and term.axes != 1 for term in isel.values()):
         raise InvalidArgumentError("an index list in `isel` must stand for one dimension")
-    if lazy and any(isinstance(term, IndexList) for term in isel.values()):
-        raise InvalidArgumentError("an index list in `isel` is read at once: leave `lazy` out")
-    indices = {array.name: tuple(isel.get(dim, _ALL) for dim in _dims(array)) for array in arrays}
+    if any(isinstance(term, IndexList) and term._skips for term in isel.values()):
+        raise InvalidArgumentError("an index list in `isel` must not skip entries (-1)")
+    indices = {
+        array.name: _with_lists([isel.get(dim, _ALL) for dim in _dims(array)], array.shape)
+        for array in arrays
+    }
     described = _attributes(arrays, decode_times)
     variables = {}
     codings = {
@@ -53,9 +58,11 @@ def to_dataset(
         if array.name in values:
             data = masked(variable, index, values.pop(array.name), coding)
         else:
+            key = tuple(term.indices if isinstance(term, IndexList) else term for term in index)
             whole = _LazyArray(variable, coding)
-            data = indexing.LazilyIndexedArray(whole, indexing.BasicIndexer(index))
-        dims = [dim for dim in _dims(array) if isinstance(isel.get(dim, _ALL), slice | IndexList)]
+            data = indexing.LazilyIndexedArray(whole, indexing.OuterIndexer(key))
+        kept = [isinstance(term, slice | IndexList) for term in index]
+        dims = list(compress(_dims(array), kept))
         attrs = described[array.name]
         marked = array.fill and "_FillValue" not in attrs
         encoding = {"_FillValue": array.fill, "dtype": array.dtype} if marked else {}
@@ -74,6 +81,14 @@ def to_dataset(
     # An integer in `isel` takes the dimension away, by which xarray would know its coordinate.
     dataset = dataset.set_coords(sorted(known & variables.keys()))
     return dataset if lazy else dataset.load()
+
+
+def _with_lists(terms: Sequence[Any], shape: tuple[int, ...]) -> tuple[Any, ...]:
+    """In xarray, each array of indices picks along its own axis, whatever the others do."""
+    return tuple(
+        IndexList(from_zero(term, axis, shape)) if is_indices(term) else term
+        for axis, term in enumerate(terms)
+    )
 
 
 def _attributes(arrays: Sequence[Array], decode_times: bool) -> dict[str, dict[str, Any]]:
@@ -106,27 +121,19 @@ class _LazyArray(BackendArray):
         return _LazyArray, (self._variable, self._coding)
 
     def __getitem__(self, key: Any) -> Any:
-        # Some releases of xarray pick the wrong elements when they turn a slice round themselves.
-        forwards, turns = [], []
-        for term, length in zip(key.tuple, self.shape, strict=True):
-            backwards = isinstance(term, slice) and (term.step or 1) < 0
-            picked = range(length)[term][::-1] if backwards else None
-            forwards.append(
-                term if picked is None else slice(picked.start, picked.stop, picked.step)
-            )
-            if backwards or np.ndim(term) > 0 or isinstance(term, slice):
-                turns.append(slice(None, None, -1 if backwards else 1))
-        support = indexing.IndexingSupport.BASIC
-        values = indexing.explicit_indexing_adapter(
-            type(key)(tuple(forwards)), self.shape, support, self._read
-        )
-        turned = any(turn.step < 0 for turn in turns)
-        return np.asarray(values)[tuple(turns)] if turned else values
-
-    def _read(self, index: Any) -> NDArray[Any]:
-        shape = np.broadcast_to(0, self.shape)[index].shape
+        terms: list[Indices | range] = [
+            range(length)[term] if isinstance(term, slice) else from_zero(term, axis, self.shape)
+            for axis, (term, length) in enumerate(zip(key.tuple, self.shape, strict=True))
+        ]
+        if terms and isinstance(key, indexing.VectorizedIndexer):
+            points = Points(terms, 0, self.shape)
+            return points.arrange(self._read(points.index))
+        shape = [len(term) for term in terms if isinstance(term, range) or term.ndim]
         if 0 in shape:  # Dask asks for that to learn the type.
             return np.empty(shape, self.dtype)
+        return self._read(_with_lists(key.tuple, self.shape))
+
+    def _read(self, index: Any) -> NDArray[Any]:
         values = masked(self._variable, index, self._variable.read(index), self._coding)
         if values.dtype != self.dtype:
             raise InvalidArgumentError(

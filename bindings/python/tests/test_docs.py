@@ -9,7 +9,15 @@ from support import manual_blocks, run_program
 
 
 @pytest.mark.parametrize(
-    "page", ["handoff.md", "python.md", "attributes.md", "observers.md", "subscriptions.md"]
+    "page",
+    [
+        "handoff.md",
+        "python.md",
+        "attributes.md",
+        "observers.md",
+        "subscriptions.md",
+        "thin-reads.md",
+    ],
 )
 def test_the_examples_print_what_the_manual_shows(cluster: Path, page: str) -> None:
     program = "".join(manual_blocks("python", page))

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from sluice import Client, Step, _selection, errors
+from sluice import Client, Step, errors
 from support import MIB, hand_over, peak_growth
 
 VALUES = np.arange(5 * 7 * 11, dtype=np.int32).reshape(5, 7, 11)
@@ -36,12 +36,9 @@ def random_index(draw: random.Random) -> tuple[Any, ...]:
     return tuple(terms)
 
 
-@pytest.mark.parametrize("scratch_bytes", [_selection.SCRATCH_BYTES, 200])
-def test_random_indices_agree_with_numpy(
-    step: Step, monkeypatch: pytest.MonkeyPatch, scratch_bytes: int
-) -> None:
-    monkeypatch.setattr(_selection, "SCRATCH_BYTES", scratch_bytes)
-    draw = random.Random(scratch_bytes)
+@pytest.mark.parametrize("seed", [8 << 20, 200])
+def test_random_indices_agree_with_numpy(step: Step, seed: int) -> None:
+    draw = random.Random(seed)
     for index in (random_index(draw) for _ in range(500)):
         assert_array_equal(step["t"][index], VALUES[index], strict=True, err_msg=str(index))
 

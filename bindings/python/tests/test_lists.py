@@ -127,6 +127,6 @@ def test_wrong_indices_are_named(indices: Any, error: type[Exception], message: 
 def test_a_wrong_use_is_named(step: sluice.Step) -> None:
     cells = IndexList([1, 2])
     with pytest.raises(errors.InvalidArgumentError, match="two index lists"):
-        step["t"][cells, cells]
+        step.read_into({"t": np.empty((2, 2, 1), step["t"].dtype)}, start=(cells, cells, 0))
     with pytest.raises(errors.InvalidArgumentError, match="has the index 40"):
         step["t"][0, IndexList([40])]

@@ -15,12 +15,12 @@ namespace sluice::client {
 // Names a few numbers.
 class Key {
  public:
-  // It starts with the array's shape and element size, the box, and which axes the list is for.
+  // It starts with the array's shape and element size, what is taken, and the axes of the list.
   template <class P>
   Key(const P& piece, const ArraySpec& array) {
     Add(SizeOf(array.dtype), piece.list ? piece.list.sorted().axes : 0,
         piece.list ? piece.axis : 0);
-    AddAll(array.shape).AddAll(piece.box.start).AddAll(piece.box.count);
+    AddAll(array.shape).AddAll(piece.box.start).AddAll(piece.box.count).AddAll(piece.every);
   }
 
   template <class... Numbers>
@@ -39,7 +39,7 @@ class Key {
   }
 
  private:
-  boost::container::static_vector<std::uint64_t, 6 * kMaxAxes> words_;
+  boost::container::static_vector<std::uint64_t, 7 * kMaxAxes> words_;
 };
 
 // `pieces` are in order of array. Each group has pieces with the same key, of different arrays.

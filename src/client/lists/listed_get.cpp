@@ -5,6 +5,7 @@
 
 #include "base/effort.h"
 #include "base/text.h"
+#include "client/every.h"
 #include "client/lists/alike.h"
 #include "client/lists/coverage.h"
 #include "geometry/box.h"
@@ -46,7 +47,7 @@ Matches OwnMatches(Matches matches, std::uint32_t first, std::uint32_t end) {
 }  // namespace
 
 bool ListedGet::Takes(const KnownCut& known, const Numbered<Target>& piece) {
-  return piece.piece->list || known.lost || known.cut.FamilyOf(piece.array) != nullptr;
+  return !IsBox(*piece.piece) || known.lost || known.cut.FamilyOf(piece.array) != nullptr;
 }
 
 ListedGet::ListedGet(std::shared_ptr<KnownCut> known, Pieces pieces)
@@ -153,9 +154,11 @@ void ListedGet::AddBoxes(const Group& group, Matches matches, transfer::GetJob& 
   const Choice bases = BasesOf(group.pieces);
   for (const auto& [index, put, stored] : matches) {
     const core::Patch& wanted = boxes_[index];
-    const std::uint32_t first = std::max(wanted.first_array, stored.first_array);
+    const std::uint32_t first =
+        std::max({wanted.first_array, stored.first_array, group.pieces.front().array});
     const std::uint32_t end =
-        std::min(wanted.first_array + wanted.arrays, stored.first_array + stored.arrays);
+        std::min({wanted.first_array + wanted.arrays, stored.first_array + stored.arrays,
+                  group.pieces.back().array + 1});
     if (first >= end || stored.array_bytes() == 0) continue;
     const std::optional<geometry::Overlap> overlap = Meet(
         geometry::Selection::Of(spec.shape, stored.box, {}, stored.element_bytes), group.selection);
@@ -196,8 +199,16 @@ Error ListedGet::WhyUncovered(const Group& group, std::uint32_t array, Matches m
                       fmt::join(geometry::IndexAt(first, spec.shape), ", "), Quoted(spec.name))};
 }
 
-Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
-                                            const core::Plan& of_boxes) const {
+std::vector<std::uint64_t> ListedGet::AddParts(const Group& group, Matches matches,
+                                               transfer::GetJob& job) const {
+  std::vector<std::uint64_t> covered(group.pieces.size(), group.plan ? group.plan->elements : 0);
+  if (group.plan) AddListed(group, job);
+  if (!matches.empty()) AddBoxes(group, matches, job, covered);
+  return covered;
+}
+
+Result<transfer::GetJob> ListedGet::JobWithoutParts(const core::Plan& of_layouts,
+                                                    const core::Plan& of_boxes) const {
   if (Status sound = CheckPlan(cut_.schema(), boxes_, of_boxes, of_boxes.matches); !sound) {
     return Fail(sound.error());
   }
@@ -205,11 +216,37 @@ Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
   transfer::GetJob job{.generation = either.generation, .on_flash = either.on_flash};
   job.puts = of_layouts.puts;
   std::ranges::copy(of_boxes.puts, std::back_inserter(job.puts));
+  return job;
+}
+
+Result<transfer::GetJob> ListedGet::PrepareTotals(const core::Plan& of_layouts,
+                                                  const core::Plan& of_boxes,
+                                                  const TotalOf& total_of) const {
+  Result<transfer::GetJob> job = JobWithoutParts(of_layouts, of_boxes);
+  if (!job) return job;
   for (const Group& group : groups_) {
-    std::vector<std::uint64_t> covered(group.pieces.size(), group.plan ? group.plan->elements : 0);
     const Matches matches = OwnMatches(of_boxes.matches, group.first_box, group.end_box);
-    if (group.plan) AddListed(group, job);
-    if (!matches.empty()) AddBoxes(group, matches, job, covered);
+    // No part may run through two arrays.
+    Group alone = group;
+    for (const Numbered<Target>& each : group.pieces) {
+      alone.pieces = {each};
+      const std::size_t earlier = job->parts.size();
+      const std::uint64_t covered = AddParts(alone, matches, *job).front();
+      if (known_->lost && covered < group.selection.elements()) return Fail(*known_->lost);
+      summary::Total* const total = total_of(*each.piece);
+      for (auto& part : std::span(job->parts).subspan(earlier)) part.total = total;
+    }
+  }
+  return job;
+}
+
+Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
+                                            const core::Plan& of_boxes) const {
+  Result<transfer::GetJob> job = JobWithoutParts(of_layouts, of_boxes);
+  if (!job) return job;
+  for (const Group& group : groups_) {
+    const Matches matches = OwnMatches(of_boxes.matches, group.first_box, group.end_box);
+    const std::vector<std::uint64_t> covered = AddParts(group, matches, *job);
 
     // Holes may be as scattered as the lists, so the fill value goes everywhere first.
     const std::uint64_t elements = group.selection.elements();

@@ -1,6 +1,7 @@
-// The part of a get in which the reader has an index list, or the writers had.
+// The part of a get in which the reader skips indices or has an index list, or the writers had one.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -25,6 +26,11 @@ class ListedGet {
                                                  const core::Plan& of_boxes) const;
   // Call it once, when such a job has succeeded.
   void Finish() const;
+  // In place of those two: a job that adds what was put of each piece to that piece's total.
+  using TotalOf = std::function<summary::Total*(const Target&)>;
+  [[nodiscard]] Result<transfer::GetJob> PrepareTotals(const core::Plan& of_layouts,
+                                                       const core::Plan& of_boxes,
+                                                       const TotalOf& total_of) const;
   // As for Exert.
   [[nodiscard]] std::uint64_t UnitsToFinish() const;
 
@@ -44,8 +50,12 @@ class ListedGet {
 
   void FindPlans(const std::vector<bool>& may_shuffle);
   void WantBoxes(Group& group);
+  [[nodiscard]] Result<transfer::GetJob> JobWithoutParts(const core::Plan& of_layouts,
+                                                         const core::Plan& of_boxes) const;
+  // Gives the number of elements that each piece is given.
+  std::vector<std::uint64_t> AddParts(const Group& group, Matches matches,
+                                      transfer::GetJob& job) const;
   void AddListed(const Group& group, transfer::GetJob& job) const;
-  // Counts the elements that each piece is given.
   void AddBoxes(const Group& group, Matches matches, transfer::GetJob& job,
                 std::span<std::uint64_t> covered) const;
   [[nodiscard]] Error WhyUncovered(const Group& group, std::uint32_t array, Matches matches) const;

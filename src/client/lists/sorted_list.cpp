@@ -89,7 +89,10 @@ geometry::Selection SelectionOf(const P& piece, std::span<const std::uint64_t> s
     along = {piece.axis, list.axes, geometry::Choice::Of(list.indices),
              geometry::Choice::Of(list.places)};
   }
-  return geometry::Selection::Of(shape, piece.box, piece.strides, SizeOf(piece.dtype), along);
+  auto selection =
+      geometry::Selection::Of(shape, piece.box, piece.strides, SizeOf(piece.dtype), along);
+  selection.TakeEvery(piece.every);
+  return selection;
 }
 
 void CopyRepeats(const Target& piece, const geometry::Selection& selection) {

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/effort.h"
+#include "client/every.h"
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 
@@ -27,6 +28,7 @@ Digest NameOfCells(std::size_t number, const Numbering& numbering, const Target&
   }
   for (std::size_t axis = first; axis < end; ++axis) {
     words.insert(words.end(), {piece.box.start[axis], piece.box.count[axis]});
+    words.push_back(EveryAlong(piece, axis));
   }
   return DigestOf(std::as_bytes(std::span(words.data(), words.size())));
 }
@@ -63,7 +65,7 @@ void AddCells(const Picked& picked, std::vector<Stretch>& cells) {
   for (std::uint64_t count = 1; count <= kMostRows && !std::ranges::all_of(left, is_whole);
        left = left.subspan(1)) {
     const auto& [indices, extent] = left.front();
-    const std::uint64_t runs = indices.picks.empty() ? 1 : indices.count;
+    const std::uint64_t runs = indices.consecutive() ? 1 : indices.count;
     if (count > 1 && count * runs > 64 * kMostRows) break;
     Exert(count * runs);
     const auto length = static_cast<std::int64_t>(indices.count / runs);

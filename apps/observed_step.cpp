@@ -1,0 +1,49 @@
+#include "observed_step.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace sluice::cli {
+
+CLI::Validator StepOrLatest() {
+  const auto transform = [number = Number(0, kMaxStep)](std::string& text) {
+    if (text != "latest") return number(text);
+    text = std::to_string(kLatest);
+    return std::string();
+  };
+  return {transform, "N"};
+}
+
+Status Observe(Connection& connection, const std::string& stream, Step number,
+               const std::function<Status(const OpenStep&)>& use) {
+  const Result<Observer> observer = connection.Connect().and_then(
+      [&](const Client& client) { return client.OpenObserver(stream); });
+  if (!observer) return Fail(observer.error());
+  const bool latest = number == kLatest;
+  const Result<OpenStep> step = latest ? observer->Latest(connection.Remaining())
+                                       : observer->Open(number, connection.Remaining());
+  if (!step) return Fail(step.error());
+  Status done = use(*step);
+  if (latest && !done && done.error().code == Code::kAlreadyFreed) {
+    return Fail(Code::kNotYet, "stream {} step {} was freed while it was read; try again",
+                Quoted(stream), step->step());
+  }
+  return done;
+}
+
+Result<const ArraySpec*> FindArray(const std::string& stream, const OpenStep& step,
+                                   const std::string& name) {
+  const std::vector<ArraySpec>& arrays = step.declaration().arrays;
+  const auto found = std::ranges::find(arrays, name, &ArraySpec::name);
+  if (found != arrays.end()) return &*found;
+  std::vector<std::string> names;
+  for (const ArraySpec& array : arrays) {
+    if (names.size() < kMaxListedRanks) names.push_back(Quoted(array.name));
+  }
+  return Fail(Code::kNoSuchArray, "stream {} step {} has no array {}: give --array one of {}{}",
+              Quoted(stream), step.step(), Quoted(name), fmt::join(names, ", "),
+              names.size() < arrays.size() ? ", ..." : "");
+}
+
+}  // namespace sluice::cli

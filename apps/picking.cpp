@@ -1,0 +1,136 @@
+#include "picking.h"
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+#include <span>
+#include <sstream>
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/text.h"
+#include "geometry/box.h"
+
+namespace sluice::cli {
+namespace {
+
+std::vector<std::string> FieldsOf(const std::string& text, char separator) {
+  std::vector<std::string> fields;
+  boost::split(fields, text, [&](char each) { return each == separator; });
+  for (std::string& field : fields) boost::trim(field);
+  return fields;
+}
+
+std::optional<std::int64_t> IntegerIn(std::string_view text) {
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+Result<std::int64_t> IndexIn(std::string_view text, std::int64_t length) {
+  const std::optional<std::int64_t> index = IntegerIn(text);
+  if (index && *index >= -length && *index < length) return *index < 0 ? *index + length : *index;
+  return Fail(Code::kInvalidArgument, "{} is no index of an axis of {}", Quoted(text), length);
+}
+
+Status PickAlong(std::size_t axis, const std::string& term, Picked& picked) {
+  const auto length = static_cast<std::int64_t>(picked.box.count[axis]);
+  const std::vector<std::string> fields = FieldsOf(term, ':');
+  if (fields.size() == 1) {
+    picked.box.count[axis] = 1;
+    return IndexIn(term, length).map([&](std::int64_t index) { picked.box.start[axis] = index; });
+  }
+  const auto field = [&](std::size_t at, std::int64_t otherwise) {
+    return at < fields.size() && !fields[at].empty() ? IntegerIn(fields[at]) : otherwise;
+  };
+  const auto start = field(0, 0);
+  const auto stop = field(1, length);
+  const auto every = field(2, 1);
+  if (fields.size() > 3 || !start || !stop || !every || *every < 1) {
+    return Fail(Code::kInvalidArgument, "{} is not START:STOP:STEP, with a step of 1 or more",
+                Quoted(term));
+  }
+  const auto clipped = [&](std::int64_t index) -> std::uint64_t {
+    return std::clamp<std::int64_t>(index < 0 ? index + length : index, 0, length);
+  };
+  const std::uint64_t first = picked.box.start[axis] = clipped(*start);
+  picked.every[axis] = *every;
+  picked.box.count[axis] = DivideUp(std::max(clipped(*stop), first) - first, picked.every[axis]);
+  return {};
+}
+
+Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::string& slices) {
+  Picked picked{geometry::Whole(shape), std::vector<std::uint64_t>(shape.size(), 1)};
+  const std::string bare = boost::trim_copy_if(slices, boost::is_any_of("[] "));
+  if (bare.empty()) return picked;
+  std::vector<std::string> terms = FieldsOf(bare, ',');
+  if (const auto dots = std::ranges::find(terms, "..."); dots != terms.end()) {
+    const auto after = terms.erase(dots);
+    terms.insert(after, std::max(shape.size(), terms.size()) - terms.size(), ":");
+  }
+  if (terms.size() > shape.size()) {
+    return Fail(Code::kInvalidArgument, "--select has {} terms for {} axes", terms.size(),
+                shape.size());
+  }
+  for (std::size_t axis = 0; axis < terms.size(); ++axis) {
+    if (Status fits = PickAlong(axis, terms[axis], picked); !fits) return Fail(fits.error());
+  }
+  return picked;
+}
+
+Status AddPoint(std::span<const std::uint64_t> shape, std::string line, Picked& picked) {
+  std::ranges::replace(line, ',', ' ');
+  std::istringstream words(line.substr(0, line.find('#')));
+  const std::vector<std::string> indices(std::istream_iterator<std::string>(words), {});
+  if (indices.empty()) return {};
+  if (picked.points.empty()) picked.point_axes = std::min(indices.size(), shape.size());
+  if (indices.size() != picked.point_axes) {
+    return Fail(Code::kInvalidArgument, "it has {} indices, not {}", indices.size(),
+                picked.point_axes);
+  }
+  std::int64_t& point = picked.points.emplace_back();
+  for (std::size_t axis = 0; axis < indices.size(); ++axis) {
+    const auto length = static_cast<std::int64_t>(shape.last(indices.size())[axis]);
+    const Result<std::int64_t> index = IndexIn(indices[axis], length);
+    if (!index) return Fail(index.error());
+    point = point * length + *index;
+  }
+  return {};
+}
+
+Error NamingShape(const ArraySpec& array, const Error& error) {
+  return {error.code, fmt::format("array {} has the shape [{}], but {}", Quoted(array.name),
+                                  fmt::join(array.shape, ", "), error.message)};
+}
+
+Result<Picked> PickPoints(std::span<const std::uint64_t> shape, const std::string& slices,
+                          const std::string& points) {
+  Picked listed;
+  for (std::size_t number = 1; const std::string& line : FieldsOf(points, '\n')) {
+    if (const Status added = AddPoint(shape, line, listed); !added) {
+      return Fail(added.error().code, "in line {} of --points, {}", number, added.error().message);
+    }
+    ++number;
+  }
+  if (listed.points.empty()) return Fail(Code::kInvalidArgument, "--points has no point");
+  return PickSlices(shape.first(shape.size() - listed.point_axes), slices).map([&](Picked ahead) {
+    ahead.box.start.push_back(0);
+    ahead.box.count.push_back(listed.points.size());
+    ahead.every.push_back(1);
+    return Picked{ahead.box, ahead.every, listed.point_axes, std::move(listed.points)};
+  });
+}
+
+}  // namespace
+
+Result<Picked> Pick(const ArraySpec& array, const std::string& slices) {
+  return PickSlices(array.shape, slices).map_error(std::bind_front(NamingShape, std::cref(array)));
+}
+
+Result<Picked> Pick(const ArraySpec& array, const std::string& slices, const std::string& points) {
+  return PickPoints(array.shape, slices, points)
+      .map_error(std::bind_front(NamingShape, std::cref(array)));
+}
+
+}  // namespace sluice::cli
