@@ -320,10 +320,16 @@ class Dismiss {
       if (node->state != NodeState::kDraining) {
         if (Status asked = Request(client); !asked) return asked;
       }
+      const auto lost = std::ranges::find(status.buffers, BufferState::kLost, &BufferStatus::state);
+      const std::string lost_step =
+          lost == status.buffers.end()
+              ? ""
+              : fmt::format(". It may also be unable to move lost steps, such as step {} of {}",
+                            lost->step, Quoted(lost->stream));
       return Fail(Code::kNotYet,
                   "node {} is still leaving, and holds {}: run this again to wait. It keeps steps "
-                  "that are striped over more hosts than stay, until they are released",
-                  node_, FormatSize(node->usage.memory_used + node->usage.flash_used));
+                  "that are striped over more hosts than stay, until they are released{}",
+                  node_, FormatSize(node->usage.memory_used + node->usage.flash_used), lost_step);
     });
   }
 

@@ -68,8 +68,8 @@ std::string WhyHeld(const BufferStatus& buffer) {
            "`sluice abort` it";
   }
   if (buffer.state == BufferState::kLost) {
-    return "has lost more than its parity covers: read what is left, and release it or `sluice "
-           "abort` it";
+    return "has lost more than its parity covers: read what is left if it still opens, and "
+           "release it or `sluice abort` it";
   }
   if (buffer.stranded) {
     return fmt::format(

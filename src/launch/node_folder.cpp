@@ -404,6 +404,7 @@ Status NodeFolder::Discard(NodeRecord record) const {
   // Neither waits on the other's success: flash may have failed, and this folder may have been
   // deleted or moved. A record that is not written only makes `down` more careful.
   std::ignore = Write(record);
+  RemoveLedgerFiles(node::PageFileName::kPrefix);
   return RemoveAll(record.DataFolders());
 }
 
@@ -418,14 +419,18 @@ Status NodeFolder::RemoveData() const {
   return removed;
 }
 
+void NodeFolder::RemoveLedgerFiles(std::string_view prefix) const {
+  if (!io::IsOwn(ledger_folder())) return;
+  for (const fs::path& file : EntriesStartingWith(ledger_folder(), prefix)) ::unlink(file.c_str());
+}
+
 // The folder may have been there before, with files of the user's own.
 void NodeFolder::RemoveLedger() const {
   if (!io::IsOwn(ledger_folder())) return;
   for (const std::string_view prefix :
        {std::string_view(io::kDraftPrefix), node::DiskCopy::kAsidePrefix,
         node::PageFileName::kPrefix}) {
-    for (const fs::path& file : EntriesStartingWith(ledger_folder(), prefix))
-      ::unlink(file.c_str());
+    RemoveLedgerFiles(prefix);
   }
   for (const char* name :
        {node::DiskCopy::kName, node::DiskCopy::kNoteName, node::StandingNote::kName}) {

@@ -155,6 +155,7 @@ class NodeFolder {
   [[nodiscard]] Status Remove() const;
 
  private:
+  void RemoveLedgerFiles(std::string_view prefix) const;
   [[nodiscard]] Result<NodeRecord> ReadRecord(const char* name) const;
   [[nodiscard]] node::Holdings LastWord(const NodeRecord& record) const;
 
