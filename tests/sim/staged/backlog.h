@@ -27,6 +27,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
     plan.catalogs = catalogs_;
+    plan.ledger_bytes = ledger_bytes_.value_or(plan.ledger_bytes);
     user_.reset();
     users_.emplace(GetParam(), std::move(plan), 0s);
     for (const NodeId node : hung) cluster().Start(machine(node));
@@ -187,6 +188,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   std::vector<ConsumerGroup> groups_{{"g", 1}};
   std::uint32_t parity_ = 1;
   node::CatalogLimits catalogs_;
+  std::optional<std::uint64_t> ledger_bytes_;
   std::uint32_t data_fragments_ = 8;  // At most.
   std::uint64_t values_ = 0;
   std::uint64_t attempt_ = 0;

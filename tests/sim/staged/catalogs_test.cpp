@@ -193,6 +193,29 @@ TEST_P(CatalogsTest, PagesThatAreDeletedOrRotOnEveryDiskAreWrittenAgain) {
   ExpectKept(evicted);
 }
 
+TEST_P(CatalogsTest, AStepIsNotDurableWhileItsPagesCannotBeWrittenAgain) {
+  const Step step = *StartWithBacklog(5).begin();
+  const auto becomes_durable = [&](bool durable) {
+    for (int look = 0; look < 40; ++look, world().RunFor(500ms)) {
+      if (user().GetStatus().buffers.at(step).durable == durable) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(AllGoAway());
+  ASSERT_TRUE(becomes_durable(true));
+  for (Machine& one : cluster().machines()) {
+    std::erase_if(one.disk.ledger.files(), [](const auto& file) { return IsPageFile(file); });
+  }
+  FillDisks({1, 2, 3, 4});
+  EXPECT_TRUE(becomes_durable(false));
+  EXPECT_TRUE(Ok(Read(0)));
+  MendDisks({1});
+  EXPECT_TRUE(becomes_durable(true));
+  MendDisks(All());
+  Reboot(All());
+  ExpectKept({step});
+}
+
 TEST_P(CatalogsTest, ARebootThatUndoesAnEditionsEndFindsItsPages) {
   const Steps evicted = StartWithBacklog(5);
   ASSERT_TRUE(AllGoAway());
@@ -213,6 +236,32 @@ TEST_P(CatalogsTest, AHungDiskIsPassedOver) {
   EXPECT_TRUE(AllGoAway());
   HangDisks({0, 1, 2, 4, 5, 6});
   ExpectAllReadable();
+}
+
+// An even number of simulated nodes lend the ledger nothing.
+TEST_P(CatalogsTest, RepairGoesOnThoughTooFewDisksWork) {
+  ledger_bytes_ = 256 * kKiB;
+  for (const Nodes& hung : {Nodes{1}, Nodes{0, 1, 2}}) {
+    StartWithSmallSteps(4);
+    Step steps = kFew;
+    while (Put(steps, 5s)) ++steps;
+    ASSERT_TRUE(world().RunUntil([&] { return Newest().catalogs.records.size() == steps; }, 10s));
+    HangDisks(hung);
+    cluster().Kill(machine(3));
+    ASSERT_TRUE(world().RunUntil([&] { return Newest().nodes[3].stored_bytes == 0; }, 120s));
+    const auto any_edition = [&](const auto& such) {
+      return std::ranges::any_of(
+          std::views::values(Newest().catalogs.records),
+          [&](const auto& one) { return one.edition && such(*one.edition); });
+    };
+    EXPECT_TRUE(any_edition([](const core::Edition& edition) { return edition.makeshift; }));
+    ExpectAllReadable(steps);
+    ResumeDisks(hung);
+    const auto off_disk = [](const auto& edition) {
+      return !core::HoldersOffDisk(edition).empty();
+    };
+    EXPECT_TRUE(world().RunUntil([&] { return !any_edition(off_disk); }, 30s));
+  }
 }
 
 TEST_P(CatalogsTest, APageThatIsGoneEverywhereLosesItsStepAloud) {
