@@ -52,14 +52,8 @@ Source BytesAt(std::string_view array, std::uint64_t start, const Bytes& bytes) 
   return {std::string(array), {{start}, {bytes.size()}}, DType::kUint8, bytes.data()};
 }
 
-void Pack(const Variable& variable, auto& block) {
-  if (!block.copy.empty() || ElementsIn(block.box.count) == 0) return;
-  const std::size_t element_bytes = SizeOf(DTypeFor(variable.type));
-  const auto pattern = geometry::Strided::Of(block.box.count, block.strides, element_bytes);
-  block.copy.resize(pattern.bytes());
-  geometry::Gather(block.data, pattern, 0, block.copy);
-  block.data = block.copy.data();
-  block.strides = MemoryOf(block.box.count, {}, element_bytes).strides;
+geometry::Strided PatternOf(const Variable& variable, const auto& block) {
+  return geometry::Strided::Of(block.box.count, block.strides, SizeOf(DTypeFor(variable.type)));
 }
 
 }  // namespace
@@ -83,7 +77,7 @@ void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const
   CheckNotTorn();
   const Memory memory = MemoryOf(box.count, larger_memory, SizeOf(DTypeFor(variable.type)));
   Held block{std::move(box), static_cast<const std::byte*>(data) + memory.offset, memory.strides};
-  if (copy || (variable.IsLocal() && !larger_memory.count.empty())) Pack(variable, block);
+  if (copy || (variable.IsLocal() && !larger_memory.count.empty())) Keep(variable, block);
   Written& written = written_.try_emplace(variable.name, Written{variable}).first->second;
   written.variable = std::move(variable);
   // As in a file, the last put of a value or a box counts.
@@ -96,8 +90,32 @@ void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const
 
 void StepWriter::CopyBorrowed() {
   for (auto& [variable, blocks] : std::views::values(written_)) {
-    for (Held& block : blocks) Pack(variable, block);
+    for (Held& block : blocks) Keep(variable, block);
   }
+}
+
+void StepWriter::Keep(const Variable& variable, Held& block) {
+  constexpr std::uint64_t kLeastPackedBytes = 64 * kKiB;
+  if (!block.copy.empty() || block.packed || ElementsIn(block.box.count) == 0) return;
+  const DType dtype = DTypeFor(variable.type);
+  const geometry::Strided pattern = PatternOf(variable, block);
+  if (variable.IsArray() && pattern.bytes() >= kLeastPackedBytes) {
+    const void* name = Must(packed_.Add({{}, block.box, dtype, block.data, block.strides}));
+    block.packed = settings_.extremes ? RangeOf(variable.type, block.data, pattern) : Range();
+    block.data = static_cast<const std::byte*>(name);
+  } else {
+    block.copy = ValuesOf(variable, block);
+    block.data = block.copy.data();
+  }
+  block.strides.clear();
+}
+
+Bytes StepWriter::ValuesOf(const Variable& variable, const Held& block) const {
+  if (block.packed) return packed_.Unpack(block.data);
+  const geometry::Strided pattern = PatternOf(variable, block);
+  Bytes values(pattern.bytes());
+  geometry::Gather(block.data, pattern, 0, values);
+  return values;
 }
 
 void StepWriter::Reshape(const std::function<Dims(const Variable&)>& shape_of) {
@@ -114,11 +132,13 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
     Send(std::move(attributes));
   } catch (...) {
     written_.clear();
+    packed_.Clear();
     run_.torn = true;
     RememberRun(stream_, settings_, run_);
     throw;
   }
   written_.clear();
+  packed_.Clear();
   has_sent_ = true;
   ++run_.step;
   RememberRun(stream_, settings_, run_);
@@ -204,7 +224,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     ++index;
   }
   const Status put = Patiently(patience_, [&](Timeout each) {
-    return writer_.Put(run_.step, declaration, pieces, {.timeout = each});
+    return packed_.Put(writer_, run_.step, declaration, pieces, {.timeout = each});
   });
   try {
     MustAll(ranks_, put);
@@ -258,9 +278,9 @@ std::vector<Extremes> StepWriter::Survey(const Catalog& catalog) {
     for (Held& block : BlocksOf(variable)) {
       if (IsWhole(variable, block.box)) owner = ranks_.rank();
       if ((variable.IsArray() && !settings_.extremes) || ElementsIn(block.box.count) == 0) continue;
-      const Range given = RangeOf(
-          variable.type, block.data,
-          geometry::Strided::Of(block.box.count, block.strides, SizeOf(DTypeFor(variable.type))));
+      const Range given = block.packed
+                              ? *block.packed
+                              : RangeOf(variable.type, block.data, PatternOf(variable, block));
       const Range own = AsStored(given, variable, array);
       block.extremes = ExtremesOf(variable.type, own);
       Widen(range, own);
@@ -295,9 +315,9 @@ void StepWriter::CheckAlike(const std::vector<const Variable*>& arrays) {
       least.insert(least.end(), {kInfinity, kInfinity});
       continue;
     }
-    Pack(*array, *last);
-    ClearPadding(array->type, last->copy);
-    const auto digest = static_cast<long double>(DigestOf(last->copy).low);
+    Bytes values = ValuesOf(*array, *last);
+    ClearPadding(array->type, values);
+    const auto digest = static_cast<long double>(DigestOf(values).low);
     least.insert(least.end(), {digest, -digest});
   }
   least = ranks_.Least(std::move(least));

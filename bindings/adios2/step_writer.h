@@ -3,8 +3,11 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "catalog.h"
+#include "client/packed_pieces.h"
+#include "extremes.h"
 #include "patience.h"
 #include "ranks.h"
 #include "runs.h"
@@ -38,6 +41,7 @@ class StepWriter {
     const std::byte* data = nullptr;
     std::vector<std::int64_t> strides;
     Bytes copy{};
+    std::optional<Range> packed{};  // If `data` names one of `packed_`, the range of its values.
     Extremes extremes{};
     bool sent = true;  // If not, another block has its box. It is still listed, as with BP5.
   };
@@ -47,6 +51,9 @@ class StepWriter {
   };
 
   void CheckNotTorn() const;
+  // Ends the loan of the block's memory.
+  void Keep(const Variable& variable, Held& block);
+  [[nodiscard]] Bytes ValuesOf(const Variable& variable, const Held& block) const;
   void Send(std::vector<Attribute> attributes);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
   // Also leaves only the lowest rank to send a variable that several ranks put whole.
@@ -67,6 +74,7 @@ class StepWriter {
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;
   std::map<std::string, Written> written_;
+  client::PackedPieces packed_;
   std::map<std::string, Attribute> own_attributes_;  // As this rank last had them.
   std::map<std::string, Attribute> attributes_;      // As any rank last set them.
 };

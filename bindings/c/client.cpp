@@ -21,6 +21,12 @@ std::optional<Rank> ToRankOrGroup(std::int64_t rank) {
   return static_cast<Rank>(rank);
 }
 
+Pending<void>& TransferOf(sluice_call* call) {
+  auto* pending = std::get_if<Pending<void>>(&Required(call, "call")->pending);
+  if (pending == nullptr) throw std::invalid_argument("the call opens a step, and is not a put");
+  return *pending;
+}
+
 }  // namespace
 
 sluice_code sluice_connect(const char* cluster_file, int64_t timeout_ms, sluice_client** client) {
@@ -83,6 +89,14 @@ sluice_code sluice_call_wait(sluice_call* call, sluice_step** step) {
     *step = nullptr;
   }
   return Guard([&] { return std::get<Pending<void>>(Required(call, "call")->pending).Wait(); });
+}
+
+sluice_code sluice_call_wait_copied(sluice_call* call) {
+  return Guard([&] { return TransferOf(call).WaitCopied(); });
+}
+
+sluice_code sluice_call_retry(sluice_call* call, int64_t timeout_ms) {
+  return Guard([&] { return TransferOf(call).Retry(ToTimeout(timeout_ms)); });
 }
 
 void sluice_call_free(sluice_call* call) { Destroy(call); }

@@ -182,9 +182,19 @@ sluice_code sluice_start_put_along(const sluice_writer* writer, uint64_t step,
                                    const sluice_source* pieces, const sluice_along* along,
                                    size_t piece_count, int flags, int64_t timeout_ms,
                                    sluice_call** call) {
+  return sluice_start_put_buffered(writer, step, declaration, pieces, along, piece_count, flags,
+                                   timeout_ms, 0, call);
+}
+
+sluice_code sluice_start_put_buffered(const sluice_writer* writer, uint64_t step,
+                                      const sluice_declaration* declaration,
+                                      const sluice_source* pieces, const sluice_along* along,
+                                      size_t piece_count, int flags, int64_t timeout_ms,
+                                      uint64_t buffer_bytes, sluice_call** call) {
   return StartCall(call, [&] {
     const std::vector<Source> sources = ToPieces(pieces, along, piece_count);
-    const PutOptions options = ToOptions(flags, timeout_ms);
+    PutOptions options = ToOptions(flags, timeout_ms);
+    options.buffer = buffer_bytes;
     return declaration != nullptr
                ? Unwrap(writer).StartPut(step, declaration->declaration, sources, options)
                : Unwrap(writer).StartPut(step, sources, options);

@@ -92,6 +92,7 @@ module sluice_c_api
   procedure(c_destructor), bind(c, name="sluice_call_free") :: c_call_free
   procedure(c_with_int64), bind(c, name="sluice_declaration_set_fill_timeout") :: c_set_fill_timeout
   procedure(c_with_int64), bind(c, name="sluice_declaration_set_expected_bytes") :: c_set_expected
+  procedure(c_with_int64), bind(c, name="sluice_call_retry") :: c_call_retry
   procedure(c_with_int64), bind(c, name="sluice_writer_close") :: c_writer_close
   procedure(c_with_int64), bind(c, name="sluice_writer_detach") :: c_writer_detach
   procedure(c_with_int64), bind(c, name="sluice_release") :: c_release
@@ -247,10 +248,11 @@ module sluice_c_api
       integer(c_int), value :: flags
     end function
     integer(c_int) function c_start_put(writer, step, declaration, pieces, along, count, flags, &
-                                        timeout, request) bind(c, name="sluice_start_put_along")
+                                        timeout, buffer, request) &
+      bind(c, name="sluice_start_put_buffered")
       import
       type(c_ptr), value :: writer, declaration
-      integer(c_int64_t), value :: step, timeout
+      integer(c_int64_t), value :: step, timeout, buffer
       type(c_piece), intent(in) :: pieces(*)
       type(c_along), intent(in) :: along(*)
       integer(c_size_t), value :: count
@@ -264,6 +266,10 @@ module sluice_c_api
     integer(c_int) function c_call_wait(request, step) bind(c, name="sluice_call_wait")
       import
       type(c_ptr), value :: request, step
+    end function
+    integer(c_int) function c_call_wait_copied(request) bind(c, name="sluice_call_wait_copied")
+      import
+      type(c_ptr), value :: request
     end function
 
     integer(c_int) function c_open(reader, number, timeout, step) bind(c, name="sluice_open")

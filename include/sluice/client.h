@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -25,6 +26,7 @@ namespace sluice {
 
 namespace client {
 class Driver;
+class PackedPieces;
 class Porter;
 template <class T>
 class Call;
@@ -47,6 +49,13 @@ class SLUICE_API Pending {
   // Blocks until the call ends, at its own timeout at the latest. May be called again.
   [[nodiscard]] Result<T> Wait();
 
+  // Blocks until the pieces' memory is the caller's again: once a put has copied them all to its
+  // PutOptions::buffer, or else when the call ends, as Wait. Only Wait says that a put is saved.
+  [[nodiscard]] Status WaitCopied() requires std::is_void_v<T>;
+  // As Wait, but if the put has failed it is made again from its buffer, and waited for. That is
+  // kInvalidArgument unless the buffer has all the pieces. Once it succeeds, so does Wait.
+  [[nodiscard]] Status Retry(Timeout timeout = kDefaultTimeout) requires std::is_void_v<T>;
+
  private:
   std::unique_ptr<client::Call<T>> call_;
 };
@@ -54,6 +63,9 @@ class SLUICE_API Pending {
 struct PutOptions {
   bool seal = true;  // This is the participant's last put of the step.
   Timeout timeout = kDefaultTimeout;
+  // StartPut may take so many bytes for a packed copy of the pieces: see Pending::WaitCopied. They
+  // are freed when the put succeeds, or its Pending is destroyed. Put has no use for them.
+  std::uint64_t buffer = 0;
 };
 
 struct WriterOptions {
@@ -86,7 +98,8 @@ class SLUICE_API Writer {
   [[nodiscard]] Result<Declaration> AwaitRoom(Step step, Timeout timeout = kDefaultTimeout) const;
 
   // As Put, but returns at once. The arguments are copied; the memory they point to is not. If one
-  // that does not seal fails, the step's next seal fails too, once, with kCancelled.
+  // that does not seal fails, the step's next seal fails too, once, with kCancelled. A seal that
+  // has a buffer does so until that put has succeeded.
   [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,
                                        std::span<const Source> pieces,
                                        PutOptions options = {}) const;
@@ -102,6 +115,8 @@ class SLUICE_API Writer {
   [[nodiscard]] Status Detach(Timeout timeout = kDefaultTimeout) const;
 
  private:
+  friend class client::PackedPieces;
+
   std::shared_ptr<client::WriterHandle> handle_;
 };
 

@@ -212,6 +212,12 @@ bool sluice_call_done(const sluice_call* call);
 // Blocks until the call ends, and returns its code. `step` receives what sluice_start_open or
 // sluice_start_next opened; pass NULL for other calls.
 sluice_code sluice_call_wait(sluice_call* call, sluice_step** step);
+// Blocks until the pieces' memory is the caller's again: once a put has copied them all to its
+// buffer, or else when the call ends, with its code. Only sluice_call_wait says that a put is
+// saved.
+sluice_code sluice_call_wait_copied(sluice_call* call);
+// As sluice_call_wait, but a put that has failed is made again from its buffer, and waited for.
+sluice_code sluice_call_retry(sluice_call* call, int64_t timeout_ms);
 // Cancels the call if it is still running.
 void sluice_call_free(sluice_call* call);
 
@@ -254,6 +260,13 @@ sluice_code sluice_start_put_along(const sluice_writer* writer, uint64_t step,
                                    const sluice_source* pieces, const sluice_along* along,
                                    size_t piece_count, int flags, int64_t timeout_ms,
                                    sluice_call** call);
+// The same, but it first packs a copy of the pieces into at most `buffer_bytes` of memory, which
+// the client allocates. That is freed when the put succeeds, or else with the call.
+sluice_code sluice_start_put_buffered(const sluice_writer* writer, uint64_t step,
+                                      const sluice_declaration* declaration,
+                                      const sluice_source* pieces, const sluice_along* along,
+                                      size_t piece_count, int flags, int64_t timeout_ms,
+                                      uint64_t buffer_bytes, sluice_call** call);
 // This participant has no more steps. Does not wait for readers.
 sluice_code sluice_writer_close(const sluice_writer* writer, int64_t timeout_ms);
 // Leaves without ending the stream: another process will carry on.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/handles.h"
+#include "client/packed_pieces.h"
 #include "client/porter.h"
 #include "client/run_names.h"
 #include "protocol/declaration.h"
@@ -17,21 +18,32 @@ Session::Steps<T> Refuse(Error error) {
   co_return Fail(std::move(error));
 }
 
-Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Step step,
-                       const Declaration* declaration, std::span<const Source> pieces,
-                       PutOptions options) {
-  const auto schema = declaration != nullptr ? writer->SchemaOf(*declaration) : nullptr;
-  PutCall call{step,
-               schema.value_or(nullptr),
-               {pieces.begin(), pieces.end()},
-               options.seal,
-               mode == Mode::kBlocking};
-  if (!schema) call.valid = Fail(schema.error());
+Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Timeout timeout,
+                       PutCall call, Call<void>::Hooks hooks = {}) {
+  call.watched = mode == Mode::kBlocking;
   return Call<void>::Start(
-      writer, mode, options.timeout,
+      writer, mode, timeout,
       [state = writer->state, call = std::move(call)](Session& session, Tries& tries) mutable {
         return session.Put(tries, state, std::move(call));
-      });
+      },
+      std::move(hooks));
+}
+
+Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Step step,
+                       const Declaration* declaration, std::span<const Source> pieces,
+                       PutOptions options, CopiesOfPieces copies = {}) {
+  const auto schema = declaration != nullptr ? writer->SchemaOf(*declaration) : nullptr;
+  PutCall call{step, schema.value_or(nullptr), {pieces.begin(), pieces.end()}, options.seal};
+  call.copies = std::move(copies);
+  if (!schema) call.valid = Fail(schema.error());
+  Call<void>::Hooks hooks;
+  if (options.buffer > 0 && mode == Mode::kBackground) {
+    hooks.buffer = call.buffer = std::make_shared<PutBuffer>(options.buffer);
+    hooks.repeat = [writer, call](Timeout timeout) {
+      return StartPut(writer, Mode::kBlocking, timeout, call).Wait();
+    };
+  }
+  return StartPut(writer, mode, options.timeout, std::move(call), std::move(hooks));
 }
 
 Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,
@@ -135,6 +147,14 @@ template <class T>
 Result<T> Pending<T>::Wait() {
   return call_->Wait();
 }
+template <class T>
+Status Pending<T>::WaitCopied() requires std::is_void_v<T> {
+  return call_->WaitCopied();
+}
+template <class T>
+Status Pending<T>::Retry(Timeout timeout) requires std::is_void_v<T> {
+  return call_->Retry(timeout);
+}
 template class Pending<void>;
 template class Pending<OpenStep>;
 template class Pending<Writer>;
@@ -153,6 +173,11 @@ Pending<void> Writer::StartPut(Step step, const Declaration& declaration,
 Pending<void> Writer::StartPut(Step step, std::span<const Source> pieces,
                                PutOptions options) const {
   return client::StartPut(handle_, Mode::kBackground, step, nullptr, pieces, options);
+}
+Status client::PackedPieces::Put(const Writer& writer, Step step, const Declaration& declaration,
+                                 std::span<const Source> pieces, PutOptions options) const {
+  return StartPut(writer.handle_, Mode::kBlocking, step, &declaration, pieces, options, copies_)
+      .Wait();
 }
 Result<Declaration> Writer::AwaitRoom(Step step, Timeout timeout) const {
   return handle_->driver->Run<Declaration>(timeout, [&](Session& session, Tries& tries) {

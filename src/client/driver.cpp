@@ -124,8 +124,8 @@ bool Driver::Done(const Slot& slot) {
   return slot.done || broken_;
 }
 
-bool Driver::Wait(const std::shared_ptr<Slot>& slot) {
-  const bool ended = Await(*slot, static_cast<bool>(interrupted_));
+bool Driver::Wait(const std::shared_ptr<Slot>& slot, const std::atomic<bool>& enough) {
+  const bool ended = Await(*slot, static_cast<bool>(interrupted_), enough);
   if (!ended) Cancel(slot);
   return ended;
 }
@@ -164,13 +164,13 @@ void Driver::End(Slot& slot) {
   progress_.notify_all();
 }
 
-bool Driver::Await(Slot& slot, bool interruptible) {
+bool Driver::Await(Slot& slot, bool interruptible, const std::atomic<bool>& enough) {
   const Duration limit = interruptible ? kInterruptPeriod : 1h;
   Instant poll_at = loop_->Now() + limit;
   Lock lock(mutex_);
   bool interrupted = false;
   ++blocked_callers_;
-  while (!slot.done && !interrupted) {
+  while (!slot.done && !enough && !interrupted) {
     if (broken_) {
       slot.Spoil(OutOfMemory());
       slot.done = true;
@@ -179,7 +179,7 @@ bool Driver::Await(Slot& slot, bool interruptible) {
     } else {
       Drive(lock, limit);
     }
-    if (!interruptible || slot.done || loop_->Now() < poll_at) continue;
+    if (!interruptible || slot.done || enough || loop_->Now() < poll_at) continue;
     poll_at = loop_->Now() + limit;
     lock.unlock();
     interrupted = interrupted_();

@@ -5,6 +5,7 @@
 // renew leases. The former has a low priority, so it gives the loop up to any caller that waits.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -77,8 +78,9 @@ class Driver {
   [[nodiscard]] const std::string& cluster_file() const { return cluster_file_; }
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
   [[nodiscard]] bool Done(const Slot& slot);
-  // If the program interrupts the wait, it cancels the call and returns false.
-  bool Wait(const std::shared_ptr<Slot>& slot);
+  // If the program interrupts the wait, it cancels the call and returns false. The wait also
+  // ends once the loop has set `enough`.
+  bool Wait(const std::shared_ptr<Slot>& slot, const std::atomic<bool>& enough = false);
   [[nodiscard]] bool Interrupted() const { return interrupted_ && interrupted_(); }
   void Cancel(const std::shared_ptr<Slot>& slot);
   // Runs `task(session)` on the loop soon, without waiting. Like Cancel, it never throws.
@@ -102,7 +104,7 @@ class Driver {
   void Launch(Mode mode, io::Task task);
   void End(Slot& slot);
   // False if interrupted.
-  bool Await(Slot& slot, bool interruptible);
+  bool Await(Slot& slot, bool interruptible, const std::atomic<bool>& enough = false);
   void Drive(Lock& lock, Duration limit);
   // After a shortage, it instead cancels every call for good, and returns false.
   bool Turn(Duration limit);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "client/driver.h"
+#include "client/put_buffer.h"
 
 namespace sluice::client {
 
@@ -69,12 +70,14 @@ template <class T>
 class Call {
  public:
   using Raw = typename Yield<T>::Raw;
-  // For a call that opens something.
   struct Hooks {
-    // Runs on the loop if the caller never sees the result.
+    // For a call that opens something. Runs on the loop if the caller never sees the result.
     std::function<void(Session&, const Result<Raw>&)> undo{};
     // Runs on the caller's thread as it takes an error.
     std::function<void(Driver&, const Error&)> on_error{};
+    // For a put with a buffer, and to make that again.
+    std::shared_ptr<PutBuffer> buffer{};
+    std::function<Status(Timeout)> repeat{};
   };
 
   template <class Owner, class Make>
@@ -103,9 +106,10 @@ class Call {
 
   bool Done() { return driver_->Done(*slot_); }
   Result<T> Wait() {
+    if (hooks_.buffer) hooks_.buffer->NoteAwaited();
     const bool interrupted = !driver_->Wait(slot_);
     if constexpr (std::is_void_v<T>) {
-      return slot_->result;
+      return retried_ ? Status() : slot_->result;
     } else {
       // A program that is interrupted may never look at the result, as when a Python exception is
       // on its way. So an interrupt wins even over a result that has just come.
@@ -113,6 +117,23 @@ class Call {
                      [&] { published_ = Publish(interrupted || driver_->Interrupted()); });
       return *published_;
     }
+  }
+
+  Status WaitCopied() requires std::is_void_v<T> {
+    if (!hooks_.buffer) return Wait();
+    hooks_.buffer->NoteAwaited();
+    const std::atomic<bool>& copied = hooks_.buffer->copied();
+    return driver_->Wait(slot_, copied) && copied ? Status() : slot_->result;
+  }
+  Status Retry(Timeout timeout) requires std::is_void_v<T> {
+    const bool interrupted = !driver_->Wait(slot_);
+    if (interrupted || slot_->result) return slot_->result;
+    if (!hooks_.buffer || !hooks_.buffer->copied()) {
+      return Fail(Code::kInvalidArgument,
+                  "this call has no whole copy of its arrays to retry from, so start it anew: {}",
+                  slot_->result.error().message);
+    }
+    return hooks_.repeat(timeout).map([this] { retried_ = true; });
   }
 
  private:
@@ -138,6 +159,7 @@ class Call {
   std::shared_ptr<Driver> driver_;
   std::shared_ptr<Driver::Outcome<Raw>> slot_;
   Hooks hooks_;
+  std::atomic<bool> retried_ = false;  // With success.
   std::once_flag publishing_;
   std::optional<Result<T>> published_;
 };

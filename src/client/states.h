@@ -18,7 +18,12 @@
 
 namespace sluice::client {
 
+class PutBuffer;
 struct PutCall;
+
+// Copies that stand in for pieces' memory, by the `data` that such a piece gives. It has no
+// strides.
+using CopiesOfPieces = std::map<const void*, std::shared_ptr<const transfer::PackedCopy>>;
 
 // A writer's call, running or waiting its turn.
 struct Queued {
@@ -157,6 +162,8 @@ struct PutCall {
   core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
   PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
   std::optional<Instant> waits_since{};   // For its step's room.
+  std::shared_ptr<PutBuffer> buffer{};
+  CopiesOfPieces copies{};
 };
 
 }  // namespace sluice::client

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "client/lists/coverage.h"
 #include "client/lists/sorted_list.h"
+#include "client/put_buffer.h"
 #include "client/session.h"
 #include "client/shared_values.h"
 #include "client/turn.h"
@@ -65,27 +66,29 @@ Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
   });
 }
 
-// Of all its parts, since the writer's next put may use them again.
-Status TakeOverflows(const PutContents& contents) {
-  Status all;
-  for (const transfer::PutJob::Part& part : contents.parts) {
-    if (!part.converted) continue;
-    if (Status fits = part.converted->TakeOverflow(); !fits) all = std::move(fits);
-  }
-  return all;
+// A put with a buffer is checked while earlier ones run, so it shares nothing with them.
+bool UsesPastPut(const PutCall& call) { return !call.buffer && call.copies.empty(); }
+
+Status TakeFlaws(const PutCall& call) {
+  const Status own = call.contents->TakeFlaws();
+  return own && call.buffer ? call.buffer->TakeFlaws() : own;
 }
 
 // Sets the call's contents, if it has none and its schema is known.
 Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer, PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
-  call.contents = writer.past_put.Find(*call.schema, call.pieces);
+  if (UsesPastPut(call)) call.contents = writer.past_put.Find(*call.schema, call.pieces);
   if (call.contents) {
-    std::ignore = TakeOverflows(*call.contents);  // Those of a put that failed in another way.
+    std::ignore = TakeFlaws(call);  // Those of a put that failed in another way.
     co_return Status();
   }
   Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
   if (!contents) co_return Fail(contents.error());
+  for (transfer::PutJob::Part& part : contents->parts) {
+    const auto copy = call.copies.find(part.base);
+    if (copy != call.copies.end()) part.copy = copy->second;
+  }
   contents->packed = core::Pack(contents->layout);
   if (contents->may_overlap && !Knows(writer, contents->packed.digest)) {
     auto checking = sideline.Run([&] { return CheckOwnLists(call, *contents); });
@@ -94,6 +97,26 @@ Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer
   }
   call.contents = std::make_shared<const PutContents>(*std::move(contents));
   co_return Status();
+}
+
+// Fills the call's buffer, if it has an empty one and its schema is known.
+Session::Steps<void> FillBuffer(Sideline& sideline, PutBuffer::Means means,
+                                const WriterState& writer, const PutCall& call) {
+  if (!call.buffer || call.buffer->filled() || !call.schema) co_return Status();
+  PutCall checked = call;
+  const Status valid = co_await CheckContents(sideline, writer, checked);
+  if (!valid) co_return valid;
+  auto filling = call.buffer->Fill(means, *writer.errand, std::move(checked));
+  co_return co_await filling;
+}
+
+// As CheckContents, but those of a call with a buffer are in that.
+Session::Steps<void> SetContents(Sideline& sideline, PutBuffer::Means means,
+                                 const WriterState& writer, PutCall& call) {
+  if (!call.buffer) co_return co_await CheckContents(sideline, writer, call);
+  const Status filled = co_await FillBuffer(sideline, means, writer, call);
+  if (call.buffer->filled() && !call.contents) call.buffer->StandIn(call);
+  co_return filled;
 }
 
 // In place of StoreFor, for a put that can only be a repeat.
@@ -113,7 +136,13 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   if (!call.valid) co_return call.valid;
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
+  if (call.buffer && !call.buffer->copied()) {
+    const PutBuffer::Means means{loop_, *data_, packing_};
+    const Status filled = co_await FillBuffer(sideline_, means, *writer, call);
+    if (!filled) co_return filled;
+  }
   co_await turn.reached;
+  if (call.buffer && call.buffer->emptied()) co_return Status();  // An earlier retry succeeded.
   Attendance::Call attending(attendance_, writer->token, call.step);
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
 
@@ -123,6 +152,8 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   const Digest boxes = unconfirmed ? BoxesOf(call.pieces) : Digest{};
   others.erase(boxes);
   if (call.seal && !others.empty()) {
+    // A retry from the buffer is no sign that the caller has seen this refusal.
+    if (call.buffer) writer->unconfirmed.insert(std::move(unconfirmed));
     co_return Fail(Code::kCancelled,
                    "rank {} did not seal, because an earlier non-blocking put of the step failed",
                    writer->participant);
@@ -152,7 +183,9 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     step->second.erase(boxes);
     if (step->second.empty()) writer->unconfirmed.erase(step);
   }
-  if (stored) writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
+  if (stored && call.buffer) call.buffer->Empty();
+  if (stored && UsesPastPut(call))
+    writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
   co_return stored;
 }
 
@@ -174,7 +207,8 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
 
 Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  Status checked = co_await CheckContents(sideline_, writer, call);
+  const PutBuffer::Means means{loop_, *data_, packing_};
+  Status checked = co_await SetContents(sideline_, means, writer, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
@@ -186,7 +220,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     call.offered->shared = call.shared;
   };
   if (parcel) {
-    if (Status fits = TakeOverflows(*sources); !fits) co_return fits;
+    if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
     offer({{parcel->layout}}, parcel->contents);
   }
@@ -205,7 +239,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     co_await reattached;
   }
   if (grant->committed) co_return Status();
-  checked = co_await CheckContents(sideline_, writer, call);
+  checked = co_await SetContents(sideline_, means, writer, call);
   if (!checked) co_return checked;
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&
@@ -235,7 +269,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     const Status sent = co_await sending;
     if (!sent) co_return sent;
   }
-  if (Status fits = TakeOverflows(*sources); !fits) {
+  if (Status fits = TakeFlaws(call); !fits) {
     if (commit.placement) disown(commit.placement->put);
     co_return fits;
   }

@@ -18,7 +18,7 @@ Scratch ScratchOf(io::ScratchPool::Lease lease) {
 
 Scratch GrowingScratch::Take(std::size_t bytes) {
   used_ = true;
-  if (!trim_due_) TrimLater();
+  if (!trim_due_ && loop_ != nullptr) TrimLater();
   for (io::ScratchPool& pool : pools_) {
     if (io::ScratchPool::Lease lease = pool.TryTake(bytes)) return ScratchOf(std::move(lease));
   }
@@ -33,7 +33,7 @@ std::size_t GrowingScratch::idle_bytes() const {
 
 void GrowingScratch::TrimLater() {
   trim_due_ = true;
-  loop_.After(kTrimAfter, lifetime_.Guard([this] {
+  loop_->After(kTrimAfter, lifetime_.Guard([this] {
     // The memory of a pool that is given up lasts as long as its leases.
     const std::size_t kept = std::exchange(used_, false) ? kKeptPools : 0;
     while (pools_.size() > kept) pools_.pop_back();

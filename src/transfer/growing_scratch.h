@@ -19,7 +19,9 @@ struct Scratch {
 // limits how much is on loan.
 class GrowingScratch {
  public:
-  explicit GrowingScratch(io::Loop& loop) : loop_(loop) {}
+  explicit GrowingScratch(io::Loop& loop) : loop_(&loop) {}
+  // For a thread that has no loop. It keeps its pools.
+  GrowingScratch() = default;
 
   [[nodiscard]] Scratch Take(std::size_t bytes);
   [[nodiscard]] std::size_t idle_bytes() const;
@@ -27,7 +29,7 @@ class GrowingScratch {
  private:
   void TrimLater();
 
-  io::Loop& loop_;
+  io::Loop* loop_ = nullptr;
   std::list<io::ScratchPool> pools_;  // The oldest, and so the warmest, first.
   bool used_ = false;
   bool trim_due_ = false;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "packing/packed_fragment.h"
+#include "transfer/packed_copy.h"
 
 namespace sluice::transfer {
 namespace {
@@ -35,10 +36,18 @@ std::vector<packing::Stretch> StretchesOf(const PutBytes& put, std::uint64_t off
 
 }  // namespace
 
+const EncodedFragment* ReadyMade(const PutBytes& put, const Striping& striping,
+                                 std::uint64_t fragment) {
+  const PackedCopy* copy = put.whole_copy();
+  return copy != nullptr ? copy->Find(striping, fragment) : nullptr;
+}
+
 EncodedFragment EncodeData(const PutBytes& put, const Striping& striping, std::uint64_t fragment,
                            bool pack, GrowingScratch& pool) {
   const std::uint32_t span = striping.Span(fragment);
   if (span == 0) return {};
+  const EncodedFragment* ready = ReadyMade(put, striping, fragment);
+  if (ready != nullptr && ready->packed() == pack) return *ready;
   const std::uint64_t offset = striping.OffsetOf(fragment);
   // The codec reads its input several times, so the caller must be unable to change that.
   const SharedFragment raw = pack ? put.Copy(offset, span) : put.Cut(offset, span);

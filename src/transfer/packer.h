@@ -14,6 +14,10 @@ struct EncodedFragment {
   [[nodiscard]] bool packed() const { return length_code != std::byte{0}; }
 };
 
+// What the put's copy holds of this data fragment, if it has one that is cut alike.
+[[nodiscard]] const EncodedFragment* ReadyMade(const PutBytes& put, const Striping& striping,
+                                               std::uint64_t fragment);
+
 // With `pack`, it stays raw only if packing would save little.
 [[nodiscard]] EncodedFragment EncodeData(const PutBytes& put, const Striping& striping,
                                          std::uint64_t fragment, bool pack, GrowingScratch& pool);

@@ -188,9 +188,11 @@ class PutTransfer final : public Job {
     Placement& placement = try_->placement;
     const Striping& striping = placement.striping;
     const std::uint32_t span = striping.Span(index);
-    const bool pack = index % striping.width() < striping.data && span > kBlockBytes &&
-                      context_.packing.TryNext(job_.packing);
-    EncodedFragment encoded = try_->encoder->Next(pack);
+    const bool is_data = index % striping.width() < striping.data;
+    const EncodedFragment* ready = is_data ? ReadyMade(bytes_, striping, index) : nullptr;
+    const bool pack =
+        is_data && ready == nullptr && span > kBlockBytes && context_.packing.TryNext(job_.packing);
+    EncodedFragment encoded = try_->encoder->Next(ready != nullptr ? ready->packed() : pack);
     try_->digest = Combine(try_->digest, encoded.digest);
     if (pack) {
       Spend(span);

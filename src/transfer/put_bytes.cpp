@@ -4,6 +4,8 @@
 #include <array>
 #include <cstring>
 
+#include "transfer/packed_copy.h"
+
 namespace sluice::transfer {
 
 Fragment::Fragment(ByteView contents, std::shared_ptr<const void> holder)
@@ -43,15 +45,28 @@ SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
 }
 
 SharedFragment PutBytes::Copy(std::uint64_t offset, std::size_t length) const {
+  Scratch scratch = pool_.Take(length);
+  Gather(offset, scratch.bytes);
+  return std::make_shared<Fragment>(scratch.bytes, std::move(scratch.owner));
+}
+
+void PutBytes::Gather(std::uint64_t offset, ByteSpan out) const {
+  // Part by part, a block would be unpacked again for each small one in it.
+  if (const PackedCopy* copy = whole_copy()) return copy->Gather(offset, out);
   std::size_t index = PartAt(offset);
   std::uint64_t from = offset - StartOf(index);
-  Scratch scratch = pool_.Take(length);
-  for (std::size_t done = 0; done < length; ++index, from = 0) {
-    const std::size_t bytes = std::min(length - done, ends_[index] - offset - done);
-    parts_[index].Gather(from, scratch.bytes.subspan(done, bytes));
+  for (std::size_t done = 0; done < out.size(); ++index, from = 0) {
+    const std::size_t bytes = std::min(out.size() - done, ends_[index] - offset - done);
+    parts_[index].Gather(from, out.subspan(done, bytes));
     done += bytes;
   }
-  return std::make_shared<Fragment>(scratch.bytes, std::move(scratch.owner));
+}
+
+const PackedCopy* PutBytes::whole_copy() const {
+  if (parts_.empty() || parts_.front().converted) return nullptr;
+  const PackedCopy* copy = parts_.front().copy.get();
+  const bool all = copy != nullptr && copy == parts_.back().copy.get() && copy->size() == size();
+  return all ? copy : nullptr;
 }
 
 }  // namespace sluice::transfer

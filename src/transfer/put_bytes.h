@@ -38,6 +38,10 @@ class PutBytes {
   [[nodiscard]] SharedFragment Cut(std::uint64_t offset, std::size_t length) const;
   // Always copies, so the caller cannot change the fragment.
   [[nodiscard]] SharedFragment Copy(std::uint64_t offset, std::size_t length) const;
+  // Takes nothing from the pool, so any thread may call it.
+  void Gather(std::uint64_t offset, ByteSpan out) const;
+  // Null unless the parts are all of one copy, from its start to its end.
+  [[nodiscard]] const PackedCopy* whole_copy() const;
 
   [[nodiscard]] std::span<const PutJob::Part> parts() const { return parts_; }
   // The part that has the byte at `offset`.

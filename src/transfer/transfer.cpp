@@ -4,6 +4,7 @@
 #include "transfer/converted.h"
 #include "transfer/encoder.h"
 #include "transfer/get.h"
+#include "transfer/packed_copy.h"
 #include "transfer/put.h"
 #include "transfer/recover.h"
 #include "transfer/second_opinion.h"
@@ -67,10 +68,22 @@ class StripedDataPath final : public DataPath {
   std::weak_ptr<const EncodedPut> encoded_ahead_;
 };
 
+// The copy has just those values.
+void ConvertFromCopy(const Converted& values, const PackedCopy& copy, std::uint64_t from,
+                     ByteSpan out) {
+  const std::size_t given = values.conversion.in_bytes();
+  const std::size_t stored = values.conversion.out_bytes();
+  Bytes elements((DivideUp(from + out.size(), stored) - from / stored) * given);
+  copy.Gather(from / stored * given, elements);
+  values.Gather(elements.data(), from % stored, out);
+}
+
 }  // namespace
 
 void PutJob::Part::Gather(std::uint64_t from, ByteSpan out) const {
+  if (converted && copy) return ConvertFromCopy(*converted, *copy, from, out);
   if (converted) return converted->Gather(base, from, out);
+  if (copy) return copy->Gather(pattern.offset + from, out);
   geometry::Gather(base, pattern, from, out);
 }
 

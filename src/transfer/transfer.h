@@ -35,6 +35,7 @@ class Transfer {
 
 struct Converted;
 struct EncodedPut;
+class PackedCopy;
 struct PartialPut;
 
 // When a put's fragments are packed, if they can be.
@@ -53,10 +54,12 @@ struct PutJob {
     // If set, this says where the values are, and `pattern` only how many bytes they make.
     std::shared_ptr<const Converted> converted{};
     packing::Grid grid{};  // Of the bytes to be stored.
+    // If set, the values are one run in this, and `base` means nothing.
+    std::shared_ptr<const PackedCopy> copy{};
 
     // Whether positions [from, to) can be sent from where they are.
     [[nodiscard]] bool Lends(std::uint64_t from, std::uint64_t to) const {
-      return !may_change && !converted && pattern.InOneRun(from, to);
+      return !may_change && !converted && !copy && pattern.InOneRun(from, to);
     }
     // Copies the bytes to be stored, from that position on.
     void Gather(std::uint64_t from, ByteSpan out) const;

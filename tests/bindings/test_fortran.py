@@ -60,7 +60,17 @@ def build(
 
 @pytest.mark.parametrize(
     "program",
-    ["arrays", "lists", "mistakes", "described", "handed_over", "subscribed", "precision", "thin"],
+    [
+        "arrays",
+        "lists",
+        "mistakes",
+        "described",
+        "handed_over",
+        "subscribed",
+        "precision",
+        "thin",
+        "buffered",
+    ],
 )
 @pytest.mark.usefixtures("cluster")
 def test_the_programs_own_checks_hold(build: Build, program: str) -> None:

@@ -23,6 +23,7 @@ class Tile {
        bool column_major, std::optional<TileList> list = std::nullopt);
 
   void Fill();
+  void Spoil() { memory_.assign(memory_.size(), 0xBAD); }
   [[nodiscard]] bool IsRight() const;
 
   [[nodiscard]] Source AsSource() const { return As<const void*>(memory_.data()); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/put_buffer.h"
+#include "geometry/box.h"
 #include "sim/dataset.h"
 
 namespace sluice::sim {
@@ -156,17 +158,33 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
                                        bool blocking) {
   const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
   // Each try has memory of its own, which is gone as soon as the call has ended.
-  const std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
+  std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
   client::PutCall call{
       .step = step, .seal = put + 1 == stream().puts_per_rank, .watched = blocking};
   if (rank() == 0 || rng().Percent(stream().declare_percent)) {
     call.schema = client::Schema::Of(stream().declaration).value();
   }
   for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
+  if (rng().Percent(30)) {
+    std::uint64_t room = 1;
+    for (const Source& piece : call.pieces) {
+      room += geometry::Elements(piece.box.count) * SizeOf(piece.dtype);
+    }
+    if (rng().Percent(40)) room = rng().Below(room);
+    call.buffer = std::make_shared<client::PutBuffer>(room, [&] {
+      stage().report.Count("reached: arrays given back early", address());
+      for (Tile& tile : tiles) tile.Spoil();
+    });
+  }
   const auto start = [&](Tries& a) { return session().Put(a, writer, call); };
 
   raise(HistoryOf(step).producers[rank()].attempted);
-  const Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+  Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+  while (call.buffer && call.buffer->copied() && caller().Again(result, false) &&
+         rng().Percent(70)) {
+    stage().report.Count("reached: put retried from its buffer", address());
+    result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+  }
   if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
   co_return result;
 }

@@ -22,8 +22,10 @@ struct PendingPut {
 };
 
 PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declaration, Arg pieces,
-                    bool seal, Arg timeout) {
-  const PutOptions options{.seal = seal, .timeout = ToTimeout(timeout)};
+                    bool seal, Arg timeout, Arg buffer) {
+  const PutOptions options{.seal = seal,
+                           .timeout = ToTimeout(timeout),
+                           .buffer = ToNatural(buffer, "a buffer's size in bytes")};
   Borrowed<Source> memory = Borrow<Source>(pieces);
   Pending<void> call = declaration != nullptr
                            ? writer.StartPut(ToStep(step), *declaration, memory.pieces, options)
@@ -113,7 +115,15 @@ py::list StatisticsOf(const OpenStep& step, const std::vector<py::tuple>& boxes,
 void BindWriter(const py::module_& module) {
   py::class_<PendingPut>(module, "PendingPut")
       .def("done", [](const PendingPut& self) { return self.call.Done(); })
-      .def("wait", [](PendingPut& self) { Await(&Pending<void>::Wait, self.call); });
+      .def("wait", [](PendingPut& self) { Await(&Pending<void>::Wait, self.call); })
+      .def("wait_copied",
+           [](PendingPut& self) {
+             Await(&Pending<void>::WaitCopied, self.call);
+             std::exchange(self.memory, {});
+           })
+      .def("retry", [](PendingPut& self, Arg timeout) {
+        Await(&Pending<void>::Retry, self.call, ToTimeout(timeout));
+      });
 
   py::class_<Writer>(module, "Writer")
       .def("put", &Put)

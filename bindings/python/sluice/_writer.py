@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import enum
+import math
 import threading
 import time
+from collections.abc import Callable
 
 from . import _native
 from ._handle import Handle
@@ -32,8 +34,24 @@ class PendingPut:
 
     def wait(self) -> None:
         """Returns when the put is saved, or raises. Either way the arrays are free again."""
+        self._report(self._handle.get().wait)
+
+    def wait_copied(self) -> None:
+        """Returns or raises once the arrays are free. Only `wait` says that the put is saved.
+
+        That is as soon as they are all in the put's `buffer`, or else when the put ends.
+        """
+        self._report(self._handle.get().wait_copied)
+
+    def retry(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """As `wait`, but a put that has failed is made again from its `buffer`."""
+        if timeout is not None:
+            _native.check_timeout(timeout)  # Its error must not pass for the put's.
+        self._report(lambda: self._handle.get().retry(timeout))
+
+    def _report(self, wait: Callable[[], None]) -> None:
         try:
-            self._handle.get().wait()
+            wait()
         except SluiceError:
             self._reported = True
             raise
@@ -96,8 +114,11 @@ class Writer:
         start: Start | None = None,
         seal: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
+        buffer: float | None = None,
     ) -> PendingPut:
         """As `put`, but returns at once.
+
+        It may take `buffer` bytes for a packed copy of the arrays: see `PendingPut.wait_copied`.
 
         If it fails and nobody waits for it, a later call of this writer does nothing but raise a
         CancelledError, whose cause is this put's error.
@@ -105,7 +126,8 @@ class Writer:
         self._collect(block=False)
         declared = _optional(declaration)
         sources = flatten(pieces, start)
-        native = self._handle.get().start_put(step, declared, sources, seal, timeout)
+        room = _whole_bytes(buffer)
+        native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
         put = PendingPut(native)
         self._pending.append(put)
         return put
@@ -157,6 +179,15 @@ class Writer:
                     raise CancelledError(f"an earlier start_put failed: {error}") from error
                 if self._pending[:1] == [put]:
                     del self._pending[0]
+
+
+def _whole_bytes(size: float | None) -> object:
+    """A share of an array's size is seldom whole. What is no size at all is refused later."""
+    if isinstance(size, bool):
+        raise TypeError(f"a buffer's size in bytes must be a number, not {size}")
+    if isinstance(size, float) and math.isfinite(size):
+        return math.floor(size)
+    return 0 if size is None else size
 
 
 def _optional(declaration: Declaration | None) -> _native.Declaration | None:

@@ -17,6 +17,7 @@ from support import manual_blocks, run_program
         "observers.md",
         "subscriptions.md",
         "thin-reads.md",
+        "early-puts.md",
     ],
 )
 def test_the_examples_print_what_the_manual_shows(cluster: Path, page: str) -> None:

@@ -6,6 +6,9 @@ FIELDS is a folder of float32 .npy files of 50 levels each. A case is MODE,VALUE
 as auto,land,16,12500mbit. VALUES is land, sea or noise, and RATE may be none. MODE is a setting of
 SLUICE_PACKING, or `stream`: the layout that lost, built on top of raw puts. It packs a rank's
 arrays into one stream of blocks, with an index that a reader fetches first.
+
+Options may follow, such as ,bits=12 or ,type=f64. With ,buffer=0.55 a put's time ends when its arrays
+are free. Those in capitals go into the ranks' environment. $NODES sets the number of nodes.
 """
 
 import ctypes
@@ -26,7 +29,7 @@ import numpy as np
 
 import sluice
 
-NODES, HOST_BYTES, STEPS, BLOCK = 10, 772_000_000, 6, 16384
+NODES, HOST_BYTES, STEPS, BLOCK = int(os.environ.get("NODES", "10")), 772_000_000, 6, 16384
 SLUICE, CLUSTER = Path("build/bin/sluice").resolve(), "/dev/shm/conf/cluster.json"
 
 
@@ -34,8 +37,8 @@ def shell(script: str) -> None:
     subprocess.run(["bash", "-ec", script], check=True, stdout=subprocess.DEVNULL)
 
 
-def fields_of(values: str, ranks: int) -> list[Any]:
-    fields = [f for f in map(np.load, sorted(Path(sys.argv[1]).glob("*_f32.npy"))) if len(f) == 50]
+def fields_of(values: str, ranks: int, kind: str) -> list[Any]:
+    fields = [f for f in map(np.load, sorted(Path(sys.argv[1]).glob(f"*_{kind}.npy"))) if len(f) == 50]
     if values == "sea":
         wet = np.any([f != 0 for f in fields], axis=0)
         corners = [(y, x) for y in range(2, 46) for x in range(2, 62)]
@@ -48,15 +51,27 @@ def fields_of(values: str, ranks: int) -> list[Any]:
     return [fields[i % len(fields)] for i in range(count)]
 
 
+def node_seconds() -> float:
+    nodes = [p for p in Path("/proc").glob("[0-9]*") if (p / "comm").read_text() == "sluice\n"]
+    return sum(int(t.read_text().split()[0]) for p in nodes for t in p.glob("task/*/schedstat")) / 1e9
+
+
 class Native:
     def __init__(self, mine: list[Any], rank: int, ranks: int) -> None:
+        bits = int(os.environ.get("bits", "0")) or None
+        self.buffer = float(os.environ.get("buffer", "0")) * sum(field.nbytes for field in mine)
+        precision = {"keep_bits": bits} if bits else {}
         levels, rows, columns = mine[0].shape
         self.mine, self.rows = mine, slice(rank * rows, (rank + 1) * rows)
-        self.arrays = [sluice.Array(f"a{i}", "float32", (levels, ranks * rows, columns)) for i in range(len(mine))]
+        self.arrays = [sluice.Array(f"a{i}", mine[0].dtype, (levels, ranks * rows, columns), **precision) for i in range(len(mine))]
 
-    def put(self, writer: Any, number: int, declaration: Any) -> None:
+    def put(self, writer: Any, number: int, declaration: Any) -> Any:
         pieces = {f"a{i}": field for i, field in enumerate(self.mine)}
-        writer.put(number, pieces, declaration, start=(0, self.rows.start, 0))
+        if not self.buffer:
+            return writer.put(number, pieces, declaration, start=(0, self.rows.start, 0))
+        pending = writer.start_put(number, pieces, declaration, start=(0, self.rows.start, 0), buffer=self.buffer)
+        pending.wait_copied()
+        return pending
 
     def get(self, step: Any, i: int, columns: slice, out: Any) -> None:
         step[f"a{i}"].read((slice(None), self.rows, columns), out=out)
@@ -99,14 +114,19 @@ def rank_main(rank: int, ranks: int, mode: str, stream: str, fields: list[Any], 
     reader, figures = client.reader(stream, "check", rank), []
     with client.writer(stream, participant=rank) as writer:
         for number in range(STEPS):
+            nodes_ran = node_seconds() if rank == 0 else 0
             barrier.wait(120)
-            began = time.monotonic()
-            layout.put(writer, number, declaration)
+            began, ran = time.monotonic(), time.process_time()
+            pending = layout.put(writer, number, declaration)
             own = [time.monotonic() - began]
+            if pending:
+                pending.wait()
+            saved, ran = time.monotonic() - began, time.process_time() - ran
             step = reader.next()
+            nodes_ran = node_seconds() - nodes_ran if rank == 0 else 0
             stored = sum(b.memory_bytes for b in client.status().buffers) if rank == 0 else 0
             for columns in slice(None), slice(30, 31):
-                got = [np.ones(field[:, :, columns].shape, "float32") for field in mine]
+                got = [np.ones(field[:, :, columns].shape, field.dtype) for field in mine]
                 barrier.wait(120)
                 began = time.monotonic()
                 for i, out in enumerate(got):
@@ -114,21 +134,27 @@ def rank_main(rank: int, ranks: int, mode: str, stream: str, fields: list[Any], 
                 own.append(time.monotonic() - began)
                 barrier.wait(120)
                 for out, field in zip(got, mine, strict=True):
-                    assert (out.view("uint32") == field.view("uint32")[:, :, columns]).all()
+                    given = field[:, :, columns]
+                    if bits := os.environ.get("bits"):
+                        assert (abs(out - given) <= abs(given) * 2.0 ** -(int(bits) + 1) + 1e-37).all()
+                    else:
+                        assert out.tobytes() == given.tobytes()
             step.release()
-            figures.append([*own, stored])
+            figures.append([*own, stored, saved, ran, nodes_ran])
     results.put(figures)
 
 
 def run_case(number: int, case: str, there: str) -> None:
-    mode, values, count, rate = case.split(",")
+    mode, values, count, rate, *more = case.split(",")
+    options = dict(option.split("=") for option in more)
+    os.environ.update(options)
     ranks = int(count)
     limit = "pfifo" if rate == "none" else f"tbf rate {rate} burst 256kb limit 16mb"
     for side in "tc qdisc replace dev ranks", f"{there} tc qdisc replace dev nodes":
         shell(f"{side} root {limit}")
         if rate == "none":
             shell(f"{side.replace('replace', 'delete')} root")
-    fields = fields_of(values, ranks)
+    fields = fields_of(values, ranks, options.get("type", "f32"))
     shared = fields, multiprocessing.Barrier(ranks), multiprocessing.Manager().Queue()
     processes = [multiprocessing.Process(target=rank_main, args=(rank, ranks, mode, f"s{number}", *shared)) for rank in range(ranks)]
     for process in processes:
@@ -136,11 +162,15 @@ def run_case(number: int, case: str, there: str) -> None:
     slowest = np.max([shared[2].get(timeout=100) for _ in processes], axis=0)
     for process in processes:
         process.join()
-    put, get, column, stored = (statistics.median(each[1:]) for each in slowest.T)
-    raw = 1.125 * ranks * sum(field.nbytes for field in fields)
+    for name in options:
+        del os.environ[name]
+    put, get, column, stored, saved, ran, nodes_ran = (statistics.median(each[1:]) for each in slowest.T)
+    given = ranks * sum(field.nbytes for field in fields)
+    raw = given * (1.125 if NODES > 1 else 1)
     print(
         f"{case} put {put * 1e3:.0f} first {slowest[0, 0] * 1e3:.0f} get {get * 1e3:.0f}",
-        f"column {column * 1e3:.0f} packed {raw / stored:.2f}",
+        f"column {column * 1e3:.0f} packed {raw / stored:.2f} saved {saved * 1e3:.0f}",
+        f"core-s/GB {ran * ranks / given * 1e9:.2f} and {nodes_ran / given * 1e9:.2f}",
         flush=True,
     )
 
@@ -153,10 +183,10 @@ shell(f"""
     ip link add ranks mtu 9000 type veth peer nodes mtu 9000 netns {staging.pid}
     ip address add 198.18.0.1/24 dev ranks; ip link set ranks up
     {THERE} sh -ec 'ip address add 198.18.0.2/24 dev nodes; ip link set nodes up; ip link set lo up'
-    {SLUICE} init --dir conf $(seq -f 198.18.0.2:%g 7000 {6999 + NODES})
+    {SLUICE} init --dir conf --parity {min(NODES - 1, 1)} $(seq -f 198.18.0.2:%g 7000 {6999 + NODES})
     for i in $(seq 0 {NODES - 1}); do
       {THERE} setsid {SLUICE} node --cluster {CLUSTER} --id $i --host h$i --state-dir n$i \
-        --memory 512MiB --threads 2 2>/dev/null &
+        --memory {5120 // NODES}MiB --threads {2 if NODES > 1 else 8} 2>/dev/null &
     done
     {SLUICE} wait --cluster {CLUSTER}""")
 if any(case.startswith("stream") for case in sys.argv[2:]):

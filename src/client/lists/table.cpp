@@ -3,6 +3,8 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "client/lists/alike.h"
+#include "transfer/converted.h"
+#include "transfer/packed_copy.h"
 
 namespace sluice::client {
 namespace {
@@ -77,6 +79,17 @@ Status AddListed(const Schema& schema, Rank participant, std::span<const Numbere
 
 Bytes PutContents::Table() const {
   return transfer::Pack(std::span(parts).last(table_parts)).first;
+}
+
+// Of all its parts, since the writer's next put may use them again.
+Status PutContents::TakeFlaws() const {
+  Status all;
+  for (const Part& part : parts) {
+    Status own = part.converted ? part.converted->TakeOverflow() : Status();
+    if (own && part.copy) own = part.copy->Soundness();
+    if (!own) all = std::move(own);
+  }
+  return all;
 }
 
 Result<PutContents> ContentsOf(const Schema& schema, Rank participant,

@@ -25,6 +25,8 @@ struct PutContents {
   bool may_overlap = false;  // An array has a piece with a list, and some other piece.
 
   [[nodiscard]] Bytes Table() const;
+  // Fails if the bytes that were gathered since the last call must not be committed.
+  [[nodiscard]] Status TakeFlaws() const;
 };
 
 // The order in which the pieces were given makes no difference, nor that of a list's entries.

@@ -72,15 +72,24 @@ class Program {
     }
   }
 
-  // NAME LENGTH START COUNT VALUE
-  void Fill() {
+  // NAME LENGTH START COUNT VALUE. Each value is `slope` more than the one before.
+  void Fill(double slope) {
     const std::string name = Word();
     const adios2::Dims shape{Number()};
     const adios2::Dims start{Number()};
     const std::size_t count = Number();
     auto variable = io_.InquireVariable<double>(name);
     if (!variable) variable = io_.DefineVariable<double>(name, shape, start, {count});
-    engine_.Put(variable, std::vector(count, Word<double>()).data(), adios2::Mode::Sync);
+    std::vector values(count, Word<double>());
+    for (std::size_t at = 1; at < count; ++at) values[at] = values[at - 1] + slope;
+    engine_.Put(variable, values.data(), adios2::Mode::Sync);
+  }
+
+  void SayResidentBytes() const {
+    std::size_t mapped_pages = 0;
+    std::size_t resident_pages = 0;
+    std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+    Say(resident_pages * getpagesize());
   }
 
   void GetLater() {
@@ -198,7 +207,9 @@ class Program {
       {"get", [this] { Print(Variable()); }},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"try", [this] { Try(); }},
-      {"fill", [this] { Fill(); }},
+      {"fill", [this] { Fill(0); }},
+      {"ramp", [this] { Fill(1); }},
+      {"resident", [this] { SayResidentBytes(); }},
       {"get-later", [this] { GetLater(); }},
       {"first", [this] { Say(deferred_.front()); }},
       {"last", [this] { Say(deferred_.back()); }},

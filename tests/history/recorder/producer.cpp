@@ -165,14 +165,24 @@ class Producer {
                                                     {"strided", AreStrided(part.blocks)},
                                                     {"cells", shared.With(HashesOf(part.blocks))}});
     const PutOptions how{.seal = part.seal, .timeout = timeout};
-    Status put =
-        mode == Mode::kBlocking
-            ? writer_->Put(part.step, *part.declaration, pieces, how)
-            : process_.AwaitOrCancel(writer_->StartPut(part.step, *part.declaration, pieces, how));
+    Status put = mode == Mode::kBlocking ? writer_->Put(part.step, *part.declaration, pieces, how)
+                                         : PutInBackground(part, pieces, how);
     std::ignore = process_.Return(put);
     // The memory is ours again, so whatever the client still sent from it would be wrong.
     for (Block& block : part.blocks) block.Clear();
     return put;
+  }
+
+  // Half of them have a buffer, which is often too small. Their memory is cleared once it is free.
+  Status PutInBackground(Part& part, const std::vector<Source>& pieces, PutOptions how) {
+    if (process_.dice().OneIn(2))
+      how.buffer = process_.dice().Between(1, 3 * PayloadOf(part.blocks) + 1);
+    Pending<void> put = writer_->StartPut(part.step, *part.declaration, pieces, how);
+    if (how.buffer > 0 && !process_.Unlucky(8)) {
+      std::ignore = put.WaitCopied();
+      for (Block& block : part.blocks) block.Clear();
+    }
+    return process_.AwaitOrCancel(std::move(put));
   }
 
   Process& process_;

@@ -1,0 +1,29 @@
+#include "client/packed_pieces.h"
+
+#include "client/packing_setting.h"
+#include "transfer/packed_copy.h"
+#include "transfer/parallel_path.h"
+
+namespace sluice::client {
+
+Result<const void*> PackedPieces::Add(const Source& piece) {
+  constexpr std::uint64_t kBytesWorthAThread = 8 * kMiB;
+  const transfer::PutJob::Part part = StoredPart(piece, {piece.array, piece.dtype, {}});
+  const auto copy = std::make_shared<transfer::PackedCopy>(
+      std::vector{part}, StripePolicy().max_fragment_bytes, part.pattern.bytes(),
+      PackingFromEnvironment() != transfer::Packing::kNever);
+  const std::size_t threads = transfer::Parallelism::OfThisProcess().most_threads;
+  while (copy->CopyMore(kBytesWorthAThread, threads)) {
+  }
+  if (!copy->whole()) return Fail(Code::kSystem, "out of memory");
+  return copies_.emplace(copy.get(), copy).first->first;
+}
+
+Bytes PackedPieces::Unpack(const void* name) const {
+  const transfer::PackedCopy& copy = *copies_.at(name);
+  Bytes values(copy.size());
+  copy.Gather(0, values);
+  return values;
+}
+
+}  // namespace sluice::client
