@@ -39,7 +39,12 @@ class Node {
     AddNodeId(app, options_.id, "Its number, from 0. A number past the founders' joins them");
     DefineDiscovery(app);
     app.add_option("--interface", options_.interface,
-                   "An interface, subnet or address to serve on [default: all]");
+                   "Interfaces, subnets or addresses to serve on, such as ib0,ib1 [default: all, "
+                   "with data on the fastest]")
+        ->delimiter(',')
+        ->multi_option_policy(CLI::MultiOptionPolicy::Join);
+    app.add_option("--advertise", options_.advertise,
+                   "The name or address at which others reach it, if it is behind NAT");
     app.add_option("--host", options_.host, "Its failure domain [default: the host's name]");
     AddPort(app, "--control-port", options_.control_port,
             "Where the cluster file gives none [default: a free one, kept over restarts]");
@@ -59,6 +64,15 @@ class Node {
   }
 
   Status Run() {
+    if (!options_.advertise.empty() &&
+        !wire::ParseAddress(FormatAddress({options_.advertise, 1}))) {
+      throw CLI::ValidationError("--advertise", "give one name or address");
+    }
+    if (std::ranges::count(options_.advertise, ':') == 1) {
+      throw CLI::ValidationError(
+          "--advertise",
+          "give no port: forward --control-port and --data-port under their own numbers");
+    }
     if (!options_.shared_dir.empty()) {
       RequireUsage(wire::CheckFounding(options_.founders, options_.policy));
     } else if (!options_.state_dir.empty()) {

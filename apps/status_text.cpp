@@ -160,6 +160,9 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format("Node {} on {} protects nothing: {}.\n", node.id, Escaped(node.host),
                         Escaped(node.folder_trouble));
   }
+  for (const std::string& trouble : status.network_troubles) {
+    text += fmt::format("The network is in the way: {}.\n", Escaped(trouble));
+  }
   std::vector<NodeId> troubled;
   for (const NodeStatus& node : status.nodes) {
     if (node.usage.flash_errors > 0) troubled.emplace_back(node.id);

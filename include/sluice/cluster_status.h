@@ -76,6 +76,7 @@ struct NodeStatus {
   std::uint64_t peers_answer_us = 0;
   // In words, if its state or flash folder is not where it should be. It then protects nothing.
   std::string folder_trouble{};
+  std::vector<std::string> cards{};  // The addresses of the network cards that it offers.
 };
 
 // Lists of ranks in a status stop at this many; the counts beside them are exact.
@@ -190,6 +191,8 @@ struct ClusterStatus {
   // Files of lost steps take up flash, until Client::ForgetStreams deletes them.
   bool keeps_lost_files = false;
   std::vector<QuotaStatus> quotas{};
+  // In words: each node that runs, and that others cannot call, with what to do about it.
+  std::vector<std::string> network_troubles{};
 };
 
 }  // namespace sluice

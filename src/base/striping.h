@@ -133,6 +133,18 @@ struct Address {
 // "host:port", or "[IPv6]:port".
 [[nodiscard]] std::string FormatAddress(const Address& address);
 
+// A network card on which a node listens, with the ports of its own addresses.
+struct Card {
+  std::string host;  // Numeric.
+  // The speed of one that the node found by itself, of which callers use only the fastest. 0 for
+  // one that it was given.
+  std::uint32_t mbit = 0;
+
+  [[nodiscard]] bool given() const { return mbit == 0; }
+  bool operator==(const Card&) const = default;
+};
+inline constexpr std::size_t kMaxCards = 8;
+
 constexpr bool TakesPuts(NodeState state) {
   return state == NodeState::kUp || state == NodeState::kRecovering;
 }
@@ -145,6 +157,7 @@ struct ClusterMap {
     NodeId domain = kNoNode;
     NodeState state = NodeState::kRemoved;  // Also for ids that were never used.
     Ailment ailment = Ailment::kNone;       // Not the ledger's word: see wire/shunning.h.
+    std::vector<Card> cards{};
   };
   std::uint64_t version = 0;  // Grows with every change.
   StripePolicy policy;

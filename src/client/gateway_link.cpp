@@ -168,7 +168,8 @@ Status GatewayLink::Dial() {
   }
   address_ = Choose();
   Identify();
-  channel_ = wire::Dial(loop_, address_, credentials());
+  const std::span<const Card> cards = node_ ? map_.nodes[*node_].cards : cluster_.CardsAt(address_);
+  channel_ = wire::DialAnyCard(loop_, address_, cards, silences_, credentials());
   channel_->Limit(wire::kMaxReplyBytes, 0);
   channel_->Start(*this);
   dialled_at_ = loop_.Now();

@@ -73,6 +73,10 @@ class GatewayLink final : private io::Receiver {
   [[nodiscard]] LogIndex seen() const { return seen_.index; }
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
   [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
+  // Whether it has called several nodes, of which none has ever answered or refused.
+  [[nodiscard]] bool AllWereSilent() const {
+    return !ever_answered_ && silences_ > 1 && silences_ == failures_;
+  }
   [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }
 
  private:

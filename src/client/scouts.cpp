@@ -23,7 +23,8 @@ void Scouts::SendOut(io::Loop& loop, const wire::ClusterFile& cluster) {
     last_called_ = next->first;
     Scout& scout = scouts_.emplace_back();
     scout.address = next->second;
-    scout.channel = wire::Dial(loop, scout.address, cluster.credentials);
+    scout.channel = wire::DialAnyCard(loop, scout.address, cluster.CardsAt(scout.address), 0,
+                                      cluster.credentials);
     scout.channel->Limit(kKiB, 0);
     scout.channel->Start(scout);
     scout.channel->Send({Encode(wire::ControlMessage(wire::LinkCheck{}))});

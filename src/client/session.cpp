@@ -92,7 +92,12 @@ Session::Steps<void> Session::Connect(Tries& tries) {
       if (loop_.Now() - *refused_at > kRefusalPatience) co_return Fail(pong.error());
     }
     if (pong.error().code == Code::kBackpressure) no_room = pong.error();
-    const Error error = no_room.value_or(pong.error());
+    Error error = no_room.value_or(pong.error());
+    if (!no_room && gateway_.AllWereSilent()) {
+      error.message +=
+          ", nor has any other that this host has called; if they run, check firewalls, routes and "
+          "NAT";
+    }
     const bool again = co_await tries.Retry(error);
     if (!again) co_return Fail(error);
   }

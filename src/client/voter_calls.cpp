@@ -49,7 +49,8 @@ void VoterCalls::Renew(const wire::Ping& ping, const ClusterMap& map,
     if (voter >= map.nodes.size() || calls_.contains(voter)) continue;
     Call& call = calls_.try_emplace(voter, *this).first->second;
     call.dialled_at = loop_.Now();
-    call.channel = wire::Dial(loop_, map.nodes[voter].control, credentials);
+    call.channel =
+        wire::DialAnyCard(loop_, map.nodes[voter].control, map.nodes[voter].cards, 0, credentials);
     call.channel->Limit(kKiB, 0);
     call.channel->Start(call);
     call.channel->Send({renewal});

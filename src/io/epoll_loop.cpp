@@ -85,8 +85,13 @@ void EpollLoop::After(Duration delay, Task task) {
   timers_.emplace(Now() + std::clamp<Duration>(delay, 0s, kLongestTimer), std::move(task));
 }
 
-std::unique_ptr<Channel> EpollLoop::Connect(const Address& address) {
-  return std::make_unique<TcpChannel>(*this, address);
+std::unique_ptr<Channel> EpollLoop::ConnectFrom(const std::string& own, const Address& address) {
+  return std::make_unique<TcpChannel>(*this, own, address);
+}
+
+const std::vector<OwnCard>& EpollLoop::Cards() {
+  if (!cards_) std::erase_if(cards_.emplace(FindOwnCards()), std::mem_fn(&OwnCard::loopback));
+  return *cards_;
 }
 
 std::unique_ptr<Neighbours> EpollLoop::Meet(std::string_view name, std::size_t bytes,

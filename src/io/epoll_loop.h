@@ -17,6 +17,7 @@
 #include "io/errand.h"
 #include "io/event_loop.h"
 #include "io/lending.h"
+#include "io/own_cards.h"
 
 namespace sluice::io {
 
@@ -70,7 +71,8 @@ class EpollLoop final : public EventLoop {
   std::uint64_t Random() override;
   void Post(Task task) override { mailbox_->Post(std::move(task)); }
   void After(Duration delay, Task task) override;
-  std::unique_ptr<Channel> Connect(const Address& address) override;
+  std::unique_ptr<Channel> ConnectFrom(const std::string& own, const Address& address) override;
+  const std::vector<OwnCard>& Cards() override;
   void SendNow() override;
   std::unique_ptr<Neighbours> Meet(std::string_view name, std::size_t bytes, Task on_ring) override;
   void Run() override;
@@ -132,6 +134,7 @@ class EpollLoop final : public EventLoop {
   Bytes scratch_ = Bytes(64 * kKiB);
   std::array<std::uint64_t, 32> entropy_{};
   std::size_t entropy_left_ = 0;
+  std::optional<std::vector<OwnCard>> cards_;
 };
 
 }  // namespace sluice::io

@@ -46,9 +46,11 @@ class Listener {
   // Called on loops[index], with a channel that belongs to that loop.
   using Accept = std::function<void(std::size_t index, std::unique_ptr<Channel>)>;
 
-  // Port 0 takes a free one. Connections queue up until Start.
-  [[nodiscard]] static Result<std::unique_ptr<Listener>> Bind(std::vector<EventLoop*> loops,
-                                                              const Address& address);
+  // Port 0 takes a free one. It listens on that port of `other_hosts` too. Connections queue up
+  // until Start.
+  [[nodiscard]] static Result<std::unique_ptr<Listener>> Bind(
+      std::vector<EventLoop*> loops, const Address& address,
+      std::span<const std::string> other_hosts = {});
   virtual ~Listener() = default;
   [[nodiscard]] virtual std::uint16_t port() const = 0;
   // Before Start. While it has `most_open` connections, further callers wait in the kernel's queue.

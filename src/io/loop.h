@@ -69,6 +69,8 @@ class Channel {
   [[nodiscard]] virtual bool PeerIsOnThisHost() const { return false; }
 };
 
+struct OwnCard;
+
 using Task = std::function<void()>;
 
 // One thread's work. Only Post may be called from other threads.
@@ -82,7 +84,11 @@ class Loop {
   virtual void Post(Task task) = 0;
   virtual void After(Duration delay, Task task) = 0;
   // Frames may be sent at once. Failure to connect arrives as OnClosed, naming the address.
-  virtual std::unique_ptr<Channel> Connect(const Address& address) = 0;
+  std::unique_ptr<Channel> Connect(const Address& address) { return ConnectFrom({}, address); }
+  // From that address of this host's. If it is empty, the kernel chooses.
+  virtual std::unique_ptr<Channel> ConnectFrom(const std::string& own, const Address& address) = 0;
+  // This host's, without loopback, as they were at the first call.
+  virtual const std::vector<OwnCard>& Cards() = 0;
   // Starts sending the small frames that would otherwise wait for the end of the turn.
   virtual void SendNow() = 0;
   // Joins the others on this host who give the same name, which must suit a file, and size. A

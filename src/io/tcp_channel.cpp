@@ -32,7 +32,8 @@ std::optional<std::chrono::system_clock::time_point> StampOf(const msghdr& messa
 
 }  // namespace
 
-TcpChannel::TcpChannel(EpollLoop& loop, const Address& address) : loop_(loop), peer_(address) {
+TcpChannel::TcpChannel(EpollLoop& loop, std::string own_host, const Address& address)
+    : loop_(loop), own_host_(std::move(own_host)), peer_(address) {
   ResolveInBackground(address, [mailbox = loop.mailbox(), alive = Alive(self_)](Endpoints found) {
     mailbox->Post([alive, found = std::move(found)]() mutable {
       if (const auto self = alive.lock()) (*self)->OnResolved(std::move(found));
@@ -111,7 +112,7 @@ void TcpChannel::ConnectToNext(int last_error) {
     socket_ = OpenSocket(endpoint);
     // The caller speaks first, so TCP's third packet can wait for its words.
     if (socket_) SetOption(socket_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
-    if (socket_ &&
+    if (socket_ && BindToOwnHost() &&
         (connect(socket_.get(), endpoint.get(), endpoint.length) == 0 || errno == EINPROGRESS) &&
         loop_.Watch(socket_, *this)) {
       return;
@@ -119,6 +120,14 @@ void TcpChannel::ConnectToNext(int last_error) {
     last_error = errno;
   }
   Abandon("cannot connect: " + ErrnoText(last_error));
+}
+
+bool TcpChannel::BindToOwnHost() {
+  if (own_host_.empty()) return true;
+  // Otherwise each connection would take a port for itself, whoever its peer is.
+  SetOption(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  const Endpoints own = Resolve({own_host_, 0});
+  return own && bind(socket_.get(), own->front().get(), own->front().length) == 0;
 }
 
 void TcpChannel::FinishConnecting() {

@@ -12,7 +12,7 @@ namespace sluice::io {
 
 class TcpChannel : public Channel, private Watcher {
  public:
-  TcpChannel(EpollLoop& loop, const Address& address);
+  TcpChannel(EpollLoop& loop, std::string own_host, const Address& address);
   TcpChannel(EpollLoop& loop, Descriptor accepted);
   ~TcpChannel() override;
 
@@ -49,6 +49,7 @@ class TcpChannel : public Channel, private Watcher {
 
   void OnResolved(Endpoints endpoints);
   void ConnectToNext(int last_error);
+  [[nodiscard]] bool BindToOwnHost();
   void FinishConnecting();
 
   void Receive(const Alive& alive);
@@ -63,6 +64,7 @@ class TcpChannel : public Channel, private Watcher {
   void CloseSocket();
 
   EpollLoop& loop_;
+  std::string own_host_;  // To connect from, if not empty.
   Address peer_;
   Descriptor socket_;
   State state_ = State::kResolving;

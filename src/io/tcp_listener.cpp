@@ -4,6 +4,7 @@ namespace sluice::io {
 namespace {
 
 constexpr int kAcceptsPerTurn = 64;
+constexpr int kMostPortDraws = 16;
 // Out of descriptors or memory, callers wait in the backlog for this long between tries.
 constexpr Duration kExhaustedPause = 50ms;
 // A full listener looks this often for a place that has come free.
@@ -74,11 +75,11 @@ void CloseIdle(Connections& connections, std::size_t loop, Instant now, std::siz
 
 class TcpListener final : public Listener, private Watcher {
  public:
-  TcpListener(std::vector<EventLoop*> loops, Descriptor socket)
-      : loops_(std::move(loops)), socket_(std::move(socket)) {}
-  ~TcpListener() override { LoopAt(0).Unwatch(socket_); }
+  TcpListener(std::vector<EventLoop*> loops, std::vector<Descriptor> sockets)
+      : loops_(std::move(loops)), sockets_(std::move(sockets)) {}
+  ~TcpListener() override { Unwatch(); }
 
-  [[nodiscard]] std::uint16_t port() const override { return LocalAddress(socket_).port; }
+  [[nodiscard]] std::uint16_t port() const override { return LocalAddress(sockets_.front()).port; }
 
   void Limit(std::size_t most_open, IdleOnes idle_ones) override {
     most_open_ = most_open;
@@ -87,7 +88,7 @@ class TcpListener final : public Listener, private Watcher {
 
   void Start(Accept accept) override {
     accept_ = std::make_shared<const Accept>(std::move(accept));
-    LoopAt(0).Post(lifetime_.Guard([this] { WatchSocket(); }));
+    LoopAt(0).Post(lifetime_.Guard([this] { WatchSockets(); }));
   }
 
  private:
@@ -95,25 +96,36 @@ class TcpListener final : public Listener, private Watcher {
     return dynamic_cast<EpollLoop&>(*loops_[index]);
   }
 
-  void WatchSocket() {
-    if (!LoopAt(0).Watch(socket_, *this)) Pause(kExhaustedPause);
+  void WatchSockets() {
+    for (const Descriptor& socket : sockets_) {
+      if (!LoopAt(0).Watch(socket, *this)) return Pause(kExhaustedPause);
+    }
+  }
+
+  void Unwatch() {
+    for (const Descriptor& socket : sockets_) LoopAt(0).Unwatch(socket);
   }
 
   void Pause(Duration pause) {
-    LoopAt(0).Unwatch(socket_);
-    LoopAt(0).After(pause, lifetime_.Guard([this] { WatchSocket(); }));
+    Unwatch();
+    LoopAt(0).After(pause, lifetime_.Guard([this] { WatchSockets(); }));
   }
 
   void Serve(std::uint32_t /*events*/) override {
+    std::size_t empty = 0;  // Sockets, in a row.
     for (int count = 0; count < kAcceptsPerTurn; ++count) {
       if (!sweeping_) Sweep();
       if (connections_->open >= most_open_) return Pause(kFullPause);
-      Descriptor accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      const Descriptor& socket = sockets_[asked_++ % sockets_.size()];
+      Descriptor accepted(accept4(socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted) {
+        empty = 0;
         Deal(std::move(accepted));
       } else if (errno == EAGAIN) {
-        return;
-      } else if (errno != EINTR && errno != ECONNABORTED) {
+        if (++empty == sockets_.size()) return;
+      } else if (errno == EINTR || errno == ECONNABORTED) {
+        empty = 0;
+      } else {
         return Pause(kExhaustedPause);
       }
     }
@@ -149,7 +161,8 @@ class TcpListener final : public Listener, private Watcher {
   }
 
   std::vector<EventLoop*> loops_;
-  Descriptor socket_;
+  std::vector<Descriptor> sockets_;
+  std::size_t asked_ = 0;
   std::shared_ptr<const Accept> accept_;
   std::size_t dealt_ = 0;
   std::shared_ptr<Connections> connections_ = std::make_shared<Connections>(loops_.size());
@@ -159,11 +172,7 @@ class TcpListener final : public Listener, private Watcher {
   Lifetime lifetime_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<EventLoop*> loops,
-                                                 const Address& address) {
-  Check(!loops.empty(), "a listener has a loop");
+Result<Descriptor> ListenAt(const Address& address) {
   const auto refused = [&](const std::string& why) {
     return Fail(Code::kSystem, "cannot listen on {}: {}", FormatAddress(address), why);
   };
@@ -179,7 +188,32 @@ Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<EventLoop*> loops,
       listen(socket.get(), std::numeric_limits<int>::max()) < 0) {
     return refused(ErrnoText());
   }
-  return std::make_unique<TcpListener>(std::move(loops), std::move(socket));
+  return socket;
+}
+
+Result<std::vector<Descriptor>> ListenAtAll(Address address, std::span<const std::string> others) {
+  std::vector<Descriptor> sockets;
+  for (;;) {
+    Result<Descriptor> socket = ListenAt(address);
+    if (!socket) return Fail(std::move(socket.error()));
+    sockets.push_back(std::move(*socket));
+    if (sockets.size() > others.size()) return sockets;
+    address = {others[sockets.size() - 1], LocalAddress(sockets.front()).port};
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<EventLoop*> loops,
+                                                 const Address& address,
+                                                 std::span<const std::string> other_hosts) {
+  Check(!loops.empty(), "a listener has a loop");
+  // A port that is free at the first address may be taken at another.
+  for (int draws_left = address.port == 0 && !other_hosts.empty() ? kMostPortDraws : 1;;) {
+    Result<std::vector<Descriptor>> sockets = ListenAtAll(address, other_hosts);
+    if (sockets) return std::make_unique<TcpListener>(std::move(loops), std::move(*sockets));
+    if (--draws_left == 0) return Fail(std::move(sockets.error()));
+  }
 }
 
 }  // namespace sluice::io

@@ -1,11 +1,8 @@
 #include "launch/addresses.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
 #include <netinet/in.h>
 
 #include <algorithm>
-#include <bit>
 #include <fstream>
 #include <map>
 #include <memory>
@@ -14,6 +11,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 
+#include "io/own_cards.h"
 #include "io/sockets.h"
 #include "launch/machine.h"
 
@@ -91,19 +89,11 @@ std::optional<ip::network_v4> SharedSubnet(const std::vector<Networks>& all) {
 }  // namespace
 
 std::vector<std::string> OwnNetworks() {
-  ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return {};
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, &::freeifaddrs);
   const std::string preferred = DefaultRouteInterface();
   std::vector<std::string> networks;
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET ||
-        (entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) {
-      continue;
-    }
-    networks.insert(entry->ifa_name == preferred ? networks.begin() : networks.end(),
-                    fmt::format("{}/{}", AddressOf(entry->ifa_addr).to_string(),
-                                std::popcount(AddressOf(entry->ifa_netmask).to_uint())));
+  for (const io::OwnCard& card : io::FindOwnCards()) {
+    if (!card.IsIpv4() || !card.running || card.loopback) continue;
+    networks.insert(card.name == preferred ? networks.begin() : networks.end(), card.Subnet());
   }
   return networks;
 }

@@ -1,8 +1,5 @@
 #include "launch/machine.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-#include <netdb.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,10 +7,6 @@
 #include <climits>
 #include <fstream>
 #include <memory>
-
-#include <boost/asio/ip/address.hpp>
-#include <boost/asio/ip/network_v4.hpp>
-#include <boost/asio/ip/network_v6.hpp>
 
 #include "base/text.h"
 #include "io/threads.h"
@@ -23,45 +16,6 @@ namespace sluice::launch {
 namespace {
 
 namespace fs = std::filesystem;
-namespace ip = boost::asio::ip;
-
-struct Interface {
-  std::string name;
-  ip::address address;
-};
-
-// Those that are up, IPv4 first. Link-local addresses are left out: peers could not name them.
-std::vector<Interface> Interfaces() {
-  ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return {};
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, &::freeifaddrs);
-  std::vector<Interface> found;
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    std::array<char, NI_MAXHOST> text{};
-    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_UP) == 0 ||
-        ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), text.data(), text.size(), nullptr, 0,
-                      NI_NUMERICHOST) != 0) {
-      continue;
-    }
-    const ip::address address = ip::make_address(text.data());
-    if (address.is_v6() && address.to_v6().is_link_local()) continue;
-    found.push_back({entry->ifa_name, address});
-  }
-  std::ranges::stable_partition(found, [](const Interface& one) { return one.address.is_v4(); });
-  return found;
-}
-
-bool InSubnet(const ip::address& address, const std::string& text) {
-  boost::system::error_code malformed;
-  if (address.is_v4()) {
-    const auto subnet = ip::make_network_v4(text, malformed);
-    return !malformed &&
-           ip::network_v4(address.to_v4(), subnet.prefix_length()).network() == subnet.network();
-  }
-  const auto subnet = ip::make_network_v6(text, malformed);
-  return !malformed &&
-         ip::network_v6(address.to_v6(), subnet.prefix_length()).network() == subnet.network();
-}
 
 // The number after `key`, in a file of such lines.
 std::uint64_t Entry(const fs::path& file, std::string_view key) {
@@ -95,19 +49,6 @@ std::string HostName() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   Check(::gethostname(name.data(), name.size()) == 0, "a host name fits HOST_NAME_MAX");
   return name.data();
-}
-
-Result<std::string> InterfaceAddress(const std::string& choice) {
-  boost::system::error_code not_numeric;
-  const ip::address numeric = ip::make_address(choice, not_numeric);
-  if (!not_numeric) return numeric.to_string();
-  std::vector<std::string> offered;
-  for (const auto& [name, address] : Interfaces()) {
-    if (name == choice || InSubnet(address, choice)) return address.to_string();
-    offered.push_back(fmt::format("{} ({})", name, address.to_string()));
-  }
-  return Fail(Code::kInvalidArgument, "{} has no interface or subnet {}; it has {}", HostName(),
-              Quoted(choice), fmt::join(offered, ", "));
 }
 
 MemoryLimit FindMemoryLimit(const fs::path& root) {

@@ -10,10 +10,6 @@ namespace sluice::launch {
 
 [[nodiscard]] std::string HostName();
 
-// The address of this machine on an interface ("ib0"), in a subnet ("10.1.0.0/16"), or as given.
-// IPv4 is preferred. An error lists what the machine has.
-[[nodiscard]] Result<std::string> InterfaceAddress(const std::string& choice);
-
 struct MemoryLimit {
   std::uint64_t bytes = 0;
   bool from_cgroup = false;  // Otherwise it is all the machine's RAM.

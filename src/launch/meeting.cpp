@@ -23,10 +23,11 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
     const auto cluster = Founded();
     if (cluster) return {};
     if (node != 0 || !IsRetryable(cluster.error().code)) return Fail(cluster.error());
-    return Roll(founders).and_then([&](std::vector<Address> addresses) {
+    return Roll(founders).and_then([&](wire::ClusterFile file) {
       if (IsLocalCluster(folder_)) ::unlink((folder_ / kLocalFileName).c_str());
-      return wire::WriteClusterFile(folder_ / kClusterFileName, {wire::NewCredentials(IdPrefix()),
-                                                                 policy, std::move(addresses)});
+      file.credentials = wire::NewCredentials(IdPrefix());
+      file.policy = policy;
+      return wire::WriteClusterFile(folder_ / kClusterFileName, file);
     });
   };
   const Status met = Retry(timeout, meet, /*longest_attempt=*/2s);
@@ -74,13 +75,15 @@ std::optional<NodeRecord> Meeting::RecordIn(const NodeFolder& node) const {
   return std::nullopt;
 }
 
-Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
-  std::vector<Address> addresses;
+Result<wire::ClusterFile> Meeting::Roll(std::uint32_t founders) const {
+  wire::ClusterFile file;
   std::vector<Whereabouts> whereabouts;
+  std::vector<std::vector<Card>> cards;
   std::vector<NodeId> absent;
   for (std::uint32_t node = 0; node < founders; ++node) {
     if (const auto record = RecordIn(NodeFolder::In(folder_, node))) {
-      addresses.push_back(record->control);
+      file.founders.push_back(record->control);
+      cards.push_back(record->cards);
       whereabouts.push_back({record->machine, record->control.host, record->networks});
     } else {
       absent.push_back(node);
@@ -88,8 +91,11 @@ Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
   }
   if (absent.empty()) {
     const std::vector<std::string> hosts = ChooseHosts(whereabouts);
-    for (std::uint32_t node = 0; node < founders; ++node) addresses[node].host = hosts[node];
-    return addresses;
+    for (std::uint32_t node = 0; node < founders; ++node) {
+      file.founders[node].host = hosts[node];
+      if (!cards[node].empty()) file.cards[hosts[node]] = cards[node];
+    }
+    return file;
   }
   return Fail(Code::kUnavailable, "still waiting for {} of run {} to start in {}",
               NameNodes(absent), Quoted(run_), Quoted(folder_.native()));

@@ -34,8 +34,8 @@ class Meeting {
  private:
   [[nodiscard]] std::string IdPrefix() const;
   [[nodiscard]] std::optional<NodeRecord> RecordIn(const NodeFolder& node) const;
-  // The founders' addresses, or a retryable error that names those not yet there.
-  [[nodiscard]] Result<std::vector<Address>> Roll(std::uint32_t founders) const;
+  // The founders' addresses and cards, or a retryable error that names those not yet there.
+  [[nodiscard]] Result<wire::ClusterFile> Roll(std::uint32_t founders) const;
   [[nodiscard]] Error WhyNotFounded(const Error& cause) const;
 
   std::filesystem::path folder_;

@@ -18,6 +18,7 @@
 namespace sluice {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, host, mbit)
 
 namespace node {
 
@@ -28,13 +29,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, st
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
-                                                run, founders, cluster_id, cluster_file, memory,
-                                                memory_folder, flash_folder, removed, has_left,
-                                                stopped, discarded, logs_to_file, holdings,
-                                                founding, founded_file, has_moved, signed_on,
-                                                home_mount, folder_id, succeeded, ended_empty,
-                                                flash_mount, missing_flash, left_nothing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
+    cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
+    logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
+    succeeded, ended_empty, flash_mount, missing_flash, left_nothing)
 
 namespace {
 

@@ -29,6 +29,7 @@ struct NodeRecord {
   std::uint64_t folder_id = 0;  // Drawn once that folder has had a ledger.
   Address control;
   std::vector<std::string> networks;  // As in Whereabouts.
+  std::vector<Card> cards;            // For the cluster file: none unless it has several.
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
   std::string cluster_id;          // Empty until the meeting has ended, as is the rest.

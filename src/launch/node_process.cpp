@@ -17,6 +17,7 @@
 #include "io/ownership.h"
 #include "io/threads.h"
 #include "launch/addresses.h"
+#include "launch/card_choice.h"
 #include "launch/flash_folder.h"
 #include "launch/folder_watch.h"
 #include "launch/founding_notes.h"
@@ -67,6 +68,7 @@ class NodeProcess {
             .and_then([&] { return Meet(); })
             .map([&] { ChooseHost(); })
             .and_then([&] { return IsListedElsewhere() ? ListAddress() : Status(); })
+            .and_then([&] { return ListCards(); })
             .and_then([&] { return OpenMemory(); })
             .and_then([&] { return OpenDisk(); })
             .and_then([&] { return OpenFlash(); })
@@ -94,6 +96,9 @@ class NodeProcess {
   }
 
   [[nodiscard]] bool Meets() const { return options_.Meets(); }
+  [[nodiscard]] bool FindsOwnAddress() const {
+    return options_.interface.empty() && options_.advertise.empty();
+  }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
 
   Status ReadCluster() {
@@ -148,11 +153,17 @@ class NodeProcess {
 
   Status Bind() {
     Address control{.host = HostName(), .port = record_.control.port};
+    const std::vector<io::OwnCard> own = io::FindOwnCards();
+    auto cards = options_.interface.empty() ? FoundCards(own) : GivenCards(options_.interface, own);
+    if (!cards) return Fail(cards.error());
+    cards_ = std::move(*cards);
+    record_.cards = cards_.size() > 1 ? cards_ : std::vector<Card>();
+    std::vector<std::string> other_hosts;
     if (!options_.interface.empty()) {
-      const auto address = InterfaceAddress(options_.interface);
-      if (!address) return Fail(address.error());
-      control.host = bind_host_ = *address;
+      control.host = bind_host_ = cards_.front().host;
+      for (const Card& card : std::views::drop(cards_, 1)) other_hosts.push_back(card.host);
     }
+    if (!options_.advertise.empty()) control.host = options_.advertise;
     if (options_.control_port != 0) control.port = options_.control_port;
     if (IsFounder() && !Meets()) control = cluster_.founders[options_.id];
     const bool is_ipv6 = control.host.find(':') != std::string::npos;
@@ -161,12 +172,13 @@ class NodeProcess {
     // port may be taken, and then any will do.
     const wire::NodeAddresses listed = cluster_.Contacts();
     const bool sought = control.port == 0 && listed.contains(options_.id);
-    auto daemon = Daemon::Bind({bind_host_, sought ? listed.at(options_.id).port : control.port});
-    if (!daemon && sought) daemon = Daemon::Bind({bind_host_, 0});
+    auto daemon = Daemon::Bind({bind_host_, sought ? listed.at(options_.id).port : control.port},
+                               other_hosts);
+    if (!daemon && sought) daemon = Daemon::Bind({bind_host_, 0}, other_hosts);
     if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
     daemon_.emplace(std::move(*daemon));
     record_.control = {control.host, daemon_->control_port()};
-    record_.networks = options_.interface.empty() ? OwnNetworks() : std::vector<std::string>();
+    record_.networks = FindsOwnAddress() ? OwnNetworks() : std::vector<std::string>();
     return {};
   }
 
@@ -206,7 +218,7 @@ class NodeProcess {
 
   void ChooseHost() {
     const wire::NodeAddresses listed = cluster_.Contacts();
-    if (options_.interface.empty()) {
+    if (FindsOwnAddress()) {
       const auto own = listed.find(options_.id);
       const std::string known = !IsFounder() || record_.has_moved ? ""
                                 : Meets() && own != listed.end()
@@ -219,6 +231,26 @@ class NodeProcess {
                                  : known;
     }
     nodes_here_ = std::max<std::size_t>(1, CountHere(cluster_.founders, record_.control.host));
+  }
+
+  // Its own name may lead to loopback here, and then the others' show which network is meant.
+  [[nodiscard]] std::vector<Card> OfferedCards() const {
+    if (!options_.interface.empty()) {
+      return cards_.size() > 1 || AddressTowards({&record_.control, 1}) ? cards_
+                                                                        : std::vector<Card>();
+    }
+    if (cards_.empty() || !IsOwnHost(record_.control.host)) return {};
+    const std::array sought{record_.control, cluster_.founders.front(), cluster_.founders.back()};
+    return NoSlowerThan(AddressTowards(sought).value_or(""), cards_);
+  }
+
+  [[nodiscard]] Status ListCards() const {
+    if (!Meets() || std::ranges::is_permutation(cluster_.CardsAt(record_.control), record_.cards)) {
+      return {};
+    }
+    const auto turn = TakeTurn(options_.shared_dir, options_.meeting_timeout);
+    if (!turn) return Fail(turn.error());
+    return wire::ListCards(ClusterFilePath(), record_.control.host, record_.cards);
   }
 
   [[nodiscard]] bool IsListedElsewhere() const {
@@ -405,6 +437,7 @@ class NodeProcess {
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     config.past = Notes().Recall(record_);
     config.state_dir = folder_.path();
+    config.cards = OfferedCards();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     config.disk_is_absent = !tenancy_;
     config.flash_mark = RandomId();
@@ -554,6 +587,7 @@ class NodeProcess {
   GuardedDirectory* flash_ = nullptr;  // The daemon's.
   node::Holdings held_before_;
   std::string bind_host_;
+  std::vector<Card> cards_;     // Given or found.
   io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.
   std::optional<FolderWatch> watch_;
   std::optional<Daemon> daemon_;

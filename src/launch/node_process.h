@@ -26,7 +26,8 @@ struct NodeOptions {
   std::filesystem::path cluster_file;
   std::filesystem::path state_dir;
 
-  std::string interface;           // See InterfaceAddress. Empty: all, reached as in addresses.h.
+  std::string interface;           // See GivenCards. Empty: all, reached as in addresses.h.
+  std::string advertise;           // The host at which others reach it, if it cannot tell.
   std::string host;                // The failure domain. Empty: the host's name.
   std::uint16_t control_port = 0;  // 0: the cluster file's, else the last run's, else a free one.
   std::uint16_t data_port = 0;     // 0: a free one.

@@ -19,6 +19,10 @@ Status CheckReady(const ClusterStatus& status, const Awaited& awaited) {
   }
   if (absent.empty() && status.has_quorum) return {};
   const std::string nodes = absent.empty() ? "a quorum" : NameNodes(absent);
+  if (!status.network_troubles.empty()) {
+    return Fail(Code::kUnavailable, "still waiting for {}: {}", nodes,
+                status.network_troubles.front());
+  }
   if (status.has_quorum) return Fail(Code::kUnavailable, "still waiting for {}", nodes);
   return Fail(Code::kUnavailable, "still waiting for {}: {}", nodes, status.awaiting);
 }

@@ -130,12 +130,13 @@ sigset_t BlockStopSignals() {
   return signals;
 }
 
-Result<Daemon> Daemon::Bind(const Address& control) {
+Result<Daemon> Daemon::Bind(const Address& control, std::vector<std::string> other_hosts) {
   Daemon daemon;
   auto listener = daemon.AddLoop().and_then(
-      [&](io::EventLoop* loop) { return io::Listener::Bind({loop}, control); });
+      [&](io::EventLoop* loop) { return io::Listener::Bind({loop}, control, other_hosts); });
   if (!listener) return Fail(listener.error());
   daemon.control_listener_ = std::move(*listener);
+  daemon.other_hosts_ = std::move(other_hosts);
   return daemon;
 }
 
@@ -194,7 +195,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   for (io::EventLoop* loop : data_loops) loop->LendFrom(*arena_);
   if (options.may_poll) control.StayAwakeWhenBusy(data_loops);
   control.LeaveRepliesTo(AsLoops(named("replies")));
-  const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
+  const auto data_listener = io::Listener::Bind(data_loops, options.data_bind, other_hosts_);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();
   config.descriptors = ShareDescriptors(DescriptorLimit().rlim_cur, config.cluster.founders.size(),

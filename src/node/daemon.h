@@ -57,8 +57,10 @@ class Daemon {
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.
   };
 
-  // Binds the control port. Port 0 takes a free one.
-  [[nodiscard]] static Result<Daemon> Bind(const Address& control);
+  // Binds the control port. Port 0 takes a free one. It and the data port are served on
+  // `other_hosts` too.
+  [[nodiscard]] static Result<Daemon> Bind(const Address& control,
+                                           std::vector<std::string> other_hosts);
   [[nodiscard]] std::uint16_t control_port() const { return control_listener_->port(); }
 
   // Each takes back what an earlier process left in `folder`.
@@ -84,6 +86,7 @@ class Daemon {
   std::unique_ptr<io::Directory> flash_;
   std::vector<std::unique_ptr<io::EventLoop>> loops_;  // The control loop is the first.
   std::unique_ptr<io::Listener> control_listener_;
+  std::vector<std::string> other_hosts_;
 };
 
 }  // namespace sluice::node

@@ -51,7 +51,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
                    .ledger_bytes = config.ledger_bytes,
                    .lends = config.lends_to_ledger,
-                   .state_dir = config.state_dir},
+                   .state_dir = config.state_dir,
+                   .cards = config.cards},
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree,
@@ -327,6 +328,7 @@ class StagingNode final : public Node {
     report.as_of = state().index;
     report.missing = Lacking().Nodes();
     report.folder_trouble = TroubleToReport();
+    report.network_troubles = peers_.obstacles().Some();
     report.votes_without_log = member_->LogFileIsGone() && Votes();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);

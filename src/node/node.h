@@ -52,6 +52,7 @@ struct NodeConfig {
   bool some_flash_is_missing = false;
   CatalogLimits catalogs{};
   UpkeepLimits upkeep{};
+  std::vector<Card> cards{};
 };
 
 // Why a node's paths do not lead to its folders, so that it protects nothing.

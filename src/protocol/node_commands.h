@@ -27,6 +27,7 @@ struct NodeInfo {
   // Drawn anew whenever the node finds that its disk lacks what an earlier process reported on it.
   std::uint64_t disk = 0;
   std::string state_dir{};  // The path of that disk, for messages.
+  std::vector<Card> cards{};
 };
 
 // A node has started, or is back after being declared dead.

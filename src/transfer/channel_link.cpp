@@ -14,16 +14,16 @@ constexpr std::size_t kMaxSent = wire::kMaxReadsInFlight / 2;
 }  // namespace
 
 ChannelLink::ChannelLink(io::Loop& loop, const wire::Credentials& credentials, Observer& observer,
-                         NodeId node, Address address)
+                         NodeId node, io::Way way)
     : loop_(loop),
       credentials_(credentials),
       observer_(observer),
       node_(node),
-      address_(std::move(address)) {}
+      way_(std::move(way)) {}
 
-void ChannelLink::Ask(Call& call) {
+void ChannelLink::Ask(Call& call, CardLoads::Load load) {
   Adopt(call, next_id_);
-  waiting_.emplace(next_id_++, Entry{&call});
+  waiting_.emplace(next_id_++, Entry{&call, std::move(load)});
   SendWaiting();
 }
 
@@ -40,22 +40,33 @@ void ChannelLink::Disconnect() {
   io::Survive([&] { loop_.Post(lifetime_.Guard([this] { SendWaiting(); })); });
 }
 
-void ChannelLink::MoveTo(Address address) {
-  address_ = std::move(address);
+void ChannelLink::MoveTo(io::Way way) {
+  way_ = std::move(way);
   Disconnect();
 }
 
 void ChannelLink::GiveUp(const std::string& why) {
+  Abandon();
+  observer_.OnFailure(node_, why);
+  FailAbandoned();
+}
+
+void ChannelLink::Abandon() {
   DropConnection();
   failed_.merge(waiting_);
   silence_.End();
   observer_.addresses().Forget(node_);
-  observer_.OnFailure(node_, why);
-  while (!failed_.empty()) {
-    Call& call = *failed_.extract(failed_.begin()).mapped().call;
-    Release(call);
-    call.OnAnswer(std::nullopt);
-  }
+}
+
+Call* ChannelLink::TakeAbandoned() {
+  if (failed_.empty()) return nullptr;
+  Call* const call = failed_.extract(failed_.begin()).mapped().call;
+  Release(*call);
+  return call;
+}
+
+void ChannelLink::FailAbandoned() {
+  while (Call* const call = TakeAbandoned()) call->OnAnswer(std::nullopt);
 }
 
 // Any call may withdraw any other, and move the rest from one list to the other.
@@ -109,9 +120,9 @@ void ChannelLink::OnClosed(const Error& why) {
 
 io::Channel& ChannelLink::Connection() {
   if (!channel_) {
-    const Address address = observer_.addresses().Find(node_, address_);
-    unnoted_ = address == address_;
-    channel_ = wire::Dial(loop_, address, credentials_);
+    const Address address = observer_.addresses().Find(node_, way_.to);
+    unnoted_ = address == way_.to;
+    channel_ = wire::DialOver(loop_, loop_.ConnectFrom(way_.from, address), address, credentials_);
     channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
     channel_->Start(*this);
   }
@@ -146,11 +157,11 @@ std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
 }
 
 void ChannelLink::Deliver(const wire::DataReply& reply) {
-  const Entry entry = sent_.extract(reply.id).mapped();
+  const Entry entry = std::move(sent_.extract(reply.id).mapped());
   if (!on_this_host_) on_this_host_ = channel_->PeerIsOnThisHost();
-  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply), reply.stand_in,
-                     *on_this_host_};
-  if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, address_, channel_->Peer());
+  const Reply answer{reply.outcome,  reply.from,     RoundTripOf(entry, reply),
+                     reply.stand_in, *on_this_host_, way_.card};
+  if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, way_.to, channel_->Peer());
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
   if (entry.call != nullptr) {

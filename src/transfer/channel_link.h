@@ -4,6 +4,7 @@
 #include <map>
 
 #include "io/silence.h"
+#include "transfer/flow/card_loads.h"
 #include "transfer/link.h"
 #include "wire/handshake.h"
 
@@ -12,21 +13,33 @@ namespace sluice::transfer {
 class ChannelLink final : public Link, io::Receiver {
  public:
   ChannelLink(io::Loop& loop, const wire::Credentials& credentials, Observer& observer, NodeId node,
-              Address address);
+              io::Way way);
 
-  void Ask(Call& call) override;
+  void Ask(Call& call) override { Ask(call, {}); }
+  // It holds the load for as long as the request may be on its way.
+  void Ask(Call& call, CardLoads::Load load);
   void Tell(Request request) override;
   void Connect() override { Connection(); }
   void Disconnect() override;
-  void MoveTo(Address address) override;
+  void MoveTo(io::Way way) override;
   void GiveUp(const std::string& why) override;
   void Shun() override;
   [[nodiscard]] bool busy() const override { return !sent_.empty() || !waiting_.empty(); }
   Duration Listen(Duration awake) override;
 
+  [[nodiscard]] const io::Way& way() const { return way_; }
+  [[nodiscard]] std::size_t unanswered() const { return sent_.size() + waiting_.size(); }
+
+  // GiveUp in its parts. After Abandon, each call is either taken, to be asked elsewhere, or
+  // failed.
+  void Abandon();
+  [[nodiscard]] Call* TakeAbandoned();
+  void FailAbandoned();
+
  private:
   struct Entry {
     Call* call = nullptr;  // Null: nobody wants the answer.
+    CardLoads::Load load{};
     std::weak_ptr<const void> unsent_body{};
     std::optional<Instant> sent_at{};  // If the connection was ready by then.
     bool follows = false;              // Others were unanswered when it was sent.
@@ -51,7 +64,7 @@ class ChannelLink final : public Link, io::Receiver {
   const wire::Credentials& credentials_;
   Observer& observer_;
   NodeId node_;
-  Address address_;
+  io::Way way_;
 
   std::unique_ptr<io::Channel> channel_;
   bool unnoted_ = false;  // It was dialled by name, and the address book has yet to hear where to.

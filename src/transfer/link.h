@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "io/loop.h"
+#include "io/ways.h"
 #include "transfer/flow/address_book.h"
 #include "transfer/round_trip.h"
 #include "wire/data_messages.h"
@@ -22,6 +23,7 @@ struct Reply {
   std::optional<RoundTrip> round_trip{};  // Unknown if it had to wait for its connection.
   std::uint8_t stand_in = 0;              // As in wire::DataReply.
   bool from_this_host = false;
+  std::uint8_t card = 0;  // As in io::Way.
 };
 using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 
@@ -58,6 +60,7 @@ class Call {
   void Withdraw();
   // For the next time that it is asked.
   void Route(wire::Routing routing) { request_.routing = routing; }
+  [[nodiscard]] const Request& request() const { return request_.what; }
 
  private:
   friend Link;
@@ -90,7 +93,7 @@ class Link {
   virtual void Connect() = 0;
   // Ends the connection. Unanswered calls go again on a new one.
   virtual void Disconnect() = 0;
-  virtual void MoveTo(Address address) = 0;
+  virtual void MoveTo(io::Way way) = 0;
   // Ends the connection, and answers every call as not reached.
   virtual void GiveUp(const std::string& why) = 0;
   // Tells every call that the node has been found slow.

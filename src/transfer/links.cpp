@@ -6,15 +6,14 @@
 
 #include "base/periods.h"
 #include "base/recent_peak.h"
-#include "transfer/channel_link.h"
 
 namespace sluice::transfer {
 namespace {
 
 constexpr std::size_t kMaxOpenLinks = 128;
+// A program may be allowed only 1,024 descriptors.
+constexpr std::size_t kMaxOpenWays = 2 * kMaxOpenLinks;
 
-constexpr Duration kPingAfter = 2 * kTickPeriod;
-constexpr Duration kPatience = kLeastSilence * 3 / 2;
 // When several domains fall silent together, the cause is more likely load than failure.
 constexpr Duration kCrowdPatience = 1s;
 constexpr Duration kLastResortPatience = 4s;
@@ -28,10 +27,13 @@ constexpr Duration kMaxProbeDelay = 1s;
 
 struct Links::Peer {
   Peer(Links& links, NodeId id)
-      : node(id), link(links.loop_, links.credentials_, links, id, links.map_.nodes[id].data) {}
+      : node(id),
+        link(links.loop_, links.credentials_, links,
+             links.flow_ != nullptr ? links.flow_->cards() : links.loads_without_flow_, id,
+             links.map_.nodes[id]) {}
 
   NodeId node;
-  ChannelLink link;
+  Bond link;
   std::uint64_t last_use = 0;  // 0: not among the open.
   Duration silence{};
   bool pinged = false;  // in this silence
@@ -40,6 +42,7 @@ struct Links::Peer {
   std::optional<std::string> suspected_for{};
   bool probing = false;
   bool replied = false;  // since the last tick
+  bool ever_replied = false;
 };
 
 Links::Links(io::Loop& loop, wire::Credentials credentials, Flow* flow)
@@ -63,8 +66,9 @@ void Links::SetMap(const ClusterMap& map) {
     if (!peer) continue;
     const ClusterMap::Node& now = map_.nodes[peer->node];
     const ClusterMap::Node& before = old.nodes[peer->node];
-    if (now.data != before.data) peer->link.MoveTo(now.data);
-    if (now.data != before.data || now.state != before.state) peer->suspected_for.reset();
+    const bool moved = now.data != before.data || now.cards != before.cards;
+    if (moved) peer->link.MoveTo(now);
+    if (moved || now.state != before.state) peer->suspected_for.reset();
     if ((now.ailment != before.ailment || now.state != before.state) &&
         StandingOf(peer->node) != Standing::kGood) {
       loop_.Post(lifetime_.Guard([&link = peer->link] { link.Shun(); }));
@@ -108,6 +112,11 @@ NodeId Links::DomainOf(NodeId node) const {
   return node < map_.nodes.size() ? map_.nodes[node].domain : kNoNode;
 }
 
+bool Links::OutOfReach(NodeId node) const {
+  return StandingOf(node) == Standing::kSuspect && !peers_[node]->ever_replied &&
+         TakesPuts(map_.nodes[node].state) && map_.nodes[node].ailment == Ailment::kNone;
+}
+
 std::string Links::Describe(NodeId node) const {
   const Standing standing = StandingOf(node);
   if (standing == Standing::kUnknown) return fmt::format("node {} (address unknown)", node);
@@ -125,7 +134,7 @@ void Links::Suspect(NodeId node) {
 
 void Links::OnReply(NodeId node) {
   peers_[node]->suspected_for.reset();
-  peers_[node]->replied = true;
+  peers_[node]->replied = peers_[node]->ever_replied = true;
   NoteLife(*peers_[node]);
 }
 
@@ -143,7 +152,7 @@ void Links::OnFailure(NodeId node, const std::string& why) {
   if (!peer.probing) ProbeLater(node, kFirstProbeDelay);
 }
 
-Link& Links::Use(NodeId node) {
+Bond& Links::Use(NodeId node) {
   Check(node < peers_.size(), "only nodes in the map are asked");
   std::unique_ptr<Peer>& peer = peers_[node];
   if (!peer) peer = std::make_unique<Peer>(*this, node);
@@ -156,12 +165,15 @@ Link& Links::Use(NodeId node) {
 }
 
 void Links::CloseSurplus() {
-  while (open_.size() >= kMaxOpenLinks) {
+  std::size_t ways = 0;
+  for (const Peer* peer : open_) ways += peer->link.ways();
+  while (open_.size() >= kMaxOpenLinks || ways >= kMaxOpenWays) {
     const auto stalest = std::ranges::min_element(
         open_, {}, [](const Peer* peer) { return std::pair(peer->link.busy(), peer->last_use); });
     if ((*stalest)->link.busy()) return;
     (*stalest)->link.Disconnect();
     (*stalest)->last_use = 0;
+    ways -= (*stalest)->link.ways();
     open_.erase(stalest);
   }
 }
@@ -179,7 +191,8 @@ void Links::Tick() {
 
   std::vector<Peer*> overdue;
   for (Peer* peer : open_) {
-    if (peer->silence >= kPatience && peer->silence >= PatienceWith(*peer)) overdue.push_back(peer);
+    if (peer->silence >= kLinkPatience && peer->silence >= PatienceWith(*peer))
+      overdue.push_back(peer);
   }
   for (Peer* peer : overdue) {
     if (StandingOf(peer->node) <= Standing::kSilent) peer->cut.Note(peer->silence, loop_.Now());
@@ -203,7 +216,6 @@ void Links::Listen(Peer& peer, Duration elapsed) {
   }
   if (silence == 0s) peer.pinged = false;
   peer.silence = silence;
-  // A node that is only waiting for its flash answers this at once.
   if (peer.silence >= kPingAfter && !std::exchange(peer.pinged, true)) {
     peer.link.Tell(wire::DataPing{});
   }
@@ -212,12 +224,12 @@ void Links::Listen(Peer& peer, Duration elapsed) {
 Duration Links::PatienceWith(const Peer& peer) const {
   if (StandingOf(peer.node) > Standing::kSilent) return kLastResortPatience;
   const Instant now = loop_.Now();
-  Duration patience = std::max(kPatience, 2 * peer.cut.At(now));
+  Duration patience = std::max(kLinkPatience, 2 * peer.cut.At(now));
   boost::container::flat_set<NodeId> silent_domains;
   for (const Peer* other : open_) {
     if (StandingOf(other->node) != Standing::kGood) continue;
     if (other != &peer) patience = std::max(patience, kLullFactor * other->lull.At(now));
-    if (other->silence >= kPatience / 2) silent_domains.insert(DomainOf(other->node));
+    if (other->silence >= kLinkPatience / 2) silent_domains.insert(DomainOf(other->node));
   }
   if (silent_domains.size() > map_.policy.parity) patience = std::max(patience, kCrowdPatience);
   return std::min(patience, kLastResortPatience);
@@ -246,6 +258,12 @@ std::string DescribeAll(const Links& links, std::span<const NodeId> nodes) {
     text += links.Describe(node);
   }
   if (nodes.size() > kMaxNamed) text += fmt::format(" and {} more", nodes.size() - kMaxNamed);
+  if (!nodes.empty() &&
+      std::ranges::all_of(nodes, [&](NodeId node) { return links.OutOfReach(node); })) {
+    text +=
+        "; this client has never got through there, so if `sluice status` finds all well, check "
+        "firewalls, routes and NAT";
+  }
   return text;
 }
 

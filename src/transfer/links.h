@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "transfer/bond.h"
 #include "transfer/flow/flow.h"
 #include "transfer/link.h"
 #include "wire/handshake.h"
@@ -27,7 +28,7 @@ enum class Standing : std::uint8_t {
 // When a node is shunned or declared dead, the calls that wait for it are told so.
 class Links final : Link::Observer {
  public:
-  // With a `flow`, it shares the host's address book, and tells when bytes are under way.
+  // With a `flow`, it shares the host's address book and cards, and tells when bytes are under way.
   Links(io::Loop& loop, wire::Credentials credentials, Flow* flow = nullptr);
   ~Links();
 
@@ -40,6 +41,8 @@ class Links final : Link::Observer {
   [[nodiscard]] bool Prompt(NodeId node) const;
   // A prompt node in another failure domain: the one used last, or else any.
   [[nodiscard]] std::optional<NodeId> WitnessTo(NodeId node) const;
+  // Whether it has failed this client, and never answered it, though the cluster finds it well.
+  [[nodiscard]] bool OutOfReach(NodeId node) const;
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
 
@@ -58,7 +61,7 @@ class Links final : Link::Observer {
   void OnFailure(NodeId node, const std::string& why) override;
   [[nodiscard]] AddressBook addresses() const override;
 
-  Link& Use(NodeId node);
+  Bond& Use(NodeId node);
   void CloseSurplus();
   void TickLater();
   void Tick();
@@ -70,6 +73,7 @@ class Links final : Link::Observer {
   io::Loop& loop_;
   wire::Credentials credentials_;
   Flow* flow_;
+  DuplexLoads loads_without_flow_;
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.

@@ -23,6 +23,7 @@ constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMaxIdBytes = 64;
 constexpr std::size_t kMaxHostBytes = 253;
 constexpr const char* kAcceptLossKey = "accept_loss_after";
+constexpr const char* kCardsKey = "cards";
 
 std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
@@ -85,6 +86,24 @@ void AddNodes(const NodeAddresses& nodes, const ListedAt& listed_at, json& docum
   for (const auto& [id, address] : nodes) {
     document["nodes"].push_back({{"id", id}, {"address", FormatAddress(address)}});
   }
+}
+
+Status ReadCards(const json& document, ClusterFile& file) {
+  for (const auto& [host, cards] : document.value(kCardsKey, json::object_t())) {
+    for (const auto& [card, mbit] : cards.get<json::object_t>()) {
+      if (!IsWord(card, kMaxHostBytes, ":.") || !mbit.is_number_unsigned()) {
+        return Fail(Code::kInvalidArgument,
+                    "each of a host's cards is an address with its speed, or with 0");
+      }
+      file.cards[host].push_back({card, mbit.get<std::uint32_t>()});
+    }
+  }
+  return {};
+}
+
+void SetCards(const std::string& host, std::span<const Card> cards, json& document) {
+  if (document.contains(kCardsKey)) document[kCardsKey].erase(host);
+  for (const Card& card : cards) document[kCardsKey][host][card.host] = card.mbit;
 }
 
 std::string DurationText(Timeout time) {
@@ -168,6 +187,7 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
     const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
     const auto key_file = folder / document.at("key_file").get<std::string>();
     return Validate(file)
+        .and_then([&] { return ReadCards(document, file); })
         .and_then([&] { return ReadKey(key_file, file.credentials, trust); })
         .map([&] { return file; });
   };
@@ -181,6 +201,11 @@ NodeAddresses ClusterFile::Contacts() const {
   NodeAddresses contacts;
   for (const Address& founder : founders) contacts.emplace(contacts.size(), founder);
   return contacts;
+}
+
+std::span<const Card> ClusterFile::CardsAt(const Address& address) const {
+  const auto found = cards.find(address.host);
+  return found != cards.end() ? found->second : std::span<const Card>();
 }
 
 Result<Address> ParseAddress(std::string_view text) {
@@ -282,6 +307,7 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
   AddNodes(file.nodes, file.listed_at, document);
+  for (const auto& [host, cards] : file.cards) SetCards(host, cards, document);
   if (file.accept_loss_after) document[kAcceptLossKey] = DurationText(*file.accept_loss_after);
   return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
     return WriteJson(path, document);
@@ -295,6 +321,11 @@ Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresse
     document.erase("listed_at");
     AddNodes(nodes, listed_at, document);
   });
+}
+
+Status ListCards(const std::filesystem::path& file_or_folder, const std::string& host,
+                 std::span<const Card> cards) {
+  return EditClusterFile(file_or_folder, [&](json& document) { SetCards(host, cards, document); });
 }
 
 Status AcceptLossAfter(const std::filesystem::path& file_or_folder, Timeout patience) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,9 +37,12 @@ struct ClusterFile {
   ListedAt listed_at{};
   // How long the cluster waits for missing folders before it goes on without them. None: for ever.
   std::optional<Timeout> accept_loss_after{};
+  // Of the hosts above that have several, for callers that have yet to hear from the ledger.
+  std::map<std::string, std::vector<Card>> cards{};
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
+  [[nodiscard]] std::span<const Card> CardsAt(const Address& address) const;
 };
 
 inline constexpr const char* kClusterFileName = "cluster.json";
@@ -77,6 +81,9 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // The same with the nodes that the cluster has. kUnavailable if it has no quorum to vouch for them.
 [[nodiscard]] Status ListNodesOf(const std::filesystem::path& file_or_folder,
                                  const ClusterStatus& status);
+// Replaces the cards of one host likewise.
+[[nodiscard]] Status ListCards(const std::filesystem::path& file_or_folder, const std::string& host,
+                               std::span<const Card> cards);
 // Replaces the file's `accept_loss_after` likewise.
 [[nodiscard]] Status AcceptLossAfter(const std::filesystem::path& file_or_folder, Timeout patience);
 

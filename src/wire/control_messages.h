@@ -27,8 +27,13 @@ struct Introduce {
   Address address;
   Origin origin{};
 };
-// Answered on the same connection, with an Origin.
+// Answered on the same connection, with a LinkAnswer.
 struct LinkCheck {};
+struct LinkAnswer {
+  Origin origin;
+  std::string obstacle{};  // Why the node cannot call the one that asked, if so.
+};
+inline constexpr std::size_t kMaxLinkAnswerBytes = 4 * kKiB;
 // From a client whose gateway fails it, to a voter. Answered on the same connection, with a Pong.
 struct Renew {
   Ping ping;

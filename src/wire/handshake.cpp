@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/growable.h"
+#include "io/ways.h"
 
 namespace sluice::wire {
 namespace {
@@ -296,7 +297,20 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
                                   const Credentials& credentials, Protocol protocol,
                                   const Versions& spoken) {
-  auto channel = std::make_unique<GuardedChannel>(loop, loop.Connect(address), Role::kCaller,
+  return DialOver(loop, loop.Connect(address), address, credentials, protocol, spoken);
+}
+
+std::unique_ptr<io::Channel> DialAnyCard(io::Loop& loop, const Address& address,
+                                         std::span<const Card> cards, std::size_t turn,
+                                         const Credentials& credentials, Protocol protocol) {
+  return DialOver(loop, io::ConnectByAny(loop, io::WaysTo(loop, address, cards), turn), address,
+                  credentials, protocol);
+}
+
+std::unique_ptr<io::Channel> DialOver(io::Loop& loop, std::unique_ptr<io::Channel> connecting,
+                                      const Address& address, const Credentials& credentials,
+                                      Protocol protocol, const Versions& spoken) {
+  auto channel = std::make_unique<GuardedChannel>(loop, std::move(connecting), Role::kCaller,
                                                   credentials, spoken, FormatAddress(address));
   channel->Call(protocol);
   return channel;

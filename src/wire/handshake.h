@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "io/loop.h"
@@ -19,13 +20,27 @@ struct Credentials {
 // Nodes speak to each other's data ports as clients do.
 enum class Protocol : std::uint8_t { kClients, kPeers };
 
-// Both return a channel that holds frames back until the peer has proved itself, and only then
+// All return a channel that holds frames back until the peer has proved itself, and only then
 // applies Limit: a stranger gets a few hundred bytes and a few seconds. A refusal reaches both
 // receivers as kDenied, with the reason. ReceivedBytes counts from the proof.
 [[nodiscard]] std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
                                                 const Credentials& credentials,
                                                 Protocol protocol = Protocol::kClients,
                                                 const Versions& spoken = SpokenVersions());
+// Dial, by whichever of the node's cards answers first. A caller counts `turn` up when a connection
+// has gone silent, so that another card has the head start.
+[[nodiscard]] std::unique_ptr<io::Channel> DialAnyCard(io::Loop& loop, const Address& address,
+                                                       std::span<const Card> cards,
+                                                       std::size_t turn,
+                                                       const Credentials& credentials,
+                                                       Protocol protocol = Protocol::kClients);
+// Dial, over a channel that is not yet started.
+[[nodiscard]] std::unique_ptr<io::Channel> DialOver(io::Loop& loop,
+                                                    std::unique_ptr<io::Channel> connecting,
+                                                    const Address& address,
+                                                    const Credentials& credentials,
+                                                    Protocol protocol = Protocol::kClients,
+                                                    const Versions& spoken = SpokenVersions());
 [[nodiscard]] std::unique_ptr<io::Channel> Admit(io::Loop& loop,
                                                  std::unique_ptr<io::Channel> accepted,
                                                  const Credentials& credentials,

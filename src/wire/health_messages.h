@@ -1,6 +1,7 @@
 // How nodes tell each other that they are alive, and how they are.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -81,6 +82,7 @@ struct Report {
   std::set<NodeId> missing{};      // It would go on without them, given Consent.
   std::string folder_trouble{};    // As in NodeStatus.
   bool votes_without_log = false;  // Its log would not outlast its process.
+  std::map<NodeId, std::string> network_troubles{};  // As in ClusterStatus, by node.
 };
 
 }  // namespace sluice::wire

@@ -53,9 +53,11 @@ Cluster::Cluster(World& world, const Plan& plan, Report& report)
       report_(report),
       file_{.credentials = {"simulated", {std::byte{1}}}, .policy = plan.policy} {
   file_.accept_loss_after = plan.accept_loss_after;
+  world.network().GiveCards(plan.cards);
   for (std::uint32_t id = 0; id < plan.nodes; ++id) {
     Machine& founder = Add(fmt::format("host{}", id / plan.nodes_per_host));
     file_.founders.push_back({founder.address, kControlPort});
+    if (plan.cards > 1) file_.cards[founder.address] = world.network().CardsOf(founder.address);
     world.After(world.rng().Between(0ms, 100ms), [this, &founder] { Start(founder); });
   }
 }
@@ -122,7 +124,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .flash_mark = plan_.mounts ? machine.starts : 0,
       .some_flash_is_missing = machine.misses_flash,
       .catalogs = plan_.catalogs,
-      .upkeep = plan_.upkeep};
+      .upkeep = plan_.upkeep,
+      .cards = world_.network().CardsOf(machine.address)};
 }
 
 void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {

@@ -90,6 +90,7 @@ struct Plan {
   node::CatalogLimits catalogs{};
   node::UpkeepLimits upkeep{};
   Link link;
+  std::size_t cards = 1;  // Of every host. It is not drawn.
   Duration post_jitter{};
 
   std::vector<StreamPlan> streams;

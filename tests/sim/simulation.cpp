@@ -142,11 +142,20 @@ class Simulation {
   Nemesis nemesis_;
 };
 
+void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
+  world.network().PlugAllIn();
+  if (world.Now() >= end) return;
+  world.network().UnplugSome(world.rng().Below(cards), world.rng().OneOf({10U, 50U, 100U}));
+  world.After(world.rng().Between(50ms, 5s),
+              [end, &world, cards] { UnplugCardsUntil(end, world, cards); });
+}
+
 }  // namespace
 
-Report Simulate(std::uint64_t seed, bool verbose) {
+Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards) {
   Rng rng(seed);
-  const Plan plan = Plan::Draw(rng);
+  Plan plan = Plan::Draw(rng);
+  plan.cards = cards;
   World world(rng.Next(), plan.link);
   world.SetPostJitter(plan.post_jitter);
   SetUpLog(world, verbose);
@@ -154,6 +163,7 @@ Report Simulate(std::uint64_t seed, bool verbose) {
 
   Report report;
   const Instant start = world.Now();
+  if (cards > 1) UnplugCardsUntil(start + plan.storm, world, cards);
   Simulation(world, plan, report).Run();
   report.trace = world.trace();
   report.counts["total: events"] = world.events();

@@ -43,6 +43,7 @@ class NodeStatus:
     answer_us: int
     peers_answer_us: int
     folder_trouble: str
+    cards: list[str]
 
 
 @dataclass(frozen=True)
@@ -158,6 +159,7 @@ class ClusterStatus:
     losses_covered: int
     has_quorum: bool
     awaiting: str
+    network_troubles: list[str]
     domains_are_hosts: bool
     data_fragments: int
     parity_fragments: int

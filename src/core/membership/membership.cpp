@@ -218,7 +218,8 @@ ClusterMap MapOf(const Overview& state) {
                  .max_request_items = MaxRequestItems(state),
                  .era = state.era};
   for (const Node& node : state.nodes) {
-    map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
+    map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state(),
+                         Ailment::kNone, node.info.cards});
   }
   return map;
 }

@@ -103,6 +103,7 @@ ClusterStatus StatusOf(const State& state) {
                             .data_dirs = info.data_dirs,
                             .state = node.removed ? StateUntilGone(node) : node.state(),
                             .times_declared_dead = node.times_declared_dead});
+    for (const Card& card : info.cards) status.nodes.back().cards.push_back(card.host);
   }
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);

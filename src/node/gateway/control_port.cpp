@@ -142,7 +142,8 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(wire::LinkCheck /*check*/) {
-    channel_->Send({Encode(parts_.peers.origin())});
+    channel_->Send(
+        {Encode(wire::LinkAnswer{parts_.peers.origin(), parts_.peers.obstacles().Before(peer_)})});
     return true;
   }
 

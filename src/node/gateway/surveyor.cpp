@@ -178,6 +178,11 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
       has_quorum && Protected(reports, serving) &&
       std::ranges::count(status.buffers, BufferState::kLost, &BufferStatus::state) == 0;
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
+  std::map<NodeId, std::string> network_troubles;
+  for (const auto& [node, report] : reports) {
+    network_troubles.insert(report.network_troubles.begin(), report.network_troubles.end());
+  }
+  for (const auto& [node, words] : network_troubles) status.network_troubles.push_back(words);
   for (NodeStatus& node : status.nodes) {
     const auto report = reports.find(node.id);
     node.up = report != reports.end();

@@ -1,5 +1,10 @@
 #include "node/health/lookout.h"
 
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "io/ways.h"
 #include "node/health/opinion.h"
 #include "node/health/watch_ring.h"
 #include "transfer/channel_link.h"
@@ -16,63 +21,123 @@ constexpr Duration kIdleAfter = 2s;
 constexpr Duration kRedialPeriod = 1s;
 // Each time, the next subject's ping is padded.
 constexpr Duration kPaddingPeriod = 250ms;
+constexpr Duration kReportAfter = 3s;
 
 }  // namespace
 
-// One watched process, with at most one ping under way.
-class Lookout::Subject final : transfer::Link::Observer {
+// One watched process, with at most one ping under way on each way to it. The first answer counts,
+// so a node is not blamed for one of its cards, or for one of this host's.
+class Lookout::Subject {
  public:
   Subject(const Self& self, const core::NodeInfo& info)
-      : loop_(self.loop),
-        receipt_{info.id, info.incarnation},
-        link_(self.loop, self.cluster.credentials, *this, info.id, info.data) {}
+      : loop_(self.loop), receipt_{info.id, info.incarnation} {
+    for (io::Way& way : io::WaysTo(loop_, info.data, info.cards)) {
+      lines_.emplace_back(*this, self.cluster.credentials, std::move(way));
+    }
+  }
 
   // `awake` has passed, not counting the time in which this node did not run.
   void Wait(Duration awake) {
-    if (!waited_) return;
-    opinion.Note(*waited_ += awake, false, loop_.Now());
-    if (*waited_ >= kRedialPeriod && redials_.Due(loop_.Now(), kRedialPeriod)) link_.Disconnect();
+    if (waited_) opinion.Note(*waited_ += awake, false, loop_.Now());
+    for (Line& line : lines_) line.Wait(awake);
   }
 
   void Ask() {
-    if (link_.busy()) return;
+    for (Line& line : lines_) line.Ask();
     waited_ = waited_.value_or(Duration());
-    link_.Ask(padded_ ? padded_ping_ : ping_);
   }
   // Its pings are padded until one of those is answered.
-  void Pad() { padded_ = true; }
+  void Pad() {
+    for (Line& line : lines_) line.padded = true;
+  }
+
+  // Whether it has never answered, though its control port has for a good while.
+  bool IsBlocked(Duration awake, Peers& peers) {
+    if (has_answered_ || Answers()) return false;
+    blocked_for_ = peers.Reaches(receipt_.node) ? blocked_for_ + awake : Duration();
+    return blocked_for_ >= kReportAfter;
+  }
 
   [[nodiscard]] Receipt receipt() const { return receipt_; }
 
   Opinion opinion;
 
  private:
-  struct Ping final : transfer::Call {
-    Ping(Subject& owner, transfer::Request request) : Call(std::move(request)), subject(owner) {}
-    void OnAnswer(const transfer::Answer& answer) override { subject.OnAnswer(*this, answer); }
+  struct Line final : transfer::Link::Observer {
+    struct Ping final : transfer::Call {
+      Ping(Line& on, transfer::Request request) : Call(std::move(request)), line(on) {}
+      void OnAnswer(const transfer::Answer& answer) override { line.OnAnswer(*this, answer); }
+      Line& line;
+    };
+
+    Line(Subject& to, const wire::Credentials& credentials, io::Way way)
+        : subject(to), link(to.loop_, credentials, *this, to.receipt_.node, std::move(way)) {}
+
+    void Ask() {
+      // A dead card of a node that answers is not worth a new connection in every round.
+      const bool rests = outlived >= kReportAfter && subject.Answers() &&
+                         !redials.Due(subject.loop_.Now(), kRedialPeriod);
+      if (link.busy() || rests) return;
+      waited = waited.value_or(Duration());
+      link.Ask(padded ? padded_ping : ping);
+    }
+
+    void Wait(Duration awake) {
+      if (!waited) return;
+      *waited += awake;
+      if (*waited >= kRedialPeriod && hangups.Due(subject.loop_.Now(), kRedialPeriod))
+        link.Disconnect();
+      outlived = subject.Answers() ? outlived + awake : Duration();
+      if (outlived < kReportAfter || !expected || std::exchange(reported, true)) return;
+      spdlog::warn(
+          "node {} does not answer at {}, so its other cards are used: check that card, this "
+          "host's own on that network, and the switch",
+          subject.receipt_.node, link.way().to.host);
+    }
+
+    // With no answer the wait goes on, and the next round asks again.
+    void OnAnswer(const Ping& answered, const transfer::Answer& answer) {
+      if (!answer) return;
+      if (&answered == &padded_ping) padded = false;
+      waited.reset();
+      outlived = {};
+      expected = true;
+      if (std::exchange(reported, false)) {
+        spdlog::warn("node {} answers at {} again", subject.receipt_.node, link.way().to.host);
+      }
+      subject.NoteAnswer(answer->round_trip.value_or(transfer::RoundTrip()).whole);
+    }
+    void OnReply(NodeId /*node*/) override {}
+    void OnFailure(NodeId /*node*/, const std::string& /*why*/) override {}
+
     Subject& subject;
+    transfer::ChannelLink link;
+    Ping ping{*this, wire::DataPing{}};
+    Ping padded_ping{*this, wire::PaddedPing{Bytes(wire::kPingPaddingBytes)}};
+    bool padded = true;
+    bool expected = link.way().presumed;  // To work.
+    bool reported = false;
+    std::optional<Duration> waited;  // Since its first ping that is still unanswered.
+    Duration outlived{};             // The last part of that, in which other ways were answered.
+    Pace redials;
+    Pace hangups;
   };
 
-  // With no answer the wait goes on, and the next round asks again.
-  void OnAnswer(const Ping& ping, const transfer::Answer& answer) {
-    if (!answer) return;
-    if (&ping == &padded_ping_) padded_ = false;
-    const Duration waited = std::exchange(waited_, std::nullopt).value_or(Duration());
-    const Duration took =
-        std::min(answer->round_trip.value_or(transfer::RoundTrip()).whole, waited + kTickPeriod);
-    opinion.Note(took, true, loop_.Now());
+  [[nodiscard]] bool Answers() const { return waited_ < kRedialPeriod; }
+
+  void NoteAnswer(Duration round_trip) {
+    has_answered_ = true;
+    if (!waited_) return;
+    opinion.Note(std::min(round_trip, *std::exchange(waited_, std::nullopt) + kTickPeriod), true,
+                 loop_.Now());
   }
-  void OnReply(NodeId /*node*/) override {}
-  void OnFailure(NodeId /*node*/, const std::string& /*why*/) override {}
 
   io::Loop& loop_;
   Receipt receipt_;
-  transfer::ChannelLink link_;
-  Ping ping_{*this, wire::DataPing{}};
-  Ping padded_ping_{*this, wire::PaddedPing{Bytes(wire::kPingPaddingBytes)}};
-  bool padded_ = true;
-  std::optional<Duration> waited_;  // Since the first ping that is still unanswered.
-  Pace redials_;
+  std::list<Line> lines_;
+  bool has_answered_ = false;
+  Duration blocked_for_{};
+  std::optional<Duration> waited_;  // Since the first round that is still unanswered.
 };
 
 Lookout::Lookout(const Self& self, const core::Overview& state, Peers& peers, const Feed& feed)
@@ -84,7 +149,13 @@ void Lookout::Tick(bool votes) {
   const Instant now = self_.loop.Now();
   const Duration elapsed = now - std::exchange(ticked_at_, now).value_or(now);
   ChooseSubjects(votes ? feed_.leader() : kNoNode);
-  for (const auto& [node, subject] : subjects_) subject->Wait(std::min(elapsed, kTickPeriod));
+  for (const auto& [node, subject] : subjects_) {
+    const Duration awake = std::min(elapsed, kTickPeriod);
+    subject->Wait(awake);
+    if (subject->IsBlocked(awake, peers_)) {
+      peers_.obstacles().NoteDataPort(node, state_.nodes[node].info.data);
+    }
+  }
 
   const bool new_round = rounds_.Due(now, RoundPeriod(now));
   if (new_round && paddings_.Due(now, kPaddingPeriod)) PadNextPing();

@@ -2,6 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+
+#include "base/periods.h"
+#include "base/recent_peak.h"
 #include "io/silence.h"
 
 namespace sluice::node {
@@ -13,31 +18,77 @@ constexpr Duration kLongestSilence = 3s;
 // A node that has once talked to all others must not go on checking a thousand links for long.
 constexpr int kMaxIdleChecks = 5;
 constexpr Duration kForeignerLasts = 5s;
+// Long enough for a connection from before a partition to have been replaced.
+constexpr int kOneWayChecks = kLongestSilence / kCheckPeriod + 2;
+constexpr int kChecksUntilAlone = 8;
+// For a node with several cards.
+constexpr Duration kCardCheckPeriod = 2 * kTickPeriod;
+constexpr Duration kLeastCardPatience = 2 * kCardCheckPeriod;
+constexpr std::size_t kLeastBacklogBytes = 256 * kKiB;
+
+void SendLinkCheck(io::Channel& channel) {
+  channel.Send({Encode(wire::ControlMessage(wire::LinkCheck{}))});
+}
 
 }  // namespace
 
-class Peers::Link final : public io::Receiver {
+class Peers::Link {
  public:
   Link(Peers& peers, NodeId node) : peers_(peers), node_(node) {}
 
-  io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
-    failed_at.reset();
-    std::ignore = peers_.Vet(node_, Decode<wire::Origin>(head).value_or(wire::Origin()));
-    return {};
-  }
-  void OnClosed(const Error& why) override {
-    if (why.code == Code::kDenied && std::exchange(refusal_, why.message) != why.message) {
-      spdlog::error("node {} is not reached: {}", node_, why.message);
-    }
-    channel.reset();
-    failed_at = peers_.self_.loop.Now();
-    ++failures;
+  void Dial(const Address& address) {
+    dialled = address;
+    has_cards_ = peers_.CardsAt(node_, address).size() > 1;
+    channel = Connect(*ear_);
+    silence = card_silence_ = {};
+    introduced_as.reset();
+    checking_ = false;
   }
 
   void Check() {
-    if (silence.Listen(channel.get(), kCheckPeriod) >= kLongestSilence) return OnClosed({});
-    if (++idle_checks >= kMaxIdleChecks) return channel.reset();
-    channel->Send({Encode(wire::ControlMessage(wire::LinkCheck{}))});
+    if (silence.Listen(channel.get(), kCheckPeriod) >= kLongestSilence) return OnClosed(*ear_, {});
+    if (++idle_checks < kMaxIdleChecks) return SendLinkCheck(*channel);
+    channel.reset();
+    rival_.reset();
+  }
+
+  [[nodiscard]] bool Connected() const { return channel && channel->ReceivedBytes() > 0; }
+
+  void CheckWayBack() {
+    const bool was_wanted = std::exchange(wanted, false);
+    const bool was_heard = std::exchange(heard, false);
+    if (Connected()) {
+      one_way_checks_ = 0;
+    } else if (was_wanted && was_heard && ++one_way_checks_ >= kOneWayChecks) {
+      peers_.obstacles_.NoteControlPort(node_, dialled, last_failure);
+    }
+  }
+
+  // A busy node is silent too, and what is queued for it must not be dropped. So a connection gives
+  // way only to a rival that the node has answered while it still left this one waiting.
+  void CheckCard() {
+    if (!has_cards_) return;
+    const Instant now = peers_.self_.loop.Now();
+    if (!checking_) card_silence_.End();
+    if (!std::exchange(checking_, true)) SendLinkCheck(*channel);
+    // Short messages leave the queue even if they go nowhere.
+    const bool has_backlog = channel->UnsentBytes() >= kLeastBacklogBytes;
+    const Duration silent =
+        card_silence_.Listen(has_backlog ? channel.get() : nullptr, kCardCheckPeriod);
+    if (silent <= std::max(kLeastCardPatience, 2 * replaced_after_.At(now))) return rival_.reset();
+    if (!rival_) {
+      ++turn_;
+      rival_ = Connect(*rivals_ear_);
+      rival_answered_at_.reset();
+      return SendLinkCheck(*rival_);
+    }
+    if (!rival_answered_at_ || now - *rival_answered_at_ < kTickPeriod) return;
+    replaced_after_.Note(std::min(silent, kCheckPeriod), now);
+    channel = std::move(rival_);
+    std::swap(ear_, rivals_ear_);
+    silence = card_silence_ = {};
+    introduced_as.reset();
+    checking_ = false;
   }
 
   std::unique_ptr<io::Channel> channel;
@@ -49,10 +100,67 @@ class Peers::Link final : public io::Receiver {
   std::size_t failures = 0;
   io::Silence silence;
   int idle_checks = 0;
+  std::string last_failure = "no answer";
+  bool wanted = false;  // Since the last check: this node had something to say,
+  bool heard = false;   // and the other has said something.
 
  private:
+  struct Ear final : io::Receiver {
+    explicit Ear(Link& of) : link(of) {}
+    io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
+      link.OnAnswer(*this, head);
+      return {};
+    }
+    void OnClosed(const Error& why) override { link.OnClosed(*this, why); }
+    Link& link;
+  };
+
+  std::unique_ptr<io::Channel> Connect(Ear& ear) const {
+    const Self& self = peers_.self_;
+    auto made = wire::DialAnyCard(self.loop, dialled, peers_.CardsAt(node_, dialled), turn_,
+                                  self.cluster.credentials, wire::Protocol::kPeers);
+    made->Limit(wire::kMaxLinkAnswerBytes, 0);
+    made->Start(ear);
+    return made;
+  }
+
+  void OnAnswer(const Ear& ear, ByteView head) {
+    if (&ear == ear_) {
+      checking_ = false;
+    } else {
+      rival_answered_at_ = peers_.self_.loop.Now();
+    }
+    failed_at.reset();
+    wire::LinkAnswer answer = Decode<wire::LinkAnswer>(head).value_or(wire::LinkAnswer());
+    if (peers_.Vet(node_, answer.origin)) peers_.obstacles_.NoteOwn(std::move(answer.obstacle));
+  }
+
+  // A rival that has closed stays, so that no other is made in this silence.
+  void OnClosed(const Ear& ear, const Error& why) {
+    if (&ear != ear_) return rival_answered_at_.reset();
+    if (why.code == Code::kDenied && std::exchange(refusal_, why.message) != why.message) {
+      spdlog::error("node {} is not reached: {}", node_, why.message);
+    }
+    channel.reset();
+    rival_.reset();
+    failed_at = peers_.self_.loop.Now();
+    ++failures;
+    last_failure = why.message.empty() ? "no answer" : why.message;
+  }
+
   Peers& peers_;
   NodeId node_;
+  std::array<Ear, 2> ears_{Ear(*this), Ear(*this)};
+  Ear* ear_ = &ears_.front();
+  Ear* rivals_ear_ = &ears_.back();
+  std::unique_ptr<io::Channel> rival_;
+  std::optional<Instant> rival_answered_at_;
+  bool has_cards_ = false;
+  bool checking_ = false;  // A check of CheckCard's is unanswered.
+  std::size_t turn_ = 0;
+  int one_way_checks_ = 0;
+  io::Silence card_silence_;
+  RecentPeak replaced_after_;
   std::string refusal_;  // The last that was logged.
 };
 
@@ -72,30 +180,36 @@ Bytes Peers::Prepare(wire::PeerMessage message) {
   return Encode(wire::ControlMessage(std::move(message)));
 }
 
-void Peers::SendPrepared(NodeId to, Bytes head) {
-  if (to >= kMaxNodes) return;
+Peers::Link* Peers::Use(NodeId to) {
+  if (to >= kMaxNodes) return nullptr;
   Link& link = LinkTo(to);
+  link.wanted = true;
   if (!link.channel) {
-    if (link.failed_at && self_.loop.Now() - *link.failed_at < kRedialPause) return;
+    if (link.failed_at && self_.loop.Now() - *link.failed_at < kRedialPause) return nullptr;
     const std::optional<Address> address = AddressOf(to, link);
     if ((!address || link.failed_at) && to >= self_.cluster.founders.size()) unreached_.insert(to);
-    if (!address) return;
-    link.dialled = *address;
-    link.channel =
-        wire::Dial(self_.loop, *address, self_.cluster.credentials, wire::Protocol::kPeers);
-    link.channel->Limit(kKiB, 0);
-    link.channel->Start(link);
-    link.silence = {};
-    link.introduced_as.reset();
+    if (!address) return nullptr;
+    link.Dial(*address);
   }
   if (std::exchange(link.introduced_as, origin()) != origin()) {
     const wire::Introduce introduction{self_.id(), to, self_.info.control, origin()};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
   link.idle_checks = 0;
+  return &link;
+}
+
+bool Peers::Reaches(NodeId node) {
+  const Link* const link = Use(node);
+  return link != nullptr && link->Connected() && link->silence.length() == 0s;
+}
+
+void Peers::SendPrepared(NodeId to, Bytes head) {
+  const Link* const link = Use(to);
   // A node that does not read, because it is paused, must not cost this one its memory.
-  if (link.channel->UnsentBytes() < self_.info.ledger_bytes / 8)
-    link.channel->Send({std::move(head)});
+  if (link != nullptr && link->channel->UnsentBytes() < self_.info.ledger_bytes / 8) {
+    link->channel->Send({std::move(head)});
+  }
 }
 
 void Peers::Learn(NodeId node, const Address& address) {
@@ -127,6 +241,7 @@ wire::Origin Peers::origin() const {
 }
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
+  LinkTo(node).heard = has_met_any_ = true;
   const FoundingId own = state_.founding();
   if (state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 || own == 0) return true;
   if (const auto ours = theirs.given_up.find(own); ours != theirs.given_up.end()) {
@@ -164,12 +279,31 @@ bool Peers::BrokeSince(NodeId node, Instant since) const {
 }
 
 void Peers::Tick() {
+  if (card_checks_.Due(self_.loop.Now(), kCardCheckPeriod)) {
+    for (const auto& [node, link] : links_) {
+      if (link->channel) link->CheckCard();
+    }
+  }
   if (!checks_.Due(self_.loop.Now(), kCheckPeriod)) return;
   std::erase_if(foreigners_, [&](const auto& entry) {
     return self_.loop.Now() - entry.second.heard_at > kForeignerLasts;
   });
   for (const auto& [node, link] : links_) {
+    link->CheckWayBack();
     if (link->channel) link->Check();
+  }
+  if (!has_met_any_ && ++checks_alone_ > kChecksUntilAlone) WarnIfAlone();
+}
+
+void Peers::WarnIfAlone() {
+  for (const auto& [node, link] : links_) {
+    if (!link->failed_at || link->dialled.host == self_.info.control.host) continue;
+    if (!lone_warnings_.Due(self_.loop.Now(), kWarningPeriod)) return;
+    spdlog::warn(
+        "it has yet to reach any node, such as node {} at {} ({}), and none has called it at {}. "
+        "If they run, check firewalls, routes and --interface. Nodes behind NAT or in containers "
+        "need --advertise",
+        node, FormatAddress(link->dialled), link->last_failure, FormatAddress(self_.info.control));
   }
 }
 
@@ -177,6 +311,11 @@ Peers::Link& Peers::LinkTo(NodeId node) {
   std::unique_ptr<Link>& link = links_[node];
   if (!link) link = std::make_unique<Link>(*this, node);
   return *link;
+}
+
+std::span<const Card> Peers::CardsAt(NodeId node, const Address& address) const {
+  const bool is_current = node < state_.nodes.size() && state_.nodes[node].info.control == address;
+  return is_current ? state_.nodes[node].info.cards : self_.cluster.CardsAt(address);
 }
 
 std::optional<Address> Peers::AddressOf(NodeId node, const Link& link) const {

@@ -5,9 +5,11 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "core/overview.h"
+#include "node/health/obstacles.h"
 #include "node/self.h"
 #include "wire/control_messages.h"
 
@@ -48,6 +50,11 @@ class Peers {
   // Those heard in the last few seconds.
   [[nodiscard]] const std::map<NodeId, Foreigner>& foreigners() const { return foreigners_; }
 
+  [[nodiscard]] Obstacles& obstacles() { return obstacles_; }
+  // Whether its control port answers. It connects, if need be, for the next time that this is
+  // asked.
+  [[nodiscard]] bool Reaches(NodeId node);
+
   [[nodiscard]] std::size_t UnsentBytes(NodeId to) const;
   // Whether the connection to the node failed, and no new one has worked, at `since` or later.
   [[nodiscard]] bool FailedSince(NodeId node, Instant since) const;
@@ -55,14 +62,19 @@ class Peers {
   [[nodiscard]] bool BrokeSince(NodeId node, Instant since) const;
 
   // Replaces connections that have gone quiet: after a partition, TCP's own retries can take
-  // minutes. Closes idle ones.
+  // minutes. One to a node with several cards is replaced as soon as a new one is answered. Closes
+  // idle ones.
   void Tick();
 
  private:
   class Link;
 
   Link& LinkTo(NodeId node);
+  // Null if it cannot have a connection now.
+  Link* Use(NodeId to);
+  void WarnIfAlone();
   [[nodiscard]] std::optional<Address> AddressOf(NodeId node, const Link& link) const;
+  [[nodiscard]] std::span<const Card> CardsAt(NodeId node, const Address& address) const;
 
   const Self& self_;
   const core::Overview& state_;
@@ -71,7 +83,12 @@ class Peers {
   std::set<NodeId> unreached_;
   std::map<NodeId, Foreigner> foreigners_;
   GivenUpFoundings given_up_;  // Only those that this node has had.
+  Obstacles obstacles_{self_};
+  int checks_alone_ = 0;
+  bool has_met_any_ = false;
+  Pace lone_warnings_;
   Pace checks_;
+  Pace card_checks_;
   io::Lifetime lifetime_;
 };
 

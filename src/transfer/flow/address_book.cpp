@@ -17,7 +17,7 @@ std::uint64_t TagOf(const Address& named) {
 }  // namespace
 
 Address AddressBook::Find(NodeId node, const Address& named) const {
-  const std::uint64_t entry = entries_ == nullptr ? 0 : (*entries_)[node % kMaxNodes].load();
+  const std::uint64_t entry = entries_ == nullptr ? 0 : entries_->numbers[node % kMaxNodes].load();
   if ((entry & ~kAddressBits) != TagOf(named)) return named;
   const in_addr number{static_cast<in_addr_t>(entry)};
   std::array<char, INET_ADDRSTRLEN> text{};
@@ -27,11 +27,21 @@ Address AddressBook::Find(NodeId node, const Address& named) const {
 void AddressBook::Note(NodeId node, const Address& named, const Address& numeric) const {
   in_addr number{};
   if (entries_ == nullptr || inet_pton(AF_INET, numeric.host.c_str(), &number) != 1) return;
-  (*entries_)[node % kMaxNodes] = TagOf(named) | number.s_addr;
+  entries_->numbers[node % kMaxNodes] = TagOf(named) | number.s_addr;
 }
 
 void AddressBook::Forget(NodeId node) const {
-  if (entries_ != nullptr) (*entries_)[node % kMaxNodes] = 0;
+  if (entries_ != nullptr) entries_->numbers[node % kMaxNodes] = 0;
+}
+
+bool AddressBook::HasFailed(NodeId node, std::size_t way) const {
+  return entries_ != nullptr && (entries_->failed_ways[node % kMaxNodes] & (1U << way)) != 0;
+}
+
+void AddressBook::NoteFailed(NodeId node, std::size_t way, bool failed) const {
+  if (entries_ == nullptr || HasFailed(node, way) == failed) return;
+  std::atomic<std::uint16_t>& ways = entries_->failed_ways[node % kMaxNodes];
+  failed ? ways |= 1U << way : ways &= ~(1U << way);
 }
 
 }  // namespace sluice::transfer

@@ -9,7 +9,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 4;
+constexpr int kLayoutVersion = 5;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -26,6 +26,11 @@ constexpr Duration kSilenceMemory = 1s;
 constexpr int kDrainSlowness = 4;
 // The quickest round trip to a node follows a longer path after about this many answers.
 constexpr int kPathMemory = 2048;
+// By how long before the host's last answer a card had its own last: an empty one still adds to the
+// budget,
+constexpr Duration kCardInUse = 100ms;
+// or is given a request however small its budget is.
+constexpr Duration kCardMeasured = 1s;
 
 using Word = std::atomic<std::uint64_t>;
 using SharedInstant = std::atomic<Instant>;
@@ -42,14 +47,21 @@ struct alignas(kCacheLineBytes) SharedSeat {
   Word claimed;
   Word ring_at;
   SharedInstant alive_at;
+  std::array<std::atomic<std::uint32_t>, kMaxCards> on_cards;
+};
+
+struct SharedCard {
+  Word budget;  // 0 at first.
+  SharedDuration least_queued;
+  SharedInstant answered_at;
 };
 
 struct SharedQueue {
-  alignas(kCacheLineBytes) Word budget;  // 0 at first.
-  SharedInstant rest_until;
+  alignas(kCacheLineBytes) SharedInstant rest_until;
   SharedDuration usual_wait;
-  SharedDuration least_queued;
   Word last_ticket;
+  Word uses_cards;  // Until then there is only the first, and seats' `on_cards` are left alone.
+  std::array<SharedCard, kMaxCards> cards;
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
   std::array<SharedSeat, kSeats> seats;
 
@@ -119,6 +131,10 @@ bool Board::Update(const Seat& seat, const Claim& claim) {
   shared.generation.store(seat.generation, kRelaxed);
   shared.claimed.store(claim.bytes, kRelaxed);
   shared.alive_at.store(claim.alive_at, kRelaxed);
+  if (queue.uses_cards.load(kRelaxed) == 0 && claim.on_cards != BytesByCard{}) queue.uses_cards = 1;
+  for (std::size_t card = 0; card < kMaxCards && queue.uses_cards.load(kRelaxed) != 0; ++card) {
+    shared.on_cards[card].store(claim.on_cards[card], kRelaxed);
+  }
   shared.ring_at = claim.ring_at;
   return true;
 }
@@ -148,9 +164,34 @@ void Board::ReadQueue(Traffic traffic) {
   }
 }
 
+void Board::ReadCards(Traffic traffic) {
+  const SharedQueue& queue = memory_[traffic];
+  Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
+  HostLoads& loads = allotment.loads = {};
+  for (const Entry& entry : queue_) {
+    for (std::size_t card = 0; card < kMaxCards && entry.claimed > 0; ++card) {
+      loads.bytes[card] += queue.seats[entry.index].on_cards[card].load(kRelaxed);
+    }
+  }
+  Instant last_answer;
+  for (const SharedCard& card : queue.cards) {
+    last_answer = std::max(last_answer, card.answered_at.load(kRelaxed));
+  }
+  last_answer = std::min(last_answer, loop_.Now());
+  for (std::size_t card = 0; card < kMaxCards; ++card) {
+    const Instant answered_at = queue.cards[card].answered_at.load(kRelaxed);
+    const bool lately = answered_at != Instant() && Within(kCardInUse, answered_at, last_answer);
+    allotment.cards_in_use[card] = loads.bytes[card] > 0 || lately;
+    loads.budgets[card] = CardBudget(traffic, card);
+    loads.unmeasured[card] = !Within(kCardMeasured, answered_at, last_answer);
+  }
+  if (allotment.cards_in_use.none()) allotment.cards_in_use = 1;
+}
+
 void Board::Allot(Traffic traffic) {
   SharedQueue& queue = memory_[traffic];
   ReadQueue(traffic);
+  if (queue.uses_cards.load(kRelaxed) != 0) ReadCards(traffic);
   // Ranks that arrived together find at different moments that they have waited long. Each would
   // be the first in the queue until the next had.
   std::uint64_t last_promoted = 0;
@@ -221,33 +262,49 @@ std::uint64_t Board::Claimed(Traffic traffic) const {
   return allotments_[static_cast<std::size_t>(traffic)].claimed;
 }
 
-// Where puts and gets share a queue, the kind that feels it more would otherwise yield it all.
+const HostLoads& Board::Loads(Traffic traffic) const {
+  return allotments_[static_cast<std::size_t>(traffic)].loads;
+}
+
 std::uint64_t Board::Budget(Traffic traffic) const {
-  const std::uint64_t own = OwnBudget(traffic);
+  const auto& in_use = allotments_[static_cast<std::size_t>(traffic)].cards_in_use;
+  std::uint64_t sum = 0;
+  for (std::size_t card = 0; card < kMaxCards; ++card) {
+    if (in_use[card]) sum += CardBudget(traffic, card);
+  }
+  return sum;
+}
+
+// Where puts and gets share a queue, the kind that feels it more would otherwise yield it all.
+std::uint64_t Board::CardBudget(Traffic traffic, std::size_t card) const {
+  const std::uint64_t own = OwnBudget(traffic, card);
   if (traffic != Traffic::kPuts && traffic != Traffic::kGets) return own;
   const Traffic other = traffic == Traffic::kPuts ? Traffic::kGets : Traffic::kPuts;
   const bool active = std::ranges::any_of(
       memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
-  return active ? std::max(own, OwnBudget(other) / 4 * 3) : own;
+  return active ? std::max(own, OwnBudget(other, card) / 4 * 3) : own;
 }
 
-std::uint64_t Board::OwnBudget(Traffic traffic) const {
-  const std::uint64_t budget = memory_[traffic].budget.load(kRelaxed);
+std::uint64_t Board::OwnBudget(Traffic traffic, std::size_t card) const {
+  const std::uint64_t budget = memory_[traffic].cards[card].budget.load(kRelaxed);
   return budget == 0 ? kFirstBudgetBytes : std::clamp(budget, kLeastBudgetBytes, kMostBudgetBytes);
 }
 
 // Of two answers that race, one may go uncounted.
-Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce) {
+Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce,
+                      std::uint8_t card) {
   const Duration usual = UsualWait(traffic);
   memory_[traffic].usual_wait.store(
       std::max(delay.path + delay.queued, usual - usual / kWaitMemory), kRelaxed);
-  const std::uint64_t before = OwnBudget(traffic);
-  SharedDuration& least_queued = memory_[traffic].least_queued;
+  const std::uint64_t before = OwnBudget(traffic, card);
+  SharedCard& shared = memory_[traffic].cards[card];
+  shared.answered_at.store(loop_.Now(), kRelaxed);
+  SharedDuration& least_queued = shared.least_queued;
   const Duration least = NextLeastQueued(least_queued.load(kRelaxed), before, bytes, delay);
   least_queued.store(least, kRelaxed);
   delay = WithoutNoise(delay, least, before);
   const std::uint64_t after = NextBudget(before, bytes, delay);
-  if (after < before || scarce) memory_[traffic].budget.store(after, kRelaxed);
+  if (after < before || scarce) shared.budget.store(after, kRelaxed);
   const Duration rest = RestAfter(Budget(traffic), bytes, delay);
   if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
   return rest;

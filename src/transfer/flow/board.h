@@ -1,5 +1,6 @@
 // What the transfers of one host share, across its processes: a budget of bytes in flight for each
-// kind of traffic, the queue for it, where each node is, and how promptly it has been answering.
+// kind of traffic and network card, the queue for it, where each node is, and how promptly it has
+// been answering.
 //
 // Each transfer writes only its own seat, and works its allowance out from everybody's. So nothing
 // is locked or lent, and one that stops is simply passed over. All of it is advice: whatever the
@@ -15,6 +16,7 @@
 #include "io/loop.h"
 #include "transfer/flow/address_book.h"
 #include "transfer/flow/budget.h"
+#include "transfer/flow/card_loads.h"
 
 namespace sluice::transfer {
 
@@ -42,6 +44,7 @@ class Board {
     std::uint64_t bytes = 0;    // Kept from those behind.
     std::uint64_t ring_at = 0;  // The allowance that is worth a ring of its bell. 0: none is.
     Instant alive_at;
+    BytesByCard on_cards{};  // Of all the transfers of its thread, if it speaks for them.
   };
 
   // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached.
@@ -66,9 +69,15 @@ class Board {
   // The sum of the claims, as of the last Allot.
   [[nodiscard]] std::uint64_t Claimed(Traffic traffic) const;
 
+  // As of the last Allot.
+  [[nodiscard]] const HostLoads& Loads(Traffic traffic) const;
+
+  // The sum over the cards that were in use at the last Allot.
   [[nodiscard]] std::uint64_t Budget(Traffic traffic) const;
-  // Moves the budget, though not upwards unless it is `scarce`. Returns the pause that is now due.
-  Duration Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce);
+  // Moves a card's budget, though not upwards unless it is `scarce`. Returns the pause that is now
+  // due.
+  Duration Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce,
+                 std::uint8_t card = 0);
   // How long the slower of the host's last requests took.
   [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 
@@ -102,10 +111,15 @@ class Board {
     std::uint64_t claims = 0;
     std::uint64_t budget = 0;
     std::uint64_t claimed = 0;
+    HostLoads loads;
+    std::bitset<kMaxCards> cards_in_use = 1;
   };
 
-  [[nodiscard]] std::uint64_t OwnBudget(Traffic traffic) const;
+  [[nodiscard]] std::uint64_t OwnBudget(Traffic traffic, std::size_t card) const;
+  [[nodiscard]] std::uint64_t CardBudget(Traffic traffic, std::size_t card) const;
   void ReadQueue(Traffic traffic);
+  // After ReadQueue.
+  void ReadCards(Traffic traffic);
 
   io::Loop& loop_;
   std::unique_ptr<io::Neighbours> neighbours_;

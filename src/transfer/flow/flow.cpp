@@ -80,6 +80,7 @@ void Flow::Work(Group& group) {
   if (seated) {
     for (const auto& [place, job] : group.jobs) Publish(*job, false);
     board_->Allot(traffic);
+    CardsFor(traffic).Learn(board_->Loads(traffic));
     group.scarce = board_->Claimed(traffic) >= board_->Budget(traffic);
   }
 
@@ -137,6 +138,7 @@ void Flow::Publish(Job& job, bool waiting) {
   const std::uint64_t reserved = std::min(in_flight + job.left_bytes_, kMostReservedBytes);
   Board::Claim claim{.bytes = std::max(in_flight, job.OwnShareOf(reserved)),
                      .alive_at = LastLifeOf(job)};
+  if (job.group_.jobs.begin()->second == &job) claim.on_cards = CardsFor(job.seat_->traffic).own();
   if (waiting) claim.ring_at = in_flight == 0 ? 1 : in_flight + kRingBytes;
   if (board_->Update(*job.seat_, claim)) return;
   // With no seat to be had, it goes by the allowance of whoever has its old one.
@@ -239,8 +241,8 @@ std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Ans
   if (!delay) return delay;
   group_.path = delay->path;
   if (gives_way_) delay->queued *= kRepairDeference;
-  const Duration rest =
-      flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes), *delay, group_.scarce);
+  const Duration rest = flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes),
+                                            *delay, group_.scarce, answer->card);
   if (rest == 0s) return delay;
   flow_.loop_.After(
       rest, flow_.lifetime_.Guard([&flow = flow_, &group = group_] { flow.Schedule(group); }));

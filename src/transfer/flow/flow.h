@@ -34,6 +34,7 @@ class Flow {
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
   // The host's. Until then it is one that keeps nothing.
   [[nodiscard]] AddressBook addresses() const;
+  [[nodiscard]] DuplexLoads& cards() { return cards_; }
   // Some request or answer has come further on its way, though it is not whole yet.
   void NoteBytesUnderWay() { bytes_moved_at_ = loop_.Now(); }
 
@@ -59,6 +60,9 @@ class Flow {
   // Counts the jobs that have waited long as being of the oldest step.
   void Promote(Group& group);
   [[nodiscard]] bool NearItsTurn(const Job& job) const;
+  [[nodiscard]] CardLoads& CardsFor(Traffic traffic) {
+    return traffic == Traffic::kPuts ? cards_.out : cards_.in;
+  }
   void Publish(Job& job, bool waiting);
   [[nodiscard]] Instant LastLifeOf(const Job& job) const;
   void RenewLater();
@@ -68,6 +72,7 @@ class Flow {
   std::optional<Board> board_;
   std::array<Group, kTrafficKinds> seated_;
   Group unseated_;
+  DuplexLoads cards_;
   std::uint64_t least_seated_bytes_ = 0;
   std::uint64_t next_serial_ = 0;
   std::uint64_t spent_bytes_ = 0;

@@ -200,7 +200,7 @@ void Connection::Accept() {
   end.inbound.pop_front();
   const Network::Listener* listener = network_.ListenerAt(*end.site.host, address_.port);
   if (listener == nullptr) return Close(end);
-  end.site = listener->site;
+  end.site.strand = listener->site.strand;
   scheduler_.At(scheduler_.Now(), end.site.strand,
                 [self = shared_from_this(), &end, accept = listener->accept] {
                   accept(std::make_unique<Handle>(self, end));
@@ -272,7 +272,7 @@ void Connection::RetryHeldUp() {
 
 std::size_t Connection::OpenEndsOn(const Host& host) const {
   return static_cast<std::size_t>(std::ranges::count_if(ends_, [&](const End& end) {
-    return end.open && end.site.strand != nullptr && end.site.host == &host;
+    return end.open && end.site.strand != nullptr && &end.site.host->machine() == &host;
   }));
 }
 

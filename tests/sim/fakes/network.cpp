@@ -32,18 +32,53 @@ std::size_t Network::OpenConnections(const std::string& host) {
 Host& Network::HostNamed(const std::string& name) {
   const auto [host, is_new] = hosts_.try_emplace(name, Host{name, {}, default_link_});
   if (is_new) Number(host->second);
+  if (is_new && cards_ > 1) AddCards(host->second);
   return host->second;
 }
 
+void Network::AddCards(Host& host) {
+  for (std::size_t number = 0; number < cards_; ++number) {
+    const std::string name = CardName(host.name, number);
+    const Host further{.name = name, .link = default_link_, .card_of = &host, .card = number};
+    const auto [card, is_new] = hosts_.try_emplace(name, further);
+    if (is_new) Number(card->second);
+    host.own_cards.push_back({name, card->second.number, 16});
+  }
+}
+
+std::vector<Card> Network::CardsOf(const std::string& host) {
+  std::vector<Card> cards;
+  for (const io::OwnCard& card : HostNamed(host).own_cards) cards.push_back({card.host});
+  return cards;
+}
+
+std::string Network::CardName(const std::string& host, std::size_t card) {
+  return card == 0 ? host : fmt::format("{}/{}", host, card);
+}
+
+void Network::UnplugSome(std::size_t card, std::uint64_t percent) {
+  for (auto& [name, host] : hosts_) {
+    host.unplugged |= host.card == card && scheduler_.rng().Percent(percent);
+  }
+}
+
+void Network::PlugAllIn() {
+  for (auto& [name, host] : hosts_) host.unplugged = false;
+  RetryHeldUp();
+}
+
 void Network::Number(Host& host) {
-  host.number = fmt::format("10.0.{}.{}", by_number_.size() / 256, by_number_.size() % 256);
+  host.number =
+      fmt::format("10.{}.{}.{}", host.card, by_number_.size() / 256, by_number_.size() % 256);
   by_number_.emplace(host.number, &host);
 }
 
-bool Network::Passes(const Host& from, const Host& to) const {
+bool Network::Passes(const Host& from_card, const Host& to_card) const {
+  const Host& from = from_card.machine();
+  const Host& to = to_card.machine();
   if (!from.powered || !to.powered) return false;
   if (&from == &to) return true;
-  if (from.isolated || to.isolated) return false;
+  if (from.isolated || to.isolated || from_card.unplugged || to_card.unplugged) return false;
   return cuts_.empty() || !cuts_.contains({from.name, to.name});
 }
 
@@ -53,7 +88,7 @@ void Network::Listen(std::uint16_t port, Listener listener) {
 }
 
 const Network::Listener* Network::ListenerAt(const Host& host, std::uint16_t port) const {
-  const auto found = listeners_.find({host.name, port});
+  const auto found = listeners_.find({host.machine().name, port});
   return found == listeners_.end() ? nullptr : &found->second;
 }
 
@@ -63,6 +98,7 @@ std::unique_ptr<io::Channel> Network::Connect(Site from, const Address& address)
     ++from.host->lookups;
   } else if (known->second->number == address.host) {
     named.host = known->second->name;
+    from.host = &HostNamed(CardName(from.host->name, known->second->card));
   }
   auto connection = std::make_shared<Connection>(*this, from, named);
   connections_.push_back(connection);

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "io/own_cards.h"
 #include "sim/fakes/scheduler.h"
 
 namespace sluice::sim {
@@ -33,6 +34,14 @@ struct Host {
   std::uint64_t lookups = 0;  // Connections that it has made by name.
   // By host, and by the port that the connection was made to.
   std::map<std::string, std::map<std::uint16_t, std::uint64_t>> messages_to{};
+
+  // A host stands for its first card. Each further one is a Host too, in a subnet of its own.
+  std::vector<io::OwnCard> own_cards{};
+  const Host* card_of = nullptr;
+  std::size_t card = 0;
+  bool unplugged = false;
+
+  [[nodiscard]] const Host& machine() const { return card_of != nullptr ? *card_of : *this; }
 };
 
 // Where a channel lives.
@@ -52,6 +61,17 @@ class Network {
   };
 
   Network(Scheduler& scheduler, const Link& link) : scheduler_(scheduler), default_link_(link) {}
+
+  // Before any host is named: each will have so many cards.
+  void GiveCards(std::size_t count) { cards_ = count; }
+  // None if it has only one.
+  [[nodiscard]] std::vector<Card> CardsOf(const std::string& host);
+  // For SetLink, Unplug and SentBytes.
+  [[nodiscard]] static std::string CardName(const std::string& host, std::size_t card);
+  void Unplug(const std::string& card) { HostNamed(card).unplugged = true; }
+  // That card of this share of all hosts.
+  void UnplugSome(std::size_t card, std::uint64_t percent);
+  void PlugAllIn();
 
   void SetLink(const std::string& host, const Link& link) { HostNamed(host).link = link; }
   // Holds up what `from` sends to `to`, and new connections either way. Call it twice for both
@@ -86,7 +106,8 @@ class Network {
 
   Host& HostNamed(const std::string& name);
   void Number(Host& host);
-  [[nodiscard]] bool Passes(const Host& from, const Host& to) const;
+  void AddCards(Host& host);
+  [[nodiscard]] bool Passes(const Host& from_card, const Host& to_card) const;
   void Listen(std::uint16_t port, Listener listener);
   [[nodiscard]] const Listener* ListenerAt(const Host& host, std::uint16_t port) const;
   std::unique_ptr<io::Channel> Connect(Site from, const Address& address);
@@ -97,6 +118,7 @@ class Network {
 
   Scheduler& scheduler_;
   Link default_link_;
+  std::size_t cards_ = 1;
   std::map<std::string, Host> hosts_;
   std::map<std::string, const Host*> by_number_;
   std::map<std::string, std::uint64_t> sent_bytes_;

@@ -19,7 +19,8 @@ void FakeLoop::After(Duration delay, io::Task task) {
   world_.At(Now() + std::clamp<Duration>(delay, 1us, kLongest), &strand_, std::move(task));
 }
 
-std::unique_ptr<io::Channel> FakeLoop::Connect(const Address& address) {
+std::unique_ptr<io::Channel> FakeLoop::ConnectFrom(const std::string& /*own*/,
+                                                   const Address& address) {
   return world_.network().Connect({&host_, &strand_}, address);
 }
 

@@ -26,7 +26,8 @@ class FakeLoop final : public io::Loop {
   std::uint64_t Random() override;
   void Post(io::Task task) override;
   void After(Duration delay, io::Task task) override;
-  std::unique_ptr<io::Channel> Connect(const Address& address) override;
+  std::unique_ptr<io::Channel> ConnectFrom(const std::string& own, const Address& address) override;
+  const std::vector<io::OwnCard>& Cards() override { return host_.own_cards; }
   void SendNow() override {}  // Nothing is held back.
   std::unique_ptr<io::Neighbours> Meet(std::string_view name, std::size_t bytes,
                                        io::Task on_ring) override;

@@ -10,7 +10,6 @@ namespace sluice::test {
 namespace {
 
 using launch::FindMemoryLimit;
-using launch::InterfaceAddress;
 
 TEST(MemoryLimit, IsTheTightestOfAVersion2GroupAndItsAncestors) {
   const ScratchFolder root;
@@ -77,18 +76,6 @@ TEST(Polling, IsLeftToNodesThatDoNotCrowdTheirMachine) {
   EXPECT_TRUE(launch::HasCoresToPoll(1, 1));
   EXPECT_TRUE(launch::HasCoresToPoll(32, 16));
   EXPECT_FALSE(launch::HasCoresToPoll(32, 17));
-}
-
-TEST(Interface, IsChosenByNameSubnetOrAddress) {
-  EXPECT_EQ(Must(InterfaceAddress("lo")), "127.0.0.1");
-  EXPECT_EQ(Must(InterfaceAddress("127.9.0.0/8")), "127.0.0.1");
-  EXPECT_EQ(Must(InterfaceAddress("127.1.2.3")), "127.1.2.3");
-}
-
-TEST(Interface, ListsTheChoicesAfterAWrongOne) {
-  for (const char* wrong : {"no-such0", "127.9.0.0/16", "127.0.0.0/99"}) {
-    EXPECT_TRUE(FailsWith(InterfaceAddress(wrong), Code::kInvalidArgument, "lo (127.0.0.1)"));
-  }
 }
 
 }  // namespace
