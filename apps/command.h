@@ -58,6 +58,7 @@ void AddRecoverCommand(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
 void AddStatsCommand(const CommandGroup& group);
 void AddSubscriptionCommands(const CommandGroup& group);
+void AddWorkCommand(const CommandGroup& group);
 void AddStreamCommands(const CommandGroup& group);
 void AddArchiveCommands(const CommandGroup& group);
 void AddStatusCommands(const CommandGroup& group);

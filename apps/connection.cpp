@@ -112,4 +112,19 @@ Result<Reader> Consumer::Open(Connection& connection) const {
   });
 }
 
+// The script may be killed before it acts on a rewind or a loss, or may be gone already. So only
+// its own `confirm` counts its consumer as told.
+Status ExitIfNews(const Reader& reader, Timeout timeout, Status status) {
+  if (status) return status;
+  const Code code = status.error().code;
+  if (code != Code::kRewound && code != Code::kDataLost) return status;
+  if (std::fflush(stdout) != 0) return Fail(Code::kSystem, "cannot write the output");
+  if (reader.Postpone(timeout).value_or(true)) {
+    status.error().message +=
+        ". This consumer is told so until its script has dealt with that and runs `sluice confirm`";
+  }
+  const ExitCode reported = Report(status);
+  throw CLI::RuntimeError(code == Code::kRewound ? kRewound : reported);
+}
+
 }  // namespace sluice::cli

@@ -61,4 +61,7 @@ struct Consumer {
   std::uint32_t ranks = 0;  // Of its job, if given.
 };
 
+// Ends the command if `status` tells the reader of a rewind or a loss. Otherwise returns it.
+[[nodiscard]] Status ExitIfNews(const Reader& reader, Timeout timeout, Status status);
+
 }  // namespace sluice::cli

@@ -29,19 +29,8 @@ Timeout GoodbyeAfter(const Status& work, const Connection& connection) {
   return std::min(kGoodbyeTimeout, unreachable ? connection.Remaining() : connection.Rest());
 }
 
-// The script may be killed before it acts on a rewind or a loss, or may be gone already. So only
-// its own `confirm` counts its consumer as told.
-Status ExitIfNews(const Reader& reader, const Connection& connection, Status status) {
-  if (status) return status;
-  const Code code = status.error().code;
-  if (code != Code::kRewound && code != Code::kDataLost) return status;
-  if (std::fflush(stdout) != 0) return Fail(Code::kSystem, "cannot write the output");
-  if (reader.Postpone(GoodbyeAfter(status, connection)).value_or(true)) {
-    status.error().message +=
-        ". This consumer is told so until its script has dealt with that and runs `sluice confirm`";
-  }
-  const ExitCode reported = Report(status);
-  throw CLI::RuntimeError(code == Code::kRewound ? kRewound : reported);
+Status ExitIfNews(const Reader& reader, const Connection& connection, const Status& status) {
+  return cli::ExitIfNews(reader, GoodbyeAfter(status, connection), status);
 }
 
 void AddFirstStep(CLI::App& app, std::optional<Step>& first_step) {

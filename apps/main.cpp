@@ -64,7 +64,9 @@ int Main(int count, char** arguments) {
   AddNodeCommands({program, "A cluster on many", exit_code});
   AddDataCommands({program, "Steps", exit_code});
   AddStatsCommand({program, "Steps", exit_code});
-  AddSubscriptionCommands({program, "Readers that the model does not name", exit_code});
+  const CommandGroup joining{program, "Readers that the model does not name", exit_code};
+  AddSubscriptionCommands(joining);
+  AddWorkCommand(joining);
   AddStreamCommands({program, "Ends of streams, and ways out of a backlog", exit_code});
   AddArchiveCommands({program, "Steps that outlive their cluster", exit_code});
   const CommandGroup watching(program, "Watching and measuring", exit_code);

@@ -43,7 +43,9 @@ int main(int argc, char** argv) {
   const sluice_subscription terms = {.max_lag = 1};
   if (field.subscribes)
     Must(sluice_subscribe(client, field.stream, "bench", &terms, timeout, NULL));
-  Must(sluice_open_reader(client, field.stream, "bench", 0, &reader));
+  Must(field.subscribes == 2
+           ? sluice_open_worker(client, field.stream, "bench", true, timeout, &reader)
+           : sluice_open_reader(client, field.stream, "bench", 0, &reader));
 
   for (uint64_t number = 0; number < field.steps; ++number) {
     Visit(&field, number, kFill);
@@ -54,7 +56,7 @@ int main(int argc, char** argv) {
     Visit(&field, number, kClear);
     const double get_start = Now();
     sluice_step* step;
-    Must(sluice_open(reader, number, timeout, &step));
+    Must(sluice_next(reader, timeout, &step));
     Must(sluice_get(step, targets, field.arrays, timeout));
     Must(sluice_release(step, timeout));
     sluice_step_free(step);

@@ -57,7 +57,9 @@ int main(int argc, char** argv) {
     layout.consumers.clear();
     Must(client.Subscribe(field.stream, "bench", {.max_lag = 1}));
   }
-  const sluice::Reader reader = Must(client.OpenReader(field.stream, "bench", 0));
+  const sluice::Reader reader =
+      Must(field.subscribes == 2 ? client.OpenWorker(field.stream, "bench")
+                                 : client.OpenReader(field.stream, "bench", 0));
 
   for (std::uint64_t number = 0; number < field.steps; ++number) {
     Visit(&field, number, kFill);
@@ -67,7 +69,7 @@ int main(int argc, char** argv) {
 
     Visit(&field, number, kClear);
     const auto get_start = Clock::now();
-    const sluice::OpenStep step = Must(reader.Open(number));
+    const sluice::OpenStep step = Must(reader.Next());
     Must(step.Get(targets));
     Must(step.Release());
     std::printf("%.9f %.9f\n", put_s, SecondsSince(get_start));

@@ -32,7 +32,11 @@ program driver
   else
     call client%subscribe(stream, "bench", status, max_lag=1); call check()
   end if
-  call client%open_reader(stream, "bench", 0, reader, status); call check()
+  if (argument(8) == 2) then
+    call client%open_worker(stream, "bench", reader, status); call check()
+  else
+    call client%open_reader(stream, "bench", 0, reader, status); call check()
+  end if
 
   do number = 0, argument(2) - 1
     call visit(fill=.true.)
@@ -43,7 +47,7 @@ program driver
 
     values = -1
     started = now()
-    call reader%open(number, step, status); call check()
+    call reader%next(step, status); call check()
     call make_pieces()
     call step%get(pieces, status); call check()
     call step%release(status); call check()

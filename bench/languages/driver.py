@@ -23,7 +23,7 @@ def main(stream: str, *numbers: int) -> None:
     client = sluice.connect()
     if subscribes:
         client.subscribe(stream, "bench", max_lag=1)
-    reader = client.reader(stream, "bench")
+    reader = (client.worker if subscribes == 2 else client.reader)(stream, "bench")
     with client.writer(stream) as writer:
         for number in range(steps):
             for n, plane in enumerate(planes):
@@ -34,7 +34,7 @@ def main(stream: str, *numbers: int) -> None:
 
             values[...] = -1
             started = perf_counter()
-            with reader.open(number) as step:
+            with reader.next() as step:
                 step.read_into(pieces)
                 step.release()
             print(put_s, perf_counter() - started)

@@ -3,6 +3,7 @@
 Each driver takes STREAM STEPS ARRAYS NZ NY NX HALO SUBSCRIBES. In each step it puts ARRAYS float64
 arrays from inside their halos, wipes them, opens the step, gets them back, releases it and checks
 every value. With SUBSCRIBES of 1, its reader subscribes with a max_lag instead of being declared.
+With 2, it is a worker too.
 It prints one line a step: the seconds of the put, and of the open, get and release together.
 """
 
@@ -52,6 +53,7 @@ QUICK_CASES = {
     "haloed": Case(2, 3, 4, 16, 16, 2),
     "packed": Case(2, 3, 1, 32, 32, 0),
     "subscribed": Case(2, 1, 1, 32, 32, 0, 1),
+    "worker": Case(2, 1, 1, 32, 32, 0, 2),
 }
 
 
@@ -79,14 +81,19 @@ def time_command_line(case: Case) -> Times:
         if case.subscribes:
             run("sluice", "subscribe", step[0], "consumers", "--max-lag", 1)
         started = perf_counter()
-        ranks = ("--participants", 1, "--consumers", 1 - case.subscribes)
+        ranks = ("--participants", 1, "--consumers", int(not case.subscribes))
         run("sluice", "declare", *step, "--bytes", size * case.arrays, *ranks)
         sources = [source for source, _ in files]
         run("sluice", "put", *step, "--participant", 0, "--offset", 0, *sources)
         put_done = perf_counter()
         parts = (("--offset", n * size, "-o", copy) for n, (_, copy) in enumerate(files))
-        run("sluice", "get", *step, "--consumer", 0, "--length", size, *chain(*parts))
-        run("sluice", "release", *step, "--consumer", 0)
+        get = ("sluice", "get", *step, "--length", size, *chain(*parts))
+        if case.subscribes == 2:
+            run("sluice", "close", step[0])
+            run("sluice", "work", step[0], "consumers", "--", *get, "--observe")
+        else:
+            run(*get, "--consumer", 0)
+            run("sluice", "release", *step, "--consumer", 0)
         times = [(put_done - started, perf_counter() - put_done)]
 
         if not all(filecmp.cmp(source, copy, shallow=False) for source, copy in files):
@@ -129,14 +136,14 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--case", choices=CASES, help="run only this one")
     parser.add_argument("--quick", action="store_true", help="tiny arrays, to check the drivers")
-    parser.add_argument("--subscribed", action="store_true", help="time a subscriber too")
+    parser.add_argument("--subscribed", action="store_true", help="time a subscriber and a worker")
     options = parser.parse_args()
     cases = {options.case: CASES[options.case]} if options.case else CASES
     if options.subscribed:
         cases = {
-            name + ", subscribed" * kind: replace(case, subscribes=kind)
+            name + suffix: replace(case, subscribes=kind)
             for name, case in cases.items()
-            for kind in (0, 1)
+            for kind, suffix in enumerate(("", ", subscribed", ", worker"))
         }
 
     build = options.build.resolve()

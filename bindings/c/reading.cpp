@@ -124,6 +124,22 @@ sluice_code sluice_next(const sluice_reader* reader, int64_t timeout_ms, sluice_
   return Create(step, [&] { return Unwrap(reader).Next(ToTimeout(timeout_ms)); });
 }
 
+sluice_code sluice_next_of_any(const sluice_client* client, sluice_reader* const* readers,
+                               size_t count, int64_t timeout_ms, size_t* which,
+                               sluice_step** step) {
+  return Create(step, [&] {
+    *Required(which, "place for the reader's number") = count;
+    std::vector<Reader> all;
+    all.reserve(count);
+    for (std::size_t place = 0; place < count; ++place) {
+      all.push_back(Required(Required(readers, "list of readers")[place], "reader")->reader);
+    }
+    Arrival first = Required(client, "client")->client.NextOfAny(all, ToTimeout(timeout_ms));
+    *which = first.reader.value_or(count);
+    return std::move(first.step);
+  });
+}
+
 sluice_code sluice_start_next(const sluice_reader* reader, int64_t timeout_ms, sluice_call** call) {
   return StartCall(call, [&] { return Unwrap(reader).StartNext(ToTimeout(timeout_ms)); });
 }
@@ -143,6 +159,10 @@ uint64_t sluice_step_number(const sluice_step* step) {
 
 uint32_t sluice_step_attempt(const sluice_step* step) {
   return step != nullptr ? step->step.attempt() : 0;
+}
+
+uint32_t sluice_step_delivery(const sluice_step* step) {
+  return step != nullptr ? step->step.delivery() : 0;
 }
 
 size_t sluice_step_array_count(const sluice_step* step) {

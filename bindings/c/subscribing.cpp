@@ -81,3 +81,12 @@ sluice_code sluice_reader_skipped(const sluice_reader* reader, int64_t timeout_m
     return Required(reader, "reader")->reader.Skipped(ToTimeout(timeout_ms));
   });
 }
+
+sluice_code sluice_open_worker(const sluice_client* client, const char* stream, const char* group,
+                               bool stand_by, int64_t timeout_ms, sluice_reader** worker) {
+  return Create(worker, [&] {
+    return Required(client, "client")
+        ->client.OpenWorker(Required(stream, "stream"), Required(group, "group"), {stand_by},
+                            ToTimeout(timeout_ms));
+  });
+}

@@ -191,6 +191,25 @@ module sluice_c_api
       integer(c_int32_t), value :: rank
       type(c_ptr), intent(out) :: reader
     end function
+    integer(c_int) function c_open_worker(client, stream, group, stand_by, timeout, worker) &
+        bind(c, name="sluice_open_worker")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      logical(c_bool), value :: stand_by
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: worker
+    end function
+    integer(c_int) function c_next_of_any(client, readers, count, timeout, which, step) &
+        bind(c, name="sluice_next_of_any")
+      import
+      type(c_ptr), value :: client
+      type(c_ptr), intent(in) :: readers(*)
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: timeout
+      integer(c_size_t), intent(out) :: which
+      type(c_ptr), intent(out) :: step
+    end function
     integer(c_int) function c_retire(client, stream, group, rank, timeout) &
         bind(c, name="sluice_retire")
       import
@@ -300,6 +319,10 @@ module sluice_c_api
       type(c_ptr), value :: step
     end function
     integer(c_int32_t) function c_step_attempt(step) bind(c, name="sluice_step_attempt")
+      import
+      type(c_ptr), value :: step
+    end function
+    integer(c_int32_t) function c_step_delivery(step) bind(c, name="sluice_step_delivery")
       import
       type(c_ptr), value :: step
     end function

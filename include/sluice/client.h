@@ -139,6 +139,9 @@ class SLUICE_API OpenStep {
   // The earlier steps that the group has skipped, by its Subscription::max_lag, and that no other
   // step has told of. It is the same for all the group's ranks, and for one that opens it again.
   [[nodiscard]] const std::vector<StepRange>& skipped() const;
+  // For a worker: 1 if no worker of its group has had the step before, and one more for each that
+  // may have. It is 1 for any other reader.
+  [[nodiscard]] std::uint32_t delivery() const;
 
   // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
   [[nodiscard]] Status Get(std::span<const Target> pieces, Timeout timeout = kDefaultTimeout) const;
@@ -212,7 +215,21 @@ class SLUICE_API Reader {
   [[nodiscard]] Result<bool> Postpone(Timeout timeout = kDefaultTimeout) const;
 
  private:
+  friend class Client;
+
   std::shared_ptr<client::ReaderHandle> handle_;
+};
+
+struct WorkerOptions {
+  // Its stream ends only once the other workers have released their steps, so that it can take over
+  // if one of them dies.
+  bool stand_by = true;
+};
+
+// What came first to any of several readers.
+struct Arrival {
+  Result<OpenStep> step;                // As from that reader's Next.
+  std::optional<std::size_t> reader{};  // Its place. None if the error is not one reader's.
 };
 
 // Looks at a stream's steps without being one of its consumers. It holds nothing, so it can neither
@@ -271,6 +288,17 @@ class SLUICE_API Client {
   // Sends nothing: the consumer is checked against each step's groups.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
                                           Rank rank) const;
+
+  // One of a group of workers. Its Next takes a step that no other worker has. If it dies or drops
+  // the step, another takes that, and this one's gets and release then fail with kConflict.
+  // It subscribes the group, unless that has subscribed already, with one rank.
+  [[nodiscard]] Result<Reader> OpenWorker(std::string_view stream, std::string_view group,
+                                          const WorkerOptions& options = {},
+                                          Timeout timeout = kDefaultTimeout) const;
+  // The Next of whichever of this client's readers or workers has a step, or an error, first. They
+  // take turns. One whose stream has ended is passed over, until all give kEndOfStream.
+  [[nodiscard]] Arrival NextOfAny(std::span<const Reader> readers,
+                                  Timeout timeout = kDefaultTimeout) const;
 
   // Makes `group` a consumer of the stream, which need not exist yet, and gives the first step from
   // which it misses none. Its ranks then use OpenReader. A repeat changes nothing. Other terms hold

@@ -410,6 +410,19 @@ sluice_code sluice_step_skipped(const sluice_step* step, sluice_step_range** ran
 sluice_code sluice_reader_skipped(const sluice_reader* reader, int64_t timeout_ms,
                                   sluice_step_range** ranges, size_t* count);
 
+// One of a group of workers, which it subscribes if need be. sluice_next takes a step that no other
+// worker has. If it dies or drops the step, another takes that, and this one's release then gets
+// SLUICE_CONFLICT. With `stand_by`, its stream ends only once the others have released their steps.
+sluice_code sluice_open_worker(const sluice_client* client, const char* stream, const char* group,
+                               bool stand_by, int64_t timeout_ms, sluice_reader** worker);
+// 1, and one more for each worker of the group that may have had the step before.
+uint32_t sluice_step_delivery(const sluice_step* step);
+// The sluice_next of whichever of the client's readers has a step, or an error, first. `*which` is
+// its place, or `count` if the error is not one reader's. Ended streams are passed over, until all
+// have ended.
+sluice_code sluice_next_of_any(const sluice_client* client, sluice_reader* const* readers,
+                               size_t count, int64_t timeout_ms, size_t* which, sluice_step** step);
+
 // ---- Observing. An observer is no consumer and pins nothing, so its steps may be freed at any
 // time.
 

@@ -203,6 +203,7 @@ const std::vector<std::vector<Rank>>& OpenStep::released() const {
   return handle_->state->released;
 }
 const std::vector<StepRange>& OpenStep::skipped() const { return handle_->state->skipped; }
+std::uint32_t OpenStep::delivery() const { return handle_->state->delivery; }
 const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
 Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
   return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();
@@ -317,6 +318,18 @@ Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participan
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
                                   Rank rank) const {
   return client::Porter(*this).OpenReader(std::string(stream), {std::string(group), rank});
+}
+
+Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view group,
+                                  const WorkerOptions& options, Timeout timeout) const {
+  Result<Reader> worker = OpenReader(stream, group, 0);
+  if (!worker) return worker;
+  worker->handle_->state->role =
+      options.stand_by ? wire::ReaderRole::kWorker : wire::ReaderRole::kHastyWorker;
+  const auto join = [&](Session& session, Tries& tries) {
+    return session.JoinWorkers(tries, std::string(stream), std::string(group));
+  };
+  return driver_->Run<Step>(timeout, join).and_then([&](Step) { return worker; });
 }
 
 Result<Step> Client::Subscribe(std::string_view stream, std::string_view group,

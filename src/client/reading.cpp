@@ -116,6 +116,16 @@ class Place {
 
 }  // namespace
 
+void ReaderState::Inform(wire::Open& open, bool next) const {
+  const auto skipped = std::views::keys(opened);
+  if (next) open.next_after.emplace(skipped.begin(), skipped.end());
+  open.known_incomplete = incomplete;
+  open.lost_from = heard.value().lost_from;
+  open.resumes = next && !resumed;
+  open.life = life;
+  open.role = role;
+}
+
 Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
   for (;;) {
     const auto found = std::ranges::find_if(unconfirmed_, [&](const TakenNews& news) {
@@ -193,6 +203,9 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
 Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
   tries.Concern(reader->stream, step);
+  if (step && reader->is_worker()) {
+    co_return Fail(Code::kInvalidArgument, "a worker cannot choose its step; take the next one");
+  }
   reader->blind = false;
   Place place(loop_, *reader, !step);
   while (!place.news()) {
@@ -217,14 +230,18 @@ Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
   co_return Fail(place.news().value());
 }
 
-Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
-                                               std::optional<Step> step) {
-  if (!reader->heard) {
-    const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
+Session::Steps<void> Session::PrepareToOpen(Tries& tries, ReaderState& reader) {
+  if (!reader.heard) {
+    const Result<wire::Outcome> resumed = co_await Resume(tries, reader);
     if (!resumed) co_return Fail(resumed.error());
   }
-  const Status confirmed = co_await Confirm(tries, *reader);
-  if (!confirmed) co_return Fail(confirmed.error());
+  co_return co_await Confirm(tries, reader);
+}
+
+Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
+                                               std::optional<Step> step) {
+  const Status prepared = co_await PrepareToOpen(tries, *reader);
+  if (!prepared) co_return Fail(prepared.error());
   const core::Epoch epoch = reader->heard.value().epoch;
   wire::Open open{
       reader->stream, epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
@@ -233,22 +250,25 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
   for (bool unanswered = false;; ++open.pin.serial) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
-    const auto skipped = std::views::keys(reader->opened);
-    if (!step) open.next_after.emplace(skipped.begin(), skipped.end());
-    open.known_incomplete = reader->incomplete;
+    reader->Inform(open, !step);
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();
-    open.lost_from = reader->heard.value().lost_from;
-    open.resumes = !step && !reader->resumed;
     open.waited = tries.Spent();
-    open.life = reader->life;
     withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
-      if (!unanswered) withdrawal.command.reset();
+      // The gateway may die before it has ended a worker's, which would keep the step from all.
+      if (!unanswered && !reader->is_worker()) withdrawal.command.reset();
       const bool again = co_await tries.Retry(answer.error());
+      if (again && reader->is_worker()) {
+        // The next try may be given another step.
+        auto withdrawing = Submit(tries, withdrawal.command.value());
+        const Result<wire::Outcome> withdrawn = co_await withdrawing;
+        if (!withdrawn && IsRetryable(withdrawn.error().code)) co_return Fail(withdrawn.error());
+        open.pin.token = Draw<Token>();
+      }
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
         const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
@@ -347,6 +367,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.shared = std::move(opened.shared);
   step.released = std::move(opened.released);
   step.skipped = std::move(opened.skipped);
+  step.delivery = opened.delivery;
   step.fingerprint = FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
   if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
   return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))

@@ -147,10 +147,21 @@ Result<core::Epoch> Session::EpochToWriteIn(const std::string& stream, core::Epo
 
 Session::Steps<Step> Session::Subscribe(Tries& tries, std::string stream, std::string group,
                                         Subscription terms) {
+  return Join(tries, std::move(stream), {std::move(group), std::move(terms)});
+}
+
+Session::Steps<Step> Session::JoinWorkers(Tries& tries, std::string stream, std::string group) {
+  return Join(tries, std::move(stream),
+              {.group = std::move(group), .terms = {}, .as_worker = true});
+}
+
+Session::Steps<Step> Session::Join(Tries& tries, std::string stream, wire::JoinStream join) {
   tries.Concern(stream);
-  if (Status valid = core::CheckSubscription(group, terms); !valid) co_return Fail(valid.error());
+  const Status valid = core::CheckSubscription(join.group, join.terms);
+  if (!valid) co_return Fail(valid.error());
   auto deciding = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
-    return wire::StreamCommand{stream, now.epoch, wire::JoinStream{group, terms, now.index}};
+    join.as_of = now.index;
+    return wire::StreamCommand{stream, now.epoch, join};
   });
   const Result<wire::Outcome> decided = co_await deciding;
   co_return decided.map([](const wire::Outcome& outcome) { return outcome.first_step; });

@@ -105,6 +105,9 @@ class Session {
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
+  // any_reader.cpp. Gives the place of a reader whose Next would probably not have to wait.
+  Steps<std::size_t> AwaitAny(Tries& tries, std::vector<ReaderPtr> readers);
+
   // With no step, the newest. With `unseen`, one that is newer than any that it has opened.
   Steps<StepPtr> Observe(Tries& tries, ReaderPtr observer, std::optional<Step> step, bool unseen);
   Steps<std::vector<Step>> ListSteps(Tries& tries, ReaderPtr observer);
@@ -129,6 +132,7 @@ class Session {
   Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
                               bool spares_steps = false);
   Steps<Step> Subscribe(Tries& tries, std::string stream, std::string group, Subscription terms);
+  Steps<Step> JoinWorkers(Tries& tries, std::string stream, std::string group);
   Steps<void> Unsubscribe(Tries& tries, const std::string& stream, std::string group);
   Steps<void> ForgetStreams(Tries& tries);
   Steps<void> SetQuota(Tries& tries, std::string streams, Quota quota);
@@ -189,6 +193,7 @@ class Session {
   // or the ledger has no room for it.
   using Decision = std::function<Result<wire::Request::What>(const wire::Outcome& now)>;
   Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
+  Steps<Step> Join(Tries& tries, std::string stream, wire::JoinStream join);
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);
   // The epoch for a producer's command, on a stream that is in `present`.
@@ -211,6 +216,8 @@ class Session {
   Steps<void> Commit(Tries& tries, WriterState& writer, PutCall& call, wire::Commit& commit,
                      const PutContents& contents);
 
+  // Finds where a new reader resumes, and confirms what any has been told.
+  Steps<void> PrepareToOpen(Tries& tries, ReaderState& reader);
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step);
   // Tells the ledger what an open is about to return.

@@ -115,6 +115,10 @@ struct ReaderState {
   std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};  // When a wait for any of many readers last chose it.
+
+  [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
+  // Adds what decides which step the gateway gives.
+  void Inform(wire::Open& open, bool next) const;
 };
 
 // Whether an open's error is one that a consumer is told only once.

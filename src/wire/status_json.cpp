@@ -66,7 +66,8 @@ Json SubscriptionJson(const SubscriptionStatus& status) {
           {"max_lag", terms.max_lag ? Json(*terms.max_lag) : Json()},
           {"first_step", status.first_step},
           {"held_steps", status.held_steps},
-          {"skipped_steps", status.skipped_steps}};
+          {"skipped_steps", status.skipped_steps},
+          {"workers", status.workers}};
 }
 
 Json StreamJson(const StreamStatus& stream) {

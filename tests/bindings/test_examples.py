@@ -41,6 +41,12 @@ def test_the_mesh_example_prints_what_the_manual_shows() -> None:
     assert run(sys.executable, EXAMPLES / "mesh/sections.py") == shown
 
 
+@pytest.mark.usefixtures("cluster")
+def test_a_pool_of_workers_outlasts_a_crash() -> None:
+    printed = run(sys.executable, EXAMPLES / "workers/pool.py")
+    assert printed == "workers that crashed: 1\nmeans: 0 1 2 3 4 5 6 7 8 9 10 11\n"
+
+
 def test_the_archive_example_prints_what_the_manual_shows() -> None:
     manual = (ROOT / "docs/archive.md").read_text()
     (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)

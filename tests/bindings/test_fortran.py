@@ -67,6 +67,7 @@ def build(
         "described",
         "handed_over",
         "subscribed",
+        "workers",
         "precision",
         "thin",
         "buffered",

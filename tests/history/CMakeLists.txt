@@ -23,7 +23,8 @@ add_test(NAME history.membership
          COMMAND ${local} --disaster-seconds 8 --seconds 20 --faults membership)
 add_test(NAME history.producers
          COMMAND ${local} --seconds 9 --faults calm --streams mortal mortal-pair)
-add_test(NAME history.subscribers COMMAND ${local} --seconds 12 --faults losses --streams followed)
+add_test(NAME history.subscribers
+         COMMAND ${local} --seconds 12 --faults losses --streams followed pooled)
 add_test(NAME history.upkeep
          COMMAND ${local} --disasters upkeep --disaster-seconds 40 --seconds 1 --faults losses --streams tiny)
 if(NOT SLUICE_SANITIZER)

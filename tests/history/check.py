@@ -18,6 +18,7 @@ from . import (
     restarts,
     safety,
     subscribers,
+    workers,
 )
 from .record import Record
 
@@ -44,6 +45,7 @@ CHECKS = (
     observers.observers_see_the_newest_step,
     observers.kept_steps_wait_for_the_next,
     subscribers.subscribers_miss_nothing_in_silence,
+    workers.each_step_is_done_by_one_worker,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
     lost_steps.only_lost_steps_are_shown_lost,
@@ -120,6 +122,7 @@ def summary(record: Record) -> list[str]:
         f"{restarts.survivors_read(record)} gets of steps that had outlived most voters' logs",
         f"{dormancy.times_dormant(record)} times, a stream that was in use went dormant",
         f"{subscribers.steps_skipped(record)} steps were skipped by subscribers",
+        f"{workers.steps_redelivered(record)} times, a step went to another worker",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -48,6 +48,7 @@ class Stream:
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
     subscribers: int = 0  # So many groups join and leave. They and the model are a process each.
+    workers: int = 0  # So many processes share its steps.
     slowdown: int = 1  # times the workload's pace
 
     @property
@@ -58,12 +59,12 @@ class Stream:
     @property
     def has_own_checks(self) -> bool:
         """A soloist uses step numbers again, and subscribers take only some steps."""
-        return bool(self.soloist or self.subscribers)
+        return bool(self.soloist or self.subscribers or self.workers)
 
     def ranks(self) -> list[Rank]:
         sizes = {self.soloist: 1} if self.soloist else {"": self.participants, **self.groups}
-        if self.subscribers:
-            sizes = {"model": 1, "subscriber": self.subscribers}
+        if self.subscribers or self.workers:
+            sizes = {"model": 1, "subscriber": self.subscribers, "worker": self.workers}
         sizes["observer"] = int(self.observed)
         return [Rank(self.name, group, n) for group, size in sizes.items() for n in range(size)]
 

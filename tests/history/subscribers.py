@@ -19,6 +19,20 @@ class Written:
     arrays: set[str] = field(default_factory=set)
     cells: dict[str, str] = field(default_factory=dict)
 
+    def explains(self, get: Call) -> bool:
+        cells: dict[str, str] = get.details["cells"]
+        return self.cells == {cell: value for cell, value in cells.items() if value != "fill"}
+
+
+def steps_written(calls: list[Call]) -> dict[str, dict[int, Written]]:
+    steps: dict[str, dict[int, Written]] = defaultdict(dict)
+    for call in calls:
+        if call.op in {"declare", "put"}:
+            written = steps[call.rank.stream].setdefault(call.details["step"], Written())
+            written.arrays.update(call.details.get("arrays", ()))
+            written.cells |= call.details.get("cells", {})
+    return steps
+
 
 @dataclass
 class Membership:
@@ -47,8 +61,7 @@ class Group:
         elif call.op == "subscribe" and call.ok and not self._now:
             self._now = Membership(call.details, call.details["first"])
         elif call.op == "get" and call.ok:
-            read = {cell: value for cell, value in call.details["cells"].items() if value != "fill"}
-            if read != self._steps[call.details["step"]].cells:
+            if not self._steps[call.details["step"]].explains(call):
                 yield f"{call}, with bytes that were not put"
         elif call.op in {"next", "open", "skipped"} and call.ok and self._now:
             yield from (f"{call}, {wrong}" for wrong in self._judge(self._now, call))
@@ -83,14 +96,10 @@ class Group:
 
 def subscribers_miss_nothing_in_silence(record: Record) -> Iterator[str]:
     calls = [call for call in record.every_call if record.streams[call.rank.stream].subscribers]
-    steps: dict[str, dict[int, Written]] = defaultdict(dict)
+    steps = steps_written(calls)
     for call in calls:
         if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
             yield str(call)
-        if call.op in {"declare", "put"}:
-            written = steps[call.rank.stream].setdefault(call.details["step"], Written())
-            written.arrays.update(call.details.get("arrays", ()))
-            written.cells |= call.details.get("cells", {})
     groups: dict[Rank, Group] = {}
     for call in calls:
         yield from groups.setdefault(call.rank, Group(steps[call.rank.stream])).follow(call)

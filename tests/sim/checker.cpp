@@ -209,7 +209,8 @@ void Checker::EnterEra(const core::State& state) {
     report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
                     buffer.Name());
     // Subscribers may hold it still.
-    const bool released = history_.steps.at(name).stream->subscribers > 0 &&
+    const StreamPlan& stream = *history_.steps.at(name).stream;
+    const bool released = stream.subscribers + stream.workers > 0 &&
                           std::ranges::all_of(buffer.groups, [](const core::GroupProgress& group) {
                             return !group.subscriber.empty() || group.released.full();
                           });

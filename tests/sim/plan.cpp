@@ -44,6 +44,10 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   stream.subscribers = aside.OneOf({0U, 0U, 0U, 0U, 1U, 1U, 2U});
   if (stream.subscribers == 1 && aside.Percent(40)) declaration.consumers.clear();
   stream.packs = aside.Percent(50);
+  if (!declaration.consumers.empty()) stream.workers = aside.OneOf({0U, 0U, 0U, 0U, 2U, 3U});
+  if (stream.workers > 0 && stream.subscribers == 0 && aside.Percent(30)) {
+    declaration.consumers.clear();
+  }
   return stream;
 }
 
@@ -166,6 +170,7 @@ std::string Plan::Describe() const {
         stream.puts_per_rank, stream.declaration.consumers.size(), stream.declaration.fill_timeout);
     if (stream.packs) text += "; values that pack";
     if (stream.subscribers > 0) text += fmt::format("; {} subscribers", stream.subscribers);
+    if (stream.workers > 0) text += fmt::format("; {} workers", stream.workers);
     if (stream.lists == Lists::kNone) continue;
     text += fmt::format("; lists of {} that change every {} steps",
                         stream.lists == Lists::kRows ? "rows" : "points", stream.steps_per_cut);

@@ -33,6 +33,7 @@ struct StreamPlan {
   Duration producer_pace{};
   Duration consumer_pace{};
   Rank subscribers = 0;  // Groups. With one, the declaration may name no consumers.
+  Rank workers = 0;      // Of one more group.
 };
 
 enum class Fault : std::uint8_t {

@@ -3,6 +3,7 @@
 
 #include "sim/ranks.h"
 #include "sim/subscriber.h"
+#include "sim/worker.h"
 
 namespace sluice::sim {
 
@@ -22,6 +23,10 @@ class Workload {
       }
       for (Rank number = 0; number < stream.subscribers; ++number) {
         ranks_.push_back(std::make_unique<Subscriber>(stage, stream, number));
+      }
+      const auto pool = std::make_shared<Pool>();
+      for (Rank number = 0; number < stream.workers; ++number) {
+        ranks_.push_back(std::make_unique<Worker>(stage, stream, number, pool));
       }
     }
     for (const auto& rank : ranks_) rank->Start();

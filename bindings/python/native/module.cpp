@@ -136,6 +136,7 @@ void BindReader(const py::module_& module) {
   py::class_<OpenStep>(module, "Step")
       .def("number", &OpenStep::step)
       .def("attempt", &OpenStep::attempt)
+      .def("delivery", &OpenStep::delivery)
       .def("fingerprint", &OpenStep::fingerprint)
       .def("skipped", [](const OpenStep& self) { return FromRanges(self.skipped()); })
       .def("declaration",
@@ -187,6 +188,20 @@ Step Subscribe(const Client& client, Arg stream, Arg group, Arg given, Arg timeo
                terms, ToTimeout(timeout));
 }
 
+// The reader's place is added to `chosen`, also if this throws its error.
+OpenStep NextOfAny(const Client& client, const py::list& given, py::list chosen, Arg timeout) {
+  std::vector<Reader> readers;
+  for (const Arg reader : given) readers.push_back(reader.cast<Reader>());
+  Arrival first = [&, patience = ToTimeout(timeout)] {
+    const WithoutGil unlocked;
+    return client.NextOfAny(readers, patience);
+  }();
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  if (first.reader) chosen.append(*first.reader);
+  if (!first.step) Raise(first.step.error());
+  return *std::move(first.step);
+}
+
 void BindClient(const py::module_& module) {
   py::class_<Client>(module, "Client")
       .def(py::init([](const std::string& cluster_file, Arg timeout) {
@@ -209,6 +224,12 @@ void BindClient(const py::module_& module) {
              return Await(&Client::OpenReader, self, ToText(stream, "a stream"),
                           ToText(group, "a group"), ToUint32(rank, "a rank"));
            })
+      .def("open_worker",
+           [](const Client& self, Arg stream, Arg group, bool stand_by, Arg timeout) {
+             return Await(&Client::OpenWorker, self, ToText(stream, "a stream"),
+                          ToText(group, "a group"), WorkerOptions{stand_by}, ToTimeout(timeout));
+           })
+      .def("next_of_any", &NextOfAny)
       .def("open_observer",
            [](const Client& self, Arg stream) {
              return Await(&Client::OpenObserver, self, ToText(stream, "a stream"));

@@ -10,11 +10,12 @@ Every call retries by itself until its timeout, lets other threads run, and hono
 """
 
 from . import _native, errors, status
+from ._any_of import AnyOf
 from ._client import Client, connect
 from ._lists import IndexList
 from ._model import DEFAULT_TIMEOUT, Array, Declaration, Piece
 from ._observer import Observer
-from ._reader import Reader
+from ._reader import Reader, Worker
 from ._statistics import Statistics
 from ._step import Step
 from ._variable import Variable
@@ -25,6 +26,7 @@ __version__: str = _native.version()
 
 __all__ = [
     "DEFAULT_TIMEOUT",
+    "AnyOf",
     "Array",
     "Client",
     "Declaration",
@@ -37,6 +39,7 @@ __all__ = [
     "Statistics",
     "Step",
     "Variable",
+    "Worker",
     "Writer",
     "connect",
     "errors",

@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import os
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 
 from . import _native
+from ._any_of import AnyOf
 from ._handle import Handle
 from ._model import DEFAULT_TIMEOUT, Declaration, compiled
 from ._observer import Observer
-from ._reader import Reader
+from ._reader import Reader, Worker
 from ._workers import Origin
 from ._writer import Writer
 from .errors import InvalidArgumentError
@@ -24,6 +26,12 @@ def connect(
     file = os.fsdecode(cluster) if cluster else os.environ.get("SLUICE_CLUSTER", "")
     native = _native.Client(os.fsencode(file), timeout)
     return Client(native, os.fsencode(Path(file).absolute()))
+
+
+def _is_in_a_data_loader() -> bool:
+    """PyTorch takes from its processes in turn, so none may wait for another."""
+    loading = sys.modules.get("torch.utils.data")
+    return loading is not None and loading.get_worker_info() is not None
 
 
 class Client:
@@ -72,6 +80,31 @@ class Client:
         native = self._handle.get().open_reader(stream, group, rank)
         handle = Handle(native, f"reader {group}/{rank} of stream '{stream}'")
         return Reader(handle, Origin(*self._cluster, stream), timeout)
+
+    def worker(
+        self,
+        stream: str,
+        group: str,
+        *,
+        stand_by: bool | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Worker:
+        """Joins a group of workers, which it subscribes if need be. Each step goes to one of them.
+
+        If that one dies or drops the step, another takes it, and the first one's release raises
+        ConflictError. With `stand_by`, the stream ends only once the others have released their
+        steps. That is the default, except in a process of PyTorch's DataLoader.
+        """
+        stands_by = not _is_in_a_data_loader() if stand_by is None else bool(stand_by)
+        native = self._handle.get().open_worker(stream, group, stands_by, DEFAULT_TIMEOUT)
+        handle = Handle(native, f"worker of group {group} of stream '{stream}'")
+        return Worker(handle, Origin(*self._cluster, stream), timeout)
+
+    def any_of(
+        self, readers: Iterable[Reader], *, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> AnyOf:
+        """Reads from whichever of this client's readers or workers has a step first."""
+        return AnyOf(self._handle, readers, timeout)
 
     def subscribe(
         self,

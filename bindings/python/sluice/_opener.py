@@ -14,10 +14,12 @@ from .errors import EndOfStreamError
 
 
 class Opener:
+    stream: str
     timeout: float | None
     """How long each call of this object and of its steps may take."""
 
     def __init__(self, origin: Origin, timeout: float | None) -> None:
+        self.stream = origin.stream
         self.timeout = timeout
         self._origin = origin
         self._catalog: Catalog | None = None
@@ -33,13 +35,15 @@ class Opener:
         try:
             # No signal handler runs between the call's return and the list's having its result.
             opened.extend(starmap(call, [(*arguments, self.timeout)]))
-            native = opened[0]
-            catalog = self._catalog_of(native)
-            return Step(access(native), catalog, native.attempt(), native.skipped())
+            return self._step_of(opened[0], access)
         except BaseException:
             for native in opened:
                 native.put_back()
             raise
+
+    def _step_of(self, native: _native.Step, access: Callable[[_native.Step], Access]) -> Step:
+        catalog = self._catalog_of(native)
+        return Step(access(native), catalog, native.attempt(), native.skipped(), native.delivery())
 
     def _catalog_of(self, native: _native.Step) -> Catalog:
         # Declarations repeat, and comparing two in C++ costs far less than converting one.

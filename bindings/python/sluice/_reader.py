@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
 from . import _native
 from ._handle import Handle
 from ._holds import Hold, Holds, release_all
+from ._model import DEFAULT_TIMEOUT
 from ._opener import Loop, Opener
 from ._step import Step
 from ._workers import Origin
+from .errors import NotYetError
 
 
 class Reader(Opener):
@@ -37,7 +40,8 @@ class Reader(Opener):
         Moving on from a step that was neither released, kept nor unpinned raises. A new loop begins
         with the steps that earlier loops have yielded, and that are neither released nor kept.
         """
-        return Loop(_Turns(self))
+        turns = Turns([self])
+        return Loop(lambda: turns.take(lambda: self._next_in_loop(partial(turns.hold, self))))
 
     def next(self) -> Step:
         """Opens the oldest step that this consumer has not released nor this reader opened.
@@ -48,9 +52,7 @@ class Reader(Opener):
 
     def open(self, step: int) -> Step:
         """Waits until every participant has sealed `step`."""
-        native = self._handle.get()
-        self._holds.repeat_releases(self.timeout)
-        return self._open(native.open, step, access=self._hold)
+        return self._open(self._prepare().open, step, access=self._hold)
 
     def release(self, step: int) -> None:
         """Releases a step, opened or not. An incomplete step is given up for the whole group.
@@ -77,39 +79,61 @@ class Reader(Opener):
         self._holds.drop_due()
 
     def _next(self, access: Callable[[_native.Step], Hold]) -> Step:
+        return self._open(self._prepare().next, access=access)
+
+    def _next_in_loop(self, access: Callable[[_native.Step], Hold]) -> Step:
+        return self._next(access)
+
+    def _prepare(self) -> _native.Reader:
         native = self._handle.get()
         self._holds.repeat_releases(self.timeout)
-        return self._open(native.next, access=access)
+        return native
 
     def _hold(self, native: _native.Step) -> Hold:
         return Hold(native, self._origin, self.timeout, self._holds)
 
 
-class _Turns:
+class Worker(Reader):
+    """One of a group of workers, made by `Client.worker`. It takes steps that no other has."""
+
+    def _next_in_loop(self, access: Callable[[_native.Step], Hold]) -> Step:
+        while True:
+            try:
+                return self._next(access)
+            except NotYetError:
+                # It is no fault if other workers have all the steps.
+                if self.timeout != DEFAULT_TIMEOUT:
+                    raise
+
+
+class Turns:
     """Gives one loop its steps, each only after the program has said what becomes of the last."""
 
-    def __init__(self, reader: Reader) -> None:
-        self._reader = reader
+    def __init__(self, readers: Sequence[Reader]) -> None:
+        self._readers = readers
         self._is_new = True
         self._last: Hold | None = None
 
-    def __call__(self) -> Step:
-        self._reader._handle.get()  # A closed or inherited reader must change nothing.
+    def take(self, open_next: Callable[[], Step]) -> Step:
+        """`open_next` gives its step the access that `hold` makes."""
+        for reader in self._readers:
+            reader._handle.get()  # A closed or inherited reader must change nothing.
         if self._is_new:
-            self._reader._holds.put_back_unfinished()
+            for reader in self._readers:
+                reader._holds.put_back_unfinished()
             self._is_new = False
         if self._last:
             self._last.end_body()
             self._last = None
         try:
-            return self._reader._next(self._hold)
+            return open_next()
         except BaseException:
             if self._last:  # It was interrupted before the program had the step.
                 self._last.put_back()
                 self._last = None
             raise
 
-    def _hold(self, native: _native.Step) -> Hold:
-        hold = self._last = self._reader._hold(native)
+    def hold(self, reader: Reader, native: _native.Step) -> Hold:
+        hold = self._last = reader._hold(native)
         hold.begin_body(self)
         return hold

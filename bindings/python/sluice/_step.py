@@ -38,18 +38,23 @@ class Step(Mapping[str, Variable]):
     Threads may share it. A pickled copy reads the same step from any process, until it is freed.
     """
 
+    stream: str
     number: int
     attempt: int
     """How many times the stream had been rewound when the step was put."""
+    delivery: int
+    """1, and one more for each worker of the group that may have had the step before."""
     skipped: list[range]
     """The earlier steps that the group's `max_lag` skipped, and that no other step has told of."""
     declaration: Declaration
 
     def __init__(
-        self, access: Access, catalog: Catalog, attempt: int, skipped: list[range]
+        self, access: Access, catalog: Catalog, attempt: int, skipped: list[range], delivery: int
     ) -> None:
         self.number = access.place.number
+        self.stream = access.place.origin.stream
         self.attempt = attempt
+        self.delivery = delivery
         self.skipped = skipped
         self.declaration = catalog.declaration
         self._arrays = catalog.arrays

@@ -18,6 +18,7 @@ from support import manual_blocks, run_program
         "subscriptions.md",
         "thin-reads.md",
         "early-puts.md",
+        "workers.md",
     ],
 )
 def test_the_examples_print_what_the_manual_shows(cluster: Path, page: str) -> None:

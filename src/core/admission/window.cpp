@@ -8,6 +8,7 @@
 #include "core/admission/room.h"
 #include "core/streams/order.h"
 #include "core/streams/skips.h"
+#include "core/streams/workers.h"
 
 namespace sluice::core {
 namespace {
@@ -250,6 +251,7 @@ std::uint32_t OpenBefore(const State& state, const Stream& stream, Step step) {
   const auto end = stream.live.lower_bound(step);
   const Buffer& last = state.buffers.at(std::prev(end)->second);
   for (const auto& pin : std::views::keys(last.pins)) {
+    if (FindWorkers(stream, pin.first.group) != nullptr) continue;  // They are many programs.
     const auto pinned = [&](const auto& live) {
       return HasPinOf(state.buffers.at(live.second), pin.first);
     };

@@ -63,8 +63,10 @@ class Gateway::TentativePin {
 
   core::Command Take(const wire::Open& open) {
     if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != open.pin.step) End();
-    unpin_ = {open.stream, open.epoch, core::Unpin{ForLedger(open.pin)}};
-    return core::StreamCommand{open.stream, open.epoch, ForLedger(open.pin), open.life};
+    core::Pin pin = ForLedger(open.pin);
+    pin.takes = open.role != wire::ReaderRole::kRank;
+    unpin_ = {open.stream, open.epoch, core::Unpin{pin, /*unseen=*/true}};
+    return core::StreamCommand{open.stream, open.epoch, std::move(pin), open.life};
   }
   void Keep() { unpin_.reset(); }
   // The command that ends it, for a caller that will await that.
@@ -234,12 +236,46 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
   }
 }
 
-// Thousands of these may wait, so whatever needs a large frame is left to Conclude.
 Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
+  return open.peeks ? Peek(std::move(open), deadline) : Open(std::move(open), deadline);
+}
+
+Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
+  for (bool current = false;;) {
+    const Result<const core::Buffer*> found = lookups_.BufferFor(open);
+    if (found && (*found)->complete()) co_return wire::Outcome();
+    Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
+    if (found) open.pin.step = (*found)->step;
+    if (found && open.known_incomplete.contains(open.pin.step)) why.code = Code::kNotYet;
+    if (!IsRetryable(why.code) && why.code != Code::kEndOfStream) co_return wire::Outcome();
+    if (!found && why.code == Code::kNotYet) NoteAwaited(open.stream);
+    if (IsRetryable(why.code) && self_.loop.Now() < deadline) {
+      auto changed = AwaitStep(open, deadline);
+      co_await changed;
+    } else if (!std::exchange(current, true)) {
+      auto synced = CatchUp();
+      co_await synced;
+    } else {
+      auto telling = TellReader(open.stream, std::move(why), deadline);
+      co_return co_await telling;
+    }
+  }
+}
+
+io::Signal<bool> Gateway::AwaitStep(const wire::Open& open, Instant deadline) {
+  if (const auto awaited = lookups_.RoomAwaitedBy(open)) {
+    NoteLastChance(awaited->first, self_.loop.Now() + awaited->second);
+  }
+  return Changed(open.stream, deadline);
+}
+
+// Thousands of these may wait, so whatever needs a large frame is left to Conclude.
+Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
+  std::uint32_t races_lost = 0;
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
   for (bool current = false;;) {
-    const Result<const core::Buffer*> found = lookups_.BufferFor(open);
+    const Result<const core::Buffer*> found = lookups_.BufferFor(open, races_lost);
     Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
@@ -254,6 +290,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         auto pinned = SubmitPin(open, pin);
         core::Outcome outcome = co_await pinned;
         if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
+        if (outcome.error && outcome.error->code == Code::kConflict) ++races_lost;
         current = true;
         continue;
       }
@@ -277,10 +314,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       NoteAwaited(open.stream);
     }
     if (self_.loop.Now() < give_up_at) {
-      if (const auto awaited = lookups_.RoomAwaitedBy(open)) {
-        NoteLastChance(awaited->first, self_.loop.Now() + awaited->second);
-      }
-      auto changed = Changed(open.stream, give_up_at);
+      auto changed = AwaitStep(open, give_up_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {
       auto synced = CatchUp();
@@ -307,6 +341,7 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(buffer), open.pin.consumer.group, buffer.step);
+    opened.delivery = lookups_.DeliveryFor(open, buffer);
     const bool shows_ends = open.resumes || !opened.skipped.empty();
     auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
     wire::Reply::What answer = co_await telling;
@@ -445,7 +480,8 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
     auto pinned = Submit(
         core::StreamCommand{locate.stream, locate.epoch, ForLedger(locate.pin), locate.life});
     core::Outcome outcome = co_await pinned;
-    if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
+    const bool is_anothers = outcome.error && outcome.error->code == Code::kConflict;
+    if (IsRefusalOfPin(outcome) || is_anothers) co_return std::move(outcome.error).value();
   }
   if (!found) {
     auto telling = TellReader(locate.stream, std::move(found.error()), deadline);

@@ -69,6 +69,10 @@ class Gateway {
                     bool resumes = false);
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
+  Answer Open(wire::Open open, Instant deadline);
+  Answer Peek(wire::Open open, Instant deadline);
+  // Lets the leader know that a reader waits, and ends when the caller should look again.
+  io::Signal<bool> AwaitStep(const wire::Open& open, Instant deadline);
   // The answer to an open that waits no longer, or none if it is to look again.
   io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
                                                            const Result<const core::Buffer*>& found,

@@ -15,6 +15,7 @@
 #include "core/streams/runs.h"
 #include "core/streams/skips.h"
 #include "core/streams/streams.h"
+#include "core/streams/workers.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
 #include "protocol/declaration.h"
@@ -76,7 +77,8 @@ Status Lookups::CheckAuthor(const wire::Begin& begin) const {
   return may;
 }
 
-Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
+Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open,
+                                               std::uint32_t races_lost) const {
   const core::Consumer& consumer = open.pin.consumer;
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
@@ -91,7 +93,15 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
     }
     told =
         core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
+    const bool is_worker = open.role != wire::ReaderRole::kRank && open.next_after;
+    if (told) told = core::CheckRole(open.stream, stream, consumer.group, is_worker);
     return told.and_then([&] {
+      if (is_worker) {
+        return core::NextToTake(
+            state_, open.stream, stream,
+            {consumer, open.pin.token, open.pin.session, *open.next_after, open.known_incomplete,
+             open.role == wire::ReaderRole::kWorker, races_lost});
+      }
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
                                     open.known_incomplete, !open.resumes)
@@ -117,6 +127,11 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   const auto group = core::FindGroup(oldest, open.pin.consumer.group);
   if (group && !oldest.groups[*group].released.full()) return std::nullopt;
   return std::pair(awaited, kPatienceWithOtherGroups);
+}
+
+std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::Buffer& buffer) const {
+  if (open.role == wire::ReaderRole::kRank) return 1;
+  return core::DeliveriesOf(state_, buffer, open.pin.consumer.group);
 }
 
 Status Lookups::CheckLoss(Generation generation) const {

@@ -18,7 +18,8 @@ class Lookups {
 
   // The step that a request is about, or why there is none. It may have been freed.
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open,
+                                                      std::uint32_t races_lost = 0) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Observe& observe) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
   // Null if it has been freed.
@@ -30,6 +31,7 @@ class Lookups {
   [[nodiscard]] std::optional<std::pair<Generation, Duration>> RoomAwaitedBy(
       const wire::Open& open) const;
 
+  [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open, const core::Buffer& buffer) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;
 
   // Fails if the put's writer is fenced, or of another run than its step.

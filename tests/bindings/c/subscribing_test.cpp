@@ -37,5 +37,25 @@ TEST_F(CApiTest, SubscribesAndIsToldWhatItSkipped) {
                       SLUICE_INVALID_ARGUMENT, "list of arrays"));
 }
 
+TEST_F(CApiTest, AWorkerAmongOtherReadersTakesADroppedStep) {
+  Begin();
+  DeclareBytes("a", 1);
+  Must(sluice_open_worker(client_, "ocean", "pool", true, kWait, reader_.Out()));
+  Must(PutBytes(0, "a", std::array<std::uint8_t, 1>{7}));
+  OpenNext();
+  EXPECT_EQ(sluice_step_delivery(step_), 1);
+  std::array<sluice_reader*, 2> both{};
+  Must(sluice_open_reader(client_, "silent", "g", 0, both.data()));
+  Must(sluice_open_worker(client_, "ocean", "pool", true, kWait, &both[1]));
+  std::size_t which = 0;
+  Must(sluice_next_of_any(client_, both.data(), 2, kWait, &which, step_.Out()));
+  EXPECT_EQ(which, 1);
+  EXPECT_EQ(sluice_step_delivery(step_), 2);
+  EXPECT_TRUE(Returns(sluice_next_of_any(client_, nullptr, 2, kWait, &which, step_.Out()),
+                      SLUICE_INVALID_ARGUMENT, "list of readers"));
+  EXPECT_EQ(which, 2);
+  for (sluice_reader* reader : both) sluice_reader_free(reader);
+}
+
 }  // namespace
 }  // namespace sluice::test

@@ -69,3 +69,18 @@ def test_import_leaves_skip_untold(lab: Lab) -> None:
         assert read_all(old, "monitor") == ([2], [0])
         got = read_all(new, "monitor")
         expect(got == ([2], [0]), got)
+
+
+def test_import_keeps_the_deliveries_to_workers(lab: Lab) -> None:
+    first, second = lab.up(), lab.up(name="second")
+    with first.connect() as old, second.connect() as new:
+        put(old, 0, 1, 2, 3)
+        old.worker("s", "pool").next().unpin()
+        held = [old.worker("s", "pool").next() for _ in range(3)]
+        held[1].release()
+        move(lab, first, second)
+        got = []
+        for step in new.worker("s", "pool"):
+            got.append((step.number, step.delivery))
+            step.release()
+        expect(got == [(0, 3), (2, 2), (3, 1)], got)

@@ -120,12 +120,15 @@ class Process {
   bool interrupted_ = false;
 };
 
+Status GetWholeStep(Process& process, const OpenStep& open, const Json& details);
+
 // Each runs until the stream ends, or until an error that leaves no way to go on.
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
 Status Observe(Process& process, const Client& client);
 Status WriteForSubscribers(Process& process, const Client& client);
 Status Follow(Process& process, const Client& client);
+Status Work(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
 Status RestartFromCheckpoints(Process& process, const Client& client);
 

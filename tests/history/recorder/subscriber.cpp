@@ -97,15 +97,7 @@ class Subscriber {
 
   Status ReadAndRelease(const OpenStep& open) {
     const Json step{{"step", open.step()}};
-    const StepPlan plan = PlanStep(stream(), open.step());
-    std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/true, process_.dice(), process_.dice());
-    const Status read = Persist([&] {
-      const Status got = open.Get(TargetsOf(blocks, stream()), process_.Invoke("get", step));
-      const std::int64_t returned = MonotonicNs();
-      return process_.Return(got,
-                             {{"ns", returned}, {"cells", got ? HashesOf(blocks) : CellHashes{}}});
-    });
-    return read.and_then([&] {
+    return GetWholeStep(process_, open, step).and_then([&] {
       return process_.Do("release", step, [&](Timeout timeout) { return open.Release(timeout); });
     });
   }
@@ -117,6 +109,18 @@ class Subscriber {
 };
 
 }  // namespace
+
+Status GetWholeStep(Process& process, const OpenStep& open, const Json& details) {
+  const StreamPlan& stream = process.options().stream;
+  const StepPlan plan = PlanStep(stream, open.step());
+  std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/true, process.dice(), process.dice());
+  return Persist([&] {
+    const Status got = open.Get(TargetsOf(blocks, stream), process.Invoke("get", details));
+    const std::int64_t returned = MonotonicNs();
+    return process.Return(got,
+                          {{"ns", returned}, {"cells", got ? HashesOf(blocks) : CellHashes{}}});
+  });
+}
 
 Status Follow(Process& process, const Client& client) { return Subscriber(process, client).Run(); }
 

@@ -1,0 +1,130 @@
+// work: a worker that runs a command for each of its steps.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/text.h"
+#include "connection.h"
+#include "launch/interrupt.h"
+
+namespace sluice::cli {
+namespace {
+
+constexpr int kCannotRun = 127;  // As in a shell.
+constexpr int kMostWords = 100'000;
+
+std::vector<char*> PointersTo(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1, nullptr);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
+std::vector<std::string> EnvironmentWith(const std::map<std::string, std::string>& added) {
+  std::vector<std::string> all;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string variable = *each;
+    if (!added.contains(variable.substr(0, variable.find('=')))) all.push_back(variable);
+  }
+  for (const auto& [name, value] : added) all.push_back(fmt::format("{}={}", name, value));
+  return all;
+}
+
+// The command ends with this process, whose step then goes to another worker.
+Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> environment) {
+  const std::vector<char*> arguments = PointersTo(command);
+  const std::vector<char*> variables = PointersTo(environment);
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) return Fail(Code::kSystem, "cannot start a process for {}", Quoted(command[0]));
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (::getppid() == parent) ::execvpe(arguments[0], arguments.data(), variables.data());
+    ::_exit(kCannotRun);
+  }
+  int ending = 0;
+  for (bool told = false; ::waitpid(child, &ending, 0) < 0;) {
+    if (errno != EINTR) return Fail(Code::kSystem, "cannot wait for {}", Quoted(command[0]));
+    if (launch::Interrupted() && !std::exchange(told, true)) ::kill(child, SIGTERM);
+  }
+  // It may have exited with 0 because it was told to stop.
+  if (launch::Interrupted()) return Fail(Code::kCancelled, "{} was stopped", Quoted(command[0]));
+  if (WIFSIGNALED(ending)) {
+    return Fail(Code::kSystem, "{} died of signal {}", Quoted(command[0]), WTERMSIG(ending));
+  }
+  const int code = WEXITSTATUS(ending);
+  if (code == 0) return {};
+  return Fail(Code::kSystem, "{} {}exited with {}", Quoted(command[0]),
+              code == kCannotRun ? "could not be run, or " : "", code);
+}
+
+class Work {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    app.add_option("GROUP", group_, "The workers' group")->required()->transform(NotEmpty());
+    app.add_option("COMMAND", command_,
+                   "After --, what to run for each step. It finds the step in $SLUICE_STEP, and "
+                   "exits with 0 to have it released")
+        ->required()
+        // Otherwise CLI11 would take a word in square brackets for a list, and split it.
+        ->expected(kMostWords)
+        ->allow_extra_args(false)
+        ->take_all()
+        ->option_text("WORD...");
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    const Result<Reader> worker = connection_.Connect().and_then([&](const Client& client) {
+      return client.OpenWorker(stream_, group_, {}, connection_.Rest());
+    });
+    if (!worker) return Fail(worker.error());
+    for (;;) {
+      const Result<OpenStep> step = worker->Next(connection_.Patience());
+      const Status done = step.and_then([&](const OpenStep& open) { return WorkOn(open); });
+      if (done || done.error().code == Code::kNotYet) continue;
+      if (done.error().code == Code::kEndOfStream) return {};
+      return ExitIfNews(*worker, connection_.Patience(), done);
+    }
+  }
+
+ private:
+  Status WorkOn(const OpenStep& step) {
+    const Status ran = RunToItsEnd(
+        command_, EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
+                                   {"SLUICE_STREAM", stream_},
+                                   {"SLUICE_STEP", std::to_string(step.step())},
+                                   {"SLUICE_STEP_ATTEMPT", std::to_string(step.attempt())},
+                                   {"SLUICE_DELIVERY", std::to_string(step.delivery())}}));
+    if (!ran) {
+      std::ignore = step.Unpin(connection_.Rest());
+      return Fail(ran.error().code, "{}, so step {} of {} is left for another worker",
+                  ran.error().message, step.step(), Quoted(stream_));
+    }
+    Status released = step.Release(connection_.Patience());
+    if (released || IsRetryable(released.error().code)) return released;
+    // The next step, or word of the rewind, is still to come.
+    Say("sluice: " + released.error().message);
+    return {};
+  }
+
+  Connection connection_;
+  std::string stream_;
+  std::string group_;
+  std::vector<std::string> command_;
+};
+
+}  // namespace
+
+void AddWorkCommand(const CommandGroup& group) {
+  group.Add<Work>("work", "Be one of a group's workers, and run a command for each step it takes");
+}
+
+}  // namespace sluice::cli

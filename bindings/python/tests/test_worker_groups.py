@@ -1,0 +1,125 @@
+"""Groups of workers, and waits for any of many streams, in Python and through the command."""
+
+import multiprocessing
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+import sluice
+from sluice import errors
+from support import held_steps, put_steps
+
+WAIT = 120
+
+
+def test_a_dropped_step_goes_to_another_worker(client: sluice.Client, stream: str) -> None:
+    first, second = (client.worker(stream, "analysis") for _ in range(2))
+    with client.writer(stream) as writer:
+        put_steps(writer, range(2))
+    dropped, other = first.next(), second.next()
+    assert [(step.number, step.delivery) for step in (dropped, other)] == [(0, 1), (1, 1)]
+    other.release()
+    dropped.unpin()
+    again = second.next()
+    assert (again.number, again.delivery) == (0, 2)
+    with pytest.raises(errors.ConflictError, match="another worker"):
+        first.release(0)
+    again.release()
+    assert list(first) == []
+    assert held_steps(client, stream) == []
+    (shown,) = next(s for s in client.status().streams if s.name == stream).subscriptions
+    assert shown.workers
+
+
+def test_mistakes_with_workers_are_named(client: sluice.Client, stream: str) -> None:
+    worker = client.worker(stream, "pool")
+    with pytest.raises(errors.InvalidArgumentError, match="cannot choose"):
+        worker.open(0)
+    with pytest.raises(errors.InvalidArgumentError, match="group of workers"):
+        client.reader(stream, "pool").next()
+    with pytest.raises(errors.InvalidArgumentError, match="no readers"):
+        client.any_of([]).next()
+    client.unsubscribe(stream, "pool")
+    with pytest.raises(errors.AbortedError):
+        worker.next()
+
+
+def test_every_worker_is_told_of_a_rewind(client: sluice.Client, stream: str) -> None:
+    workers = [client.worker(stream, "analysis") for _ in range(2)]
+    put_steps(client.writer(stream), range(2))
+    held = [worker.next() for worker in workers]
+    client.rewind(stream, 0)
+    put_steps(client.writer(stream), range(2))
+    for worker, old in zip(workers, held, strict=True):
+        for call in (old.release, worker.next):
+            with pytest.raises(errors.RewoundError):
+                call()
+        new = worker.next()
+        assert (new.number, new.attempt, new.delivery) == (old.number, 1, 1)
+        new.release()
+
+
+def steps_done(cluster: Path, stream: str) -> list[int]:
+    done = []
+    for step in sluice.connect(cluster).worker(stream, "analysis"):
+        with suppress(errors.ConflictError):  # A starved process may lose its lease.
+            step.release()
+            done.append(step.number)
+    return done
+
+
+def test_forked_workers_do_each_step_once(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    with multiprocessing.get_context("fork").Pool(4) as pool:
+        shares = pool.starmap_async(steps_done, [(cluster, stream)] * 4)
+        with client.writer(stream) as writer:
+            put_steps(writer, range(60))
+        seen = sorted(sample for share in shares.get(WAIT) for sample in share)
+    assert seen == list(range(60))
+
+
+def test_any_of_reads_all_streams_and_names_the_one_that_fails(
+    client: sluice.Client, stream: str
+) -> None:
+    names = [f"{stream}-{member}" for member in range(3)]
+    members = client.any_of(client.reader(name, "analysis") for name in names)
+    put_steps(client.writer(names[2]), range(1))
+    step = members.next()
+    assert step.stream == names[2]
+    client.rewind(names[2], 0)
+    with pytest.raises(errors.RewoundError):
+        members.next()
+    assert members.reader
+    assert members.reader.stream == names[2]
+    for count, name in enumerate(names):
+        with client.writer(name) as writer:
+            put_steps(writer, range(count))
+    with pytest.raises(errors.InvalidArgumentError, match="not released"):
+        list(members)
+    seen = []
+    for step in members:
+        seen.append((names.index(step.stream), step.number))
+        step.release()
+    assert sorted(seen) == [(1, 0), (2, 0), (2, 1)]
+
+
+def test_the_command_releases_only_what_its_script_has_done(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    def work(script: str) -> tuple[int, str]:
+        words = ["sluice", "work", stream, "analysis", "--cluster", str(cluster)]
+        done = subprocess.run(
+            [*words, "--", "sh", "-c", script], stdout=subprocess.PIPE, text=True, check=False
+        )
+        return done.returncode, done.stdout
+
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3))
+    assert work('[ "$SLUICE_STEP" = 0 ]') == (1, "")
+    assert held_steps(client, stream) == [1, 2]
+    get = 'sluice get "$SLUICE_STREAM" "$SLUICE_STEP" --observe --array n -o /dev/null'
+    assert work(f'{get} && echo "$SLUICE_STEP,$SLUICE_DELIVERY"') == (0, "1,2\n2,1\n")
+    assert held_steps(client, stream) == []

@@ -1,0 +1,105 @@
+// Waiting for a step of any of many readers.
+//
+// Each reader peeks, and only one that has something opens it. Opening on all and undoing the rest
+// would cost two commands a reader, and would count as a delivery for workers and monitors.
+#include <algorithm>
+#include <chrono>
+#include <deque>
+#include <numeric>
+#include <vector>
+
+#include "client/handles.h"
+
+namespace sluice {
+namespace client {
+namespace {
+
+wire::Open PeekOf(const ReaderState& reader, SessionId session) {
+  wire::Open open{.stream = reader.stream,
+                  .epoch = reader.heard.value().epoch,
+                  .pin = {.consumer = reader.consumer, .session = session},
+                  .peeks = true};
+  reader.Inform(open, /*next=*/true);
+  return open;
+}
+
+// So that a busy stream cannot starve the others.
+std::vector<std::size_t> LongestWaitingFirst(const std::vector<Session::ReaderPtr>& readers) {
+  std::vector<std::size_t> order(readers.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t place) { return readers[place]->last_turn; });
+  return order;
+}
+
+struct Peek {
+  Peek(GatewayLink& gateway, Timeout patience, wire::Open open, GatewayLink::OnReply on_reply)
+      : ticket(gateway.Ask(patience, std::move(open), std::move(on_reply))) {}
+  GatewayLink::Ticket ticket;
+};
+
+}  // namespace
+
+Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPtr> readers) {
+  for (const ReaderPtr& reader : readers) {
+    const Status ready = co_await PrepareToOpen(tries, *reader);
+    if (!ready) co_return Fail(ready.error());
+  }
+  for (;;) {
+    io::Signal<Result<std::size_t>> first;
+    std::size_t not_ended = readers.size();
+    std::deque<Peek> peeks;
+    for (const std::size_t place : LongestWaitingFirst(readers)) {
+      const auto on_reply = [&not_ended, place, end = first.Setter()](wire::Reply::What reply) {
+        auto* const error = std::get_if<Error>(&reply);
+        if (error == nullptr) {
+          end(place);
+        } else if (error->code != Code::kEndOfStream) {
+          end(Fail(std::move(*error)));
+        } else if (--not_ended == 0) {
+          end(Fail(Code::kEndOfStream, "all the streams were closed, and no step is left"));
+        }
+      };
+      peeks.emplace_back(gateway_, tries.Left(), PeekOf(*readers[place], id_), on_reply);
+    }
+    const Result<std::size_t> found = co_await first;
+    peeks.clear();
+    if (found) {
+      readers[*found]->last_turn = loop_.Now();
+      co_return found;
+    }
+    const bool again = co_await tries.Retry(found.error());
+    if (!again) co_return found;
+  }
+}
+
+}  // namespace client
+
+Arrival Client::NextOfAny(std::span<const Reader> readers, Timeout timeout) const {
+  std::vector<client::Session::ReaderPtr> states;
+  for (const Reader& reader : readers) {
+    if (reader.handle_->driver != driver_) {
+      return {Fail(Code::kInvalidArgument, "reader {} belongs to another client", states.size())};
+    }
+    states.push_back(reader.handle_->state);
+  }
+  if (states.empty()) return {Fail(Code::kInvalidArgument, "there are no readers to wait for")};
+  const Instant began = std::chrono::steady_clock::now();
+  const auto left = [&] {
+    const auto spent = std::chrono::floor<Timeout>(std::chrono::steady_clock::now() - began);
+    return std::max(timeout, spent) - spent;
+  };
+  // Another worker may take the step first, so the Next must not wait for one.
+  for (Timeout for_next{};;) {
+    const Result<std::size_t> place =
+        driver_->Run<std::size_t>(left(), [&](client::Session& session, client::Tries& tries) {
+          return session.AwaitAny(tries, states);
+        });
+    if (!place) return {Fail(place.error())};
+    Result<OpenStep> step = readers[*place].Next(std::min(for_next, left()));
+    if (step || !IsRetryable(step.error().code)) return {std::move(step), *place};
+    if (left() == Timeout()) return {std::move(step)};
+    if (step.error().code != Code::kNotYet) for_next += 1s;
+  }
+}
+
+}  // namespace sluice
