@@ -13,6 +13,10 @@ constexpr Duration kCampaignTurn = kTickPeriod * 3 / 2;
 // On a path too slow for such turns, the election timeout takes over.
 constexpr int kMaxEarlyCampaigns = 3;
 
+bool TwoAreAMajority(const Membership& membership) {
+  return Majority(std::ranges::count_if(membership, &Server::votes)) == 2;
+}
+
 }  // namespace
 
 RaftSeat::RaftSeat(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now)
@@ -116,7 +120,8 @@ void RaftSeat::Receive(RaftMessage message, std::vector<Entry> entries) {
   } else if (effects.append_from != 0 && append == nullptr) {
     Submit(std::move(effects), {});
   } else {
-    if (effects.append_from != 0) {
+    const bool appends = effects.append_from != 0;
+    if (appends) {
       const LogIndex kept = effects.append_from - 1;
       const bool undoes_change = log_.LastChange() > kept;
       file_.DropAfter(kept);
@@ -126,8 +131,25 @@ void RaftSeat::Receive(RaftMessage message, std::vector<Entry> entries) {
       if (undoes_change || log_.LastChange() > kept) raft_->Follow(log_.membership());
     }
     Perform(std::move(effects));
+    if (appends && CommitsWith(message.from, message.term)) ApplyThrough(log_.last().index);
   }
   Settle();
+}
+
+bool RaftSeat::CommitsWith(SeatId leader, Term term) const {
+  if (!live_ || log_.last().term != term || log_.LastChange() > log_.committed()) return false;
+  const auto is_of_the_two = [&](const Server& server) {
+    return server.role == Role::kVoter && (server.seat == leader || server.seat == seat_);
+  };
+  return TwoAreAMajority(log_.membership()) &&
+         std::ranges::count_if(log_.membership(), is_of_the_two) == 2;
+}
+
+void RaftSeat::ApplyThrough(LogIndex last) {
+  for (LogIndex applied = host_.Applied(); applied >= log_.base().index && applied < last;
+       ++applied) {
+    host_.Apply(applied + 1, log_.After(applied).front().data);
+  }
 }
 
 // What was compacted is committed, so it matches any current leader's log. False if it does not.
@@ -179,8 +201,10 @@ void RaftSeat::Submit(Libraft::Effects effects, Entry entry) {
 
 void RaftSeat::Perform(Libraft::Effects effects) {
   file_.RaiseTerm(raft_->term());
-  // A leader's messages promise nothing, so followers can be writing while it does.
-  if (raft_->leader()) Transmit(std::exchange(effects.messages, {}));
+  // Followers can be writing while the leader does, unless they count on its copy: see CommitsWith.
+  if (raft_->leader() && !TwoAreAMajority(log_.membership())) {
+    Transmit(std::exchange(effects.messages, {}));
+  }
   if (live_ && !file_.Save()) return Vacate();
   Transmit(std::move(effects.messages));
   if (effects.append_from != 0) Transmit(raft_->Stored(log_.last().index).messages);
@@ -239,10 +263,7 @@ void RaftSeat::Settle() {
   }
   if (!live_) return;
   file_.Commit(raft_->committed());
-  for (LogIndex applied = host_.Applied();
-       applied >= log_.base().index && applied < log_.committed(); ++applied) {
-    host_.Apply(applied + 1, log_.After(applied).front().data);
-  }
+  ApplyThrough(log_.committed());
   if (file_.CompactIfDue()) raft_->Compacted(log_.base());
 }
 

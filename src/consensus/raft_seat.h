@@ -56,6 +56,10 @@ class RaftSeat {
   void Occupy(const Log& log);
   void HearLeader();
   [[nodiscard]] bool SkipCompacted(Append& append, std::vector<Entry>& entries) const;
+  // Whether the entries that this follower has just saved are committed, because it and their
+  // leader are a majority. Its host then need not wait for the leader to say so.
+  [[nodiscard]] bool CommitsWith(SeatId leader, Term term) const;
+  void ApplyThrough(LogIndex last);
   void Install(Snapshot snapshot);
   void Submit(Libraft::Effects effects, Entry entry);
   void Perform(Libraft::Effects effects);

@@ -60,8 +60,8 @@ void Replica::Send(NodeId to, Bytes message) {
 void Replica::Apply(LogIndex index, ByteView entry) {
   Check(index == state().index + 1, "entries are applied in order");
   feed_.Publish(index, entry);
-  // Subscribers then apply it while this node does, not afterwards.
-  if (feed_.subscribers() > 0) self_.loop.SendNow();
+  // Subscribers then apply it while this node does. So does a leader that awaits this node's vote.
+  self_.loop.SendNow();
   hooks_.on_applied(entry, ledger_.ApplyEntry(entry, self_.info.incarnation));
 }
 

@@ -43,11 +43,13 @@ Status ReplicaChecker::Load() {
 // replica from answering, hence the pace.
 void ReplicaChecker::Compare(LogIndex index, std::uint64_t outcomes_hash) {
   const core::State& state = ledger_.state();
-  if (index != state.index || outcomes_hash == state.outcomes_hash || differs() ||
+  const auto past = std::ranges::find(recent_, index, &Outcomes::index);
+  if (index != state.index && past == recent_.end()) return;
+  if (outcomes_hash == (index == state.index ? state.outcomes_hash : past->hash) || differs() ||
       !doubts_.Due(self_.loop.Now(), PeriodOf(state))) {
     return;
   }
-  doubted_at_ = index;
+  doubted_at_ = state.index;
   std::ignore = rounds_.Due(self_.loop.Now(), {});  // So that no second round cuts this one short.
   CallRound();
 }
@@ -79,6 +81,7 @@ void ReplicaChecker::CallRound() {
 }
 
 void ReplicaChecker::OnApplied(const core::Applied& applied) {
+  recent_.push_back({ledger_.state().index, ledger_.state().outcomes_hash});
   if (disputed()) disputed_at_ = self_.loop.Now();
   unchecked_ = unchecked_ || applied.had_commands;
   for (const core::StateHash& vote : applied.hashes) Count(vote);

@@ -23,6 +23,8 @@
 #include <set>
 #include <vector>
 
+#include <boost/circular_buffer.hpp>
+
 #include "core/ledger.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/proposer.h"
@@ -121,6 +123,12 @@ class ReplicaChecker {
   std::pair<LogIndex, Era> leaders_salvage_;  // Its first index, and its era.
   bool proposing_ = false;
   Pace rounds_;
+  // A voter may apply entries before the leader, whose hashes then come late.
+  struct Outcomes {
+    LogIndex index = 0;
+    std::uint64_t hash = 0;
+  };
+  boost::circular_buffer<Outcomes> recent_{8};
   Pace doubts_;
   Pace requests_;
   Pace replays_;

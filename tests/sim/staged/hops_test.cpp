@@ -84,18 +84,18 @@ double HopsOf(const Exchange& exchange) {
 
 TEST(Hops, OfAParcel) {
   EXPECT_EQ(HopsOf({.nodes = 10}), 20);
-  EXPECT_EQ(HopsOf({.nodes = 3}), 20);
+  EXPECT_EQ(HopsOf({.nodes = 3}), 14);
 }
 
 TEST(Hops, OfAParcelWhoseReleaseIsNotAwaited) {
   EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false}), 14);
   EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false, .uses_next = true}), 14);
-  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 14);
+  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 10);
 }
 
 TEST(Hops, OfALargerPut) {
   EXPECT_EQ(HopsOf({.nodes = 10, .bytes = 64 * kKiB}), 22);
-  EXPECT_EQ(HopsOf({.nodes = 3, .bytes = 64 * kKiB}), 22);
+  EXPECT_EQ(HopsOf({.nodes = 3, .bytes = 64 * kKiB}), 16);
 }
 
 }  // namespace
