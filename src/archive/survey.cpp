@@ -96,10 +96,19 @@ Result<Coverage> CoverageOf(const client::Covering& covering, const OpenStep& st
 Status SurveyArrays(const OpenStep& step, Timeout patience, Manifest& manifest) {
   std::map<Digest, std::size_t> alike;  // A model's hundreds of arrays are cut in a few ways.
   std::vector<Coverage>& known = manifest.coverages;
-  for (const ArraySpec& array : step.declaration().arrays) {
-    const Result<client::Covering> covering =
-        client::Porter::CoveringOf(step, array.name, patience);
-    if (!covering) return Fail(covering.error());
+  constexpr std::size_t kBoxesAtOnce = 1024;
+  std::size_t boxes_of_one = kBoxesAtOnce;  // As guessed from the last.
+  std::vector<client::Covering> asked;
+  for (std::size_t next = 0; const ArraySpec& array : step.declaration().arrays) {
+    if (next == asked.size()) {
+      auto more = client::Porter::CoveringsFrom(step, manifest.coverage_of.size(),
+                                                DivideUp(kBoxesAtOnce, boxes_of_one), patience);
+      if (!more) return Fail(more.error());
+      asked = *std::move(more);
+      next = 0;
+    }
+    const client::Covering* const covering = &asked[next++];
+    boxes_of_one = std::max<std::size_t>(covering->boxes.size(), step.declaration().participants);
     const Cut::Family* const family = covering->Family();
     const Digest lists = family != nullptr ? family->decomposition : Digest();
     const auto [number, is_new] =

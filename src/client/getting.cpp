@@ -2,14 +2,11 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "base/text.h"
 #include "client/converted_get.h"
 #include "client/every.h"
-#include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
 #include "client/shared_values.h"
-#include "geometry/box.h"
 
 namespace sluice::client {
 
@@ -212,51 +209,6 @@ Session::Steps<void> Session::AwaitEnd(Tries& tries, Generation generation,
     auto rested = io::Sleep(loop_, kRest);
     co_await rested;
   }
-}
-
-Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::string array,
-                                             std::optional<Box> within) {
-  tries.Concern(step->reader->stream, step->pin.step);
-  const Result<std::uint32_t> index = step->schema->Find(array);
-  if (!index) co_return Fail(index.error());
-  const ArraySpec& spec = step->schema->declaration().arrays[*index];
-  const Box region = within.value_or(geometry::Whole(spec.shape));
-  if (Status inside = CheckInside(region, spec); !inside) co_return Fail(inside.error());
-  if (geometry::Elements(region.count) == 0 || step->shared.contains(*index)) {
-    const Status there = co_await CheckNotDiscarded(tries, *step);
-    if (!there) co_return Fail(there.error());
-    co_return Covering{*index, {geometry::Whole(spec.shape)}};
-  }
-  const Target target{.box = region};
-  const std::array pieces{Numbered<Target>{*index, &target}};
-  auto finding = within ? CutFor(tries, *step, pieces) : CutOf(tries, *step);
-  const Result<CutPtr> known = co_await finding;
-  if (!known) co_return Fail(known.error());
-  core::Layout wanted;
-  core::Append(wanted, *index, SizeOf(spec.dtype), region);
-  auto located = Locate(tries, *step, wanted);
-  Result<core::Plan> plan = co_await located;
-  if (!plan) co_return Fail(plan.error());
-  if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)
-    co_return Fail(sound.error());
-  Covering covering{*index, {}, {*known, &(*known)->cut}, (*known)->lost};
-  for (core::Plan::Match& match : plan->matches)
-    covering.boxes.push_back(std::move(match.stored.box));
-  co_return covering;
-}
-
-Session::Steps<std::vector<Box>> Session::HolesWithin(Tries& tries, StepPtr step, std::string array,
-                                                      std::optional<Box> within) {
-  auto asked = CoveringOf(tries, std::move(step), std::move(array), within);
-  const Result<Covering> covering = co_await asked;
-  if (!covering) co_return Fail(covering.error());
-  if (!covering->cut) co_return std::vector<Box>();
-  auto finding = sideline_.Run([&]() -> Result<std::vector<Box>> {
-    return HolesOf(*covering->cut, covering->array, covering->boxes, within);
-  });
-  Result<std::vector<Box>> holes = co_await finding;
-  if (covering->lost && holes && !holes->empty()) co_return Fail(*covering->lost);
-  co_return holes;
 }
 
 }  // namespace sluice::client

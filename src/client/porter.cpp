@@ -37,11 +37,12 @@ Result<wire::StreamImage> Porter::Read(wire::ReadStream request, Timeout timeout
   });
 }
 
-Result<Covering> Porter::CoveringOf(const OpenStep& step, const std::string& array,
-                                    Timeout timeout) {
-  return step.handle_->driver->Run<Covering>(timeout, [&](Session& session, Tries& tries) {
-    return session.CoveringOf(tries, step.handle_->state, array);
-  });
+Result<std::vector<Covering>> Porter::CoveringsFrom(const OpenStep& step, std::uint32_t first,
+                                                    std::size_t most, Timeout timeout) {
+  return step.handle_->driver->Run<std::vector<Covering>>(
+      timeout, [&](Session& session, Tries& tries) {
+        return session.CoveringsFrom(tries, step.handle_->state, first, most);
+      });
 }
 
 Result<core::Life> Porter::LifeOf(const std::string& stream, Timeout timeout) const {

@@ -17,8 +17,11 @@ class Porter {
 
   // Each step in the answer has its fingerprint.
   [[nodiscard]] Result<wire::StreamImage> Read(wire::ReadStream request, Timeout timeout) const;
-  [[nodiscard]] static Result<Covering> CoveringOf(const OpenStep& step, const std::string& array,
-                                                   Timeout timeout);
+  // As Session's.
+  [[nodiscard]] static Result<std::vector<Covering>> CoveringsFrom(const OpenStep& step,
+                                                                   std::uint32_t first,
+                                                                   std::size_t most,
+                                                                   Timeout timeout);
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,

@@ -115,8 +115,10 @@ class Session {
   // getting.cpp
   Steps<void> Get(Tries& tries, StepPtr step, std::vector<Target> pieces);
   // With `within`, it may have only the boxes and cells that meet that.
-  Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array,
-                             std::optional<Box> within = std::nullopt);
+  // Of at least one array from `first` on, and of up to `most` if one request can ask for so many.
+  Steps<std::vector<Covering>> CoveringsFrom(Tries& tries, StepPtr step, std::uint32_t first,
+                                             std::size_t most,
+                                             std::optional<Box> within = std::nullopt);
   Steps<std::vector<Statistics>> GetStatistics(Tries& tries, StepPtr step,
                                                std::vector<Region> regions);
   Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array) {
