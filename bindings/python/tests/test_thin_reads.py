@@ -115,6 +115,24 @@ def test_holes_are_found_among_very_many_points(client: sluice.Client, stream: s
     assert_array_equal(np.isnan(values), np.arange(700) >= 500)
 
 
+def test_a_few_points_are_found_among_many_tiles(client: sluice.Client, stream: str) -> None:
+    """The reader then asks where each point is. Two of these lie in one tile."""
+    values = np.arange(48 * 5).reshape(48, 5)
+    arrays = Array("t", "i8", values.shape), Array("u", "i8", values.shape, fill=-1)
+    for rank in range(23):
+        with client.writer(stream, rank) as writer:
+            tiles = dict.fromkeys("tu", values[2 * rank : 2 * rank + 2])
+            writer.put(0, tiles, declare(*arrays, participants=23), start=(2 * rank, 0))
+    with client.reader(stream, "analysis").next() as step:
+        points = [45, 0, 1], [4, 2, 3]
+        for got in step.read({"t": points, "u": points}).values():
+            assert_array_equal(got, values[points])
+        assert step["u"][[0, 1, 47], 0].tolist() == [0, 5, -1]
+        with pytest.raises(errors.HoleError, match=r"\[47, 0\]"):
+            step["t"][[0, 1, 47], 0]
+        step.release()
+
+
 def test_a_thin_read_costs_its_own_bytes(client: sluice.Client, stream: str) -> None:
     data = np.random.default_rng(1).random((8, 1000, 1000), np.float32)
     two = xarray.DataArray([1, 998], dims="station")

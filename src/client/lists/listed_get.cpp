@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "base/effort.h"
 #include "base/text.h"
@@ -39,9 +41,22 @@ Key KeyOf(const Cut& cut, const Numbered<Target>& each, bool may_shuffle) {
   return key;
 }
 
-Matches OwnMatches(Matches matches, std::uint32_t first, std::uint32_t end) {
-  return {std::ranges::lower_bound(matches, first, {}, &core::Plan::Match::wanted),
-          std::ranges::lower_bound(matches, end, {}, &core::Plan::Match::wanted)};
+auto Overlapping(const Target& piece) {
+  return Fail(Code::kSystem, "the puts of array {} overlap", Quoted(piece.array));
+}
+
+// Twice as many fit in a request to any node.
+constexpr std::size_t kMostPointBoxes = 4096;
+
+// Whether the bounds of the piece's list probably hold far more puts than it has points.
+bool MissesMostPuts(const Cut& cut, const Numbered<Target>& each) {
+  if (!each.piece->list) return false;
+  const SortedList& list = each.piece->list.sorted();
+  const auto along = std::span(cut.array(each.array).shape).subspan(each.piece->axis, list.axes);
+  const std::uint64_t of_one_rank =
+      DivideUp(geometry::Elements(along), cut.schema().declaration().participants);
+  const std::uint64_t reach = list.indices.values().back() - list.indices[0];
+  return reach / of_one_rank >= 4 * list.indices.size();
 }
 
 }  // namespace
@@ -68,7 +83,7 @@ ListedGet::ListedGet(std::shared_ptr<KnownCut> known, Pieces pieces)
     const auto [array, piece] = alike.front();
     Group& group = groups_.emplace_back(Group{std::move(alike), cut_.FamilyOf(array),
                                               SelectionOf(*piece, cut_.array(array).shape)});
-    if (known_->MayHaveBoxes(array)) WantBoxes(group);
+    if (known_->MayHaveBoxes(array)) WantBoxes(group, pieces.size() <= kMostPointBoxes);
   }
   FindPlans(may_shuffle);
   for (const Group& group : groups_) {
@@ -81,18 +96,47 @@ ListedGet::ListedGet(std::shared_ptr<KnownCut> known, Pieces pieces)
   }
 }
 
-void ListedGet::WantBoxes(Group& group) {
-  const Box bounds = group.selection.Bounds(cut_.array(group.pieces.front().array).shape);
-  core::Layout own;
-  for (const auto& [array, piece] : group.pieces) {
-    core::Append(own, array, SizeOf(piece->dtype), bounds);
-  }
+void ListedGet::WantBoxes(Group& group, bool may_ask_for_points) {
+  const auto want = [&](const geometry::Selection& some) {
+    const Box bounds = some.Bounds(cut_.array(group.pieces.front().array).shape);
+    core::Layout own;
+    for (const auto& [array, piece] : group.pieces) {
+      core::Append(own, array, SizeOf(piece->dtype), bounds);
+    }
+    for (core::Patch& patch : own) {
+      patch.offset = core::BytesOf(boxes_);
+      boxes_.push_back(std::move(patch));
+    }
+  };
   group.first_box = boxes_.size();
-  for (core::Patch& patch : own) {
-    patch.offset = core::BytesOf(boxes_);
-    boxes_.push_back(std::move(patch));
+  want(group.selection);
+  const Target& piece = group.first();
+  group.by_points =
+      may_ask_for_points && MissesMostPuts(cut_, group.pieces.front()) &&
+      group.first_box + (boxes_.size() - group.first_box) * piece.list.size() <= kMostPointBoxes;
+  if (group.by_points) {
+    boxes_.resize(group.first_box);
+    geometry::Selection point = group.selection;
+    for (const std::int64_t index : piece.list.sorted().indices.values()) {
+      point.axes[piece.axis].indices = {index, 1};
+      want(point);
+    }
   }
   group.end_box = boxes_.size();
+}
+
+Matches ListedGet::OwnMatches(const Group& group, const core::Plan& plan,
+                              std::vector<core::Plan::Match>& room) const {
+  const Matches own(
+      std::ranges::lower_bound(plan.matches, group.first_box, {}, &core::Plan::Match::wanted),
+      std::ranges::lower_bound(plan.matches, group.end_box, {}, &core::Plan::Match::wanted));
+  if (!group.by_points) return own;
+  room.clear();
+  std::set<std::tuple<std::uint32_t, std::uint64_t, std::uint32_t>> seen;
+  std::ranges::copy_if(own, std::back_inserter(room), [&](const core::Plan::Match& match) {
+    return seen.emplace(match.put, match.stored.offset, boxes_[match.wanted].first_array).second;
+  });
+  return room;
 }
 
 void ListedGet::FindPlans(const std::vector<bool>& may_shuffle) {
@@ -225,13 +269,15 @@ Result<transfer::GetJob> ListedGet::PrepareTotals(const core::Plan& of_layouts,
   Result<transfer::GetJob> job = JobWithoutParts(of_layouts, of_boxes);
   if (!job) return job;
   for (const Group& group : groups_) {
-    const Matches matches = OwnMatches(of_boxes.matches, group.first_box, group.end_box);
+    std::vector<core::Plan::Match> room;
+    const Matches matches = OwnMatches(group, of_boxes, room);
     // No part may run through two arrays.
     Group alone = group;
     for (const Numbered<Target>& each : group.pieces) {
       alone.pieces = {each};
       const std::size_t earlier = job->parts.size();
       const std::uint64_t covered = AddParts(alone, matches, *job).front();
+      if (covered > group.selection.elements()) return Overlapping(*each.piece);
       if (known_->lost && covered < group.selection.elements()) return Fail(*known_->lost);
       summary::Total* const total = total_of(*each.piece);
       for (auto& part : std::span(job->parts).subspan(earlier)) part.total = total;
@@ -245,7 +291,8 @@ Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
   Result<transfer::GetJob> job = JobWithoutParts(of_layouts, of_boxes);
   if (!job) return job;
   for (const Group& group : groups_) {
-    const Matches matches = OwnMatches(of_boxes.matches, group.first_box, group.end_box);
+    std::vector<core::Plan::Match> room;
+    const Matches matches = OwnMatches(group, of_boxes, room);
     const std::vector<std::uint64_t> covered = AddParts(group, matches, *job);
 
     // Holes may be as scattered as the lists, so the fill value goes everywhere first.
@@ -255,9 +302,7 @@ Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
     for (std::size_t at = 0; at < covered.size(); ++at) {
       if (covered[at] == elements) continue;
       const auto [array, piece] = group.pieces[at];
-      if (covered[at] > elements) {
-        return Fail(Code::kSystem, "the puts of array {} overlap", Quoted(piece->array));
-      }
+      if (covered[at] > elements) return Overlapping(*piece);
       const FillBytes& fill = cut_.array(array).fill;
       if (fill.empty() || known_->lost) return Fail(WhyUncovered(group, array, matches));
       if (!group.shuffles()) Fill(BaseOf(*piece), all, fill, out);

@@ -43,13 +43,17 @@ class ListedGet {
     std::shared_ptr<const Routes> plan{};  // If there is a family.
     std::uint32_t first_box = 0;           // Its patches in `boxes_`.
     std::uint32_t end_box = 0;
+    bool by_points = false;  // It has patches for each point of its list, and not for their bounds.
 
     [[nodiscard]] const Target& first() const { return *pieces.front().piece; }
     [[nodiscard]] bool shuffles() const { return plan && plan->shuffle; }
   };
 
   void FindPlans(const std::vector<bool>& may_shuffle);
-  void WantBoxes(Group& group);
+  void WantBoxes(Group& group, bool may_ask_for_points);
+  // Each once. They may lie in `room`.
+  [[nodiscard]] Matches OwnMatches(const Group& group, const core::Plan& plan,
+                                   std::vector<core::Plan::Match>& room) const;
   [[nodiscard]] Result<transfer::GetJob> JobWithoutParts(const core::Plan& of_layouts,
                                                          const core::Plan& of_boxes) const;
   // Gives the number of elements that each piece is given.
