@@ -14,10 +14,12 @@ namespace {
 // It stays in the fastest cache, and sums of so many small integers fit 32 bits.
 constexpr std::size_t kChunkElements = 2048;
 
-// What an element is compared as.
+// What an element is compared as. Compilers do not vectorise the loop over bytes.
 template <class T>
-using NumberFor = std::conditional_t<std::is_same_v<T, bool>, std::uint8_t,
-                                     std::conditional_t<std::is_arithmetic_v<T>, T, float>>;
+using NumberFor =
+    std::conditional_t<sizeof(T) == 1,
+                       std::conditional_t<std::is_signed_v<T>, std::int16_t, std::uint16_t>,
+                       std::conditional_t<std::is_arithmetic_v<T>, T, float>>;
 
 template <class T>
 NumberFor<T> NumberAt(ByteView elements, std::size_t index) {
@@ -104,6 +106,23 @@ long double AddChunk(ByteView elements, ByteView marks, Partial& partial) {
   return sum;
 }
 
+#ifdef __x86_64__
+template <class T>
+[[gnu::target("avx2"), gnu::flatten]] long double AddChunkWithAvx2(ByteView elements,
+                                                                   ByteView marks,
+                                                                   Partial& partial) {
+  return AddChunk<T>(elements, marks, partial);
+}
+#endif
+
+template <class T>
+auto FastestAddChunk() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return AddChunkWithAvx2<T>;
+#endif
+  return AddChunk<T>;
+}
+
 }  // namespace
 
 bool CanScan(const Elements& elements) {
@@ -141,8 +160,9 @@ void Scan::Take(std::int64_t origin, ByteView bytes) {
       at += chunk.size() - running.tail_bytes;
       running.tail_bytes = chunk.size() % size;
       std::ranges::copy(chunk.last(running.tail_bytes), partial.tail.begin());
-      WithRealType(elements.dtype,
-                   [&]<class T> { running.sum += AddChunk<T>(chunk, elements.marks, partial); });
+      WithRealType(elements.dtype, [&]<class T> {
+        running.sum += FastestAddChunk<T>()(chunk, elements.marks, partial);
+      });
     }
   }
 }
