@@ -15,7 +15,7 @@ Session::Steps<std::vector<Covering>> Session::CoveringsFrom(Tries& tries, StepP
   most = std::min<std::size_t>(most, gateway_.max_request_items());
   std::vector<Covering> coverings(std::min(most, declaration.arrays.size() - first));
   core::Layout wanted;
-  for (std::uint32_t array = first; Covering& covering : coverings) {
+  for (std::uint32_t array = first; Covering & covering : coverings) {
     const ArraySpec& spec = declaration.arrays[covering.array = array++];
     const Box region = within.value_or(geometry::Whole(spec.shape));
     if (Status inside = CheckInside(region, spec); !inside) co_return Fail(inside.error());
@@ -43,7 +43,8 @@ Session::Steps<std::vector<Covering>> Session::CoveringsFrom(Tries& tries, StepP
     return std::span(coverings).subspan(patch.first_array - first, patch.arrays);
   };
   for (const core::Patch& patch : wanted) {
-    for (Covering& each : of(patch)) each = {each.array, {}, {*known, &(*known)->cut}, (*known)->lost};
+    for (Covering& each : of(patch))
+      each = {each.array, {}, {*known, &(*known)->cut}, (*known)->lost};
   }
   for (const auto& [index, put, stored] : plan->matches) {
     for (Covering& each : of(wanted[index])) {

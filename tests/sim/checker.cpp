@@ -14,6 +14,7 @@
 #include "node/replication/disk_copy.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"
+#include "sim/undone_releases.h"
 #include "store/flash/segment.h"
 #include "store/store.h"
 
@@ -208,13 +209,7 @@ void Checker::EnterEra(const core::State& state) {
                     "{} came back after it was rewound", buffer.Name());
     report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
                     buffer.Name());
-    // Subscribers may hold it still.
-    const StreamPlan& stream = *history_.steps.at(name).stream;
-    const bool released = stream.subscribers + stream.workers > 0 &&
-                          std::ranges::all_of(buffer.groups, [](const core::GroupProgress& group) {
-                            return !group.subscriber.empty() || group.released.full();
-                          });
-    report_.Require(released || !history_.steps.at(name).IsReleased(),
+    report_.Require(!UndoesRelease(buffer, history_.steps.at(name)),
                     "{} came back after it was released", buffer.Name());
     history_.survivors.insert(name);
   }

@@ -54,8 +54,9 @@ struct StepHistory {
   const StreamPlan* stream;
   std::vector<Producer> producers;
   std::vector<Group> groups;
-  bool aborting = false;              // The operator has asked, whatever the answer.
-  std::optional<Instant> aborted_at;  // When that was acknowledged.
+  std::set<std::string> released_by_subscribers;  // As acknowledged since each last began to leave.
+  bool aborting = false;                          // The operator has asked, whatever the answer.
+  std::optional<Instant> aborted_at;              // When that was acknowledged.
   bool reported_incomplete = false;
   bool reported_lost = false;  // A get or a repeated put returned kDataLost.
 };

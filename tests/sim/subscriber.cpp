@@ -1,6 +1,7 @@
 #include "sim/subscriber.h"
 
 #include "sim/dataset.h"
+#include "sim/thin_read.h"
 
 namespace sluice::sim {
 
@@ -71,6 +72,7 @@ Script Subscriber::Subscribe() {
 }
 
 Script Subscriber::Leave() {
+  for (auto& [name, step] : history().steps) step.released_by_subscribers.erase(address());
   const auto leave = [&](client::Tries& tries) {
     return session().Unsubscribe(tries, stream().name, address());
   };
@@ -149,10 +151,21 @@ Script Subscriber::ReadAndRelease(StepPtr open) {
   std::vector<Tile> tiles = TilesToGet(stream(), Named(step), rng());
   std::vector<Target> pieces;
   std::ranges::transform(tiles, std::back_inserter(pieces), &Tile::AsTarget);
+  ThinRead thin(stream(), Named(step));
+  pieces.push_back(thin.AsTarget());
   const auto get = [&](client::Tries& tries) { return session().Get(tries, open, pieces); };
-  const Status got = co_await caller().Insist<void>("get", get);
+  Status got = co_await caller().Insist<void>("get", get);
   stage().report.Require(!got || std::ranges::all_of(tiles, &Tile::IsRight),
                          "promise 1: wrong bytes: {}", Doing());
+  if (got) {
+    const auto ask = [&](client::Tries& tries) {
+      return session().GetStatistics(tries, open, {thin.region()});
+    };
+    const auto found = co_await caller().Insist<std::vector<Statistics>>("statistics", ask);
+    got = found.map([&](const std::vector<Statistics>& each) {
+      stage().report.Require(thin.IsRight(each.at(0)), "promise 1: a wrong thin read: {}", Doing());
+    });
+  }
   if (!got && !Overtaken() && !About(step).aborting) {
     // The checker holds a loss to be real.
     About(step).reported_lost |= got.error().code == Code::kDataLost;
@@ -166,6 +179,7 @@ Script Subscriber::ReadAndRelease(StepPtr open) {
   const Status released = co_await caller().Insist<void>("release", release);
   if (Overtaken() || !caller().Expect(released) || !is_last) co_return {};
   released_.insert(Named(step));
+  About(step).released_by_subscribers.insert(address());
   next_ = std::max(next_, step + 1);
   co_return {};
 }
