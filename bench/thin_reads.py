@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -64,9 +65,30 @@ def measure(client: sluice.Client, read: Callable[[], Any]) -> str:
         times.append(time.monotonic() - start)
         crossed.append(loopback_bytes() - counted)
     return (
-        f"returned {returned}, nodes sent {(sent() - before) // len(times)},"
-        f" packets both ways {min(crossed)}, {statistics.median(times) * 1e3:.1f} ms"
+        f"returned {returned}, sent {(sent() - before) // len(times)},"
+        f" on the wire {min(crossed)}, {statistics.median(times) * 1e3:.1f} ms"
     )
+
+
+def stall_beside(cluster: Path, stream: str, read: Callable[[], Any]) -> str:
+    """Of puts of 16 MiB, while another client reads without a pause."""
+    values = np.random.default_rng(1).integers(0, 256, 16 << 20, np.uint8)
+    layout = sluice.Declaration([sluice.Array("v", "uint8", values.shape)], keep_newest=True)
+
+    def produce() -> list[float]:
+        moments = [time.monotonic()]
+        with sluice.connect(cluster) as client, client.writer(stream) as writer:
+            for step in range(200):
+                writer.put(step, {"v": values}, layout)
+                moments.append(time.monotonic())
+        return moments
+
+    with ThreadPoolExecutor(1) as pool:
+        producing = pool.submit(produce)
+        while not producing.done():
+            read()
+    median, slow = np.percentile(np.diff(producing.result()), [50, 99]) * 1e3
+    return f"median {median:.1f} ms, p99 {slow:.1f} ms"
 
 
 def main() -> None:
@@ -74,16 +96,23 @@ def main() -> None:
     parser.add_argument("field", help="a .npy file with a model's real values")
     values = np.resize(np.load(parser.parse_args().field).astype("float32"), SHAPE)
     with tempfile.TemporaryDirectory() as cluster:
+        file = Path(cluster, "cluster.json")
         sizes = ["--nodes", "5", "--memory", "512MiB", "--flash", "0"]
         subprocess.run(["sluice", "up", "--dir", cluster, *sizes], capture_output=True, check=True)
         try:
             for packing in "off", "on":
                 os.environ["SLUICE_PACKING"] = packing
-                with sluice.connect(Path(cluster, "cluster.json")) as client:
+                with sluice.connect(file) as client:
                     put_tiles(client, packing, values)
                     step = client.reader(packing, "a").next()
-                    for name, read in reads_of(step).items():
-                        print(f"packing {packing}, {name}: {measure(client, read)}", flush=True)
+                    print(f"With packing {packing}:")
+                    reads = reads_of(step)
+                    for name, read in reads.items():
+                        print(f"{name}: {measure(client, read)}")
+                    reads["nothing"] = lambda: time.sleep(0.01)
+                    for name in "nothing", "mean", "all":
+                        stall = stall_beside(file, f"{packing}-{name}", reads[name])
+                        print(f"put beside {name}: {stall}")
                     step.release()
         finally:
             down = ["sluice", "down", "--dir", cluster, "--discard"]

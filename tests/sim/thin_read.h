@@ -27,7 +27,11 @@ class ThinRead {
   }
 
   [[nodiscard]] Target AsTarget() {
-    return {.array = array_.name, .box = {{0, 0}, count_}, .dtype = array_.dtype, .data = got_.data(), .every = every_};
+    return {.array = array_.name,
+            .box = {{0, 0}, count_},
+            .dtype = array_.dtype,
+            .data = got_.data(),
+            .every = every_};
   }
   [[nodiscard]] Region region() const { return {array_.name}; }
 
@@ -39,7 +43,8 @@ class ThinRead {
     std::vector<std::uint32_t> put = all_;
     if (!array_.fill.empty()) std::erase(put, kFill);
     if (found.count != put.size() || put.empty()) return found.count == put.size();
-    const double mean = std::accumulate(put.begin(), put.end(), 0.0) / static_cast<double>(put.size());
+    const double mean =
+        std::accumulate(put.begin(), put.end(), 0.0) / static_cast<double>(put.size());
     return found.integer_minimum == std::ranges::min(put) &&
            found.integer_maximum == std::ranges::max(put) && std::abs(found.mean - mean) < 1e-5;
   }

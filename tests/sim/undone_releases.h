@@ -12,9 +12,12 @@ namespace sluice::sim {
 inline bool UndoesRelease(const core::Buffer& buffer, const StepHistory& step) {
   const auto holds = [](const core::GroupProgress& group) { return !group.released.full(); };
   const auto holds_again = [&](const core::GroupProgress& group) {
-    return holds(group) && (group.subscriber.empty() ? step.IsReleased() : step.released_by_subscribers.contains(group.subscriber));
+    return holds(group) &&
+           (group.subscriber.empty() ? step.IsReleased()
+                                     : step.released_by_subscribers.contains(group.subscriber));
   };
-  if (std::ranges::any_of(buffer.groups, holds)) return std::ranges::any_of(buffer.groups, holds_again);
+  if (std::ranges::any_of(buffer.groups, holds))
+    return std::ranges::any_of(buffer.groups, holds_again);
   return step.groups.empty() ? !step.released_by_subscribers.empty() : step.IsReleased();
 }
 
