@@ -67,6 +67,10 @@ on which the archive must also receive and write. In a profile of 1 MiB arrays, 
 |---|---|
 | Blocks of 1 MiB that go straight to the file, instead of whole rows gathered in memory | Arrays of 64 MiB: from 1,180 to 1,300 MB/s, which is within the runs' spread, and from 1,040 to 225 MiB of memory |
 | Gets of 64 small arrays instead of 24 | 330 MB/s either way, and 360 MiB of memory instead of 220. The guess that the number of gets limits small arrays was wrong, and the change was undone |
+| Asking what was put of many arrays in one request, instead of one for each | 500 arrays of 16 KiB: calls on sockets fell from 18% to 7% of the CPU time. On a busy machine, the rate showed no change |
+| Calling Zstandard directly, with one context for each thread | The compressor alone gained 17 to 20% on blocks of 16 KiB, and 0 to 9% on blocks of 1 MiB. That was not worth another library to build against |
+
+With arrays of 16 KiB, Zstandard has 42% of the CPU time and the kernel 34%, most of that in making and syncing 500 files. To reach 80% there, small arrays would have to share a log until their chunks are full.
 
 Not tried: overlapping one round's syncs and releases with the next one's reading, writing past the page cache, and a disk that is slower than the compressor.
 
