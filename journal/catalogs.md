@@ -104,9 +104,23 @@ In the unit test, 155 streams of 48 ranks put 4 KiB a rank to 12 nodes with aren
 
 The price is that the replicated ledger grows with such a backlog, and the nodes' timeouts with it. I took a slower failover over a stalled model.
 
+## Repair, several catalogs at a time
+
+A catalog's repair is a chain of waits: its pages return, an audit notices, fragments are rebuilt and adopted, the leader cuts it, the disks sync, and the leader puts it away. On small nodes two limits made that chain run for one or two catalogs at a time.
+Repair could use only the ledger's own budget, and only a quarter of that could be on its way out. Repair now borrows spare memory for up to 64 MiB of catalogs, and as many may be leaving.
+
+These are for the 60 steps above on 16 nodes of 1 GiB, from the declaration of a killed node's death until `protected`. They are medians and ranges of three runs, in release builds on a quiet machine of 32 cores.
+
+| | Before | After |
+|---|--:|--:|
+| Time, s | 9.4 (8.7 to 9.6) | 3.1 (2.7 to 3.4) |
+| CPU of a node's control thread, s | 2.7 | 2.0 |
+
+The control thread's 2 s are the roofline of this design, since every node applies every adoption and walks every catalog. The two limits were not measured apart.
+Release 0.3.0 took 3.3 s with the whole backlog in its ledger, but that was another day's single run on a busy machine. The 128 nodes were not measured again.
+
 ## What is left
 
-- Repair of a deep backlog of tiny puts is still four times as slow as with everything in the ledger, since on small nodes the catalogs come one at a time.
 - The ledger still grows with the depth: by 3 KiB a step, 0.3 KiB for each node, and 5 bytes for each consumer rank. By that count, the wait for a dead node passes 6 s behind some 6,000 such steps on 128 nodes.
 - Small steps, and the lists of arrays in declarations, stay on every node. By the ledger's count, the wait for a dead node passes 6 s behind some 18,000 steps of 48 puts. That needs runs of steps put away together, and snapshots in parts.
 - Cutting a catalog, summing it and taking it back each walk the whole step in one entry, on every node's control thread.

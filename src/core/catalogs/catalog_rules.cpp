@@ -18,9 +18,6 @@
 namespace sluice::core {
 namespace {
 
-// A larger ledger would lengthen the nodes' timeouts.
-constexpr std::uint64_t kMostForRepair = 64 * kMiB;
-
 // After any change to the record, or to the catalog's stage.
 void ReckonCatalog(State& state, const Buffer& buffer, CatalogRecord& record) {
   const auto set = [](std::uint64_t& part, std::uint64_t& sum, std::uint64_t value) {
@@ -60,12 +57,14 @@ std::uint64_t RecalledFor(const State& state, CatalogUse use) {
 
 // Whether the ledger has room for `more`, once it has borrowed what memory is spare. Repair leaves
 // a quarter of the budget to the steps that are put meanwhile.
-bool BorrowForCatalogs(State& state, CatalogUse use, std::uint64_t more) {
+bool BorrowForCatalogs(State& state, CatalogUse use, std::uint64_t more, std::uint64_t most_loan) {
   const std::uint64_t total = state.metadata_bytes + state.promised_metadata + more;
   const std::uint64_t over =
       Excess(use == CatalogUse::kRepair ? total / 3 * 4 : total, MetadataBudget(state));
   if (over == 0) return true;
-  const std::int64_t spare = FreeRoom(state).all - Grants(state).KeptForNextSteps();
+  if (state.loan_bytes + over > most_loan) return false;
+  const std::int64_t spare =
+      FreeRoom(state).all - BytesToBringOver(state) - Grants(state).KeptForNextSteps();
   return std::cmp_greater_equal(spare, over * Members(state)) && Borrow(state, over, 0);
 }
 
@@ -77,9 +76,9 @@ bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
   const auto over = [&] { return Excess(total(), MetadataBudget(state)); };
   if (others > 0 && use == CatalogUse::kCall) return over() == 0;
   if (others > 0) {
-    // Repair leaves a quarter of the budget to the steps that are put meanwhile.
-    return total() <= MetadataBudget(state) / 4 * 3 &&
-           others + buffer.whole_metadata <= kMostForRepair;
+    // One catalog's return, repair and writing overlap with another's.
+    return others + buffer.whole_metadata <= kMostRecalledForRepair &&
+           BorrowForCatalogs(state, use, buffer.whole_metadata, state.lendable_bytes / 8);
   }
   while (over() > 0 && (ForgetUnawaited(state, 0) || Borrow(state, over(), 0))) {
   }
@@ -90,7 +89,7 @@ bool MakeRoomToRecall(State& state, const Buffer& buffer, CatalogUse use) {
 // the ledger borrows its room if it can, and it no longer counts against its use.
 bool EndTurnWithoutLeaving(State& state, const Buffer& buffer) {
   CatalogRecord& record = state.catalogs.records.at(buffer.generation);
-  if (!BorrowForCatalogs(state, record.use, 0)) return false;
+  if (!BorrowForCatalogs(state, record.use, 0, state.lendable_bytes)) return false;
   record.use = CatalogUse::kNone;
   ReckonCatalog(state, buffer, record);
   state.changes->room = true;

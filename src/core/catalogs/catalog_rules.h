@@ -13,6 +13,9 @@
 
 namespace sluice::core {
 
+// A larger ledger would lengthen the nodes' timeouts.
+inline constexpr std::uint64_t kMostRecalledForRepair = 64 * kMiB;
+
 void Apply(State& state, Buffer& buffer, const CutCatalog& cut);
 void Apply(State& state, Buffer& buffer, const ReportPages& report);
 void Apply(State& state, Buffer& buffer, const PutCatalogAway& command);

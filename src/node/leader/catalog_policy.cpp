@@ -129,7 +129,12 @@ bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool 
 
 void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   // Each of these commands takes every node a walk over the step.
-  if (round.leaving_bytes > IdleAllowance(state_)) return;
+  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
+  const bool holds_others_up = record != nullptr && round.waiting.contains(record->use);
+  if (round.leaving_bytes >
+      (holds_others_up ? core::kMostRecalledForRepair : IdleAllowance(state_))) {
+    return;
+  }
   round.leaving_bytes += buffer.whole_metadata;
 
   const core::Edition* edition = state_.catalogs.FindEdition(buffer.generation);
@@ -149,8 +154,6 @@ void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   const auto spared = std::views::keys(spared_until_);
   core::CutCatalog cut{state_.index, limits_.page_bytes, {spared.begin(), spared.end()}};
   // A cut that too few disks could hold ends the catalog's turn, or makes a makeshift.
-  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
-  const bool holds_others_up = record != nullptr && round.waiting.contains(record->use);
   if (!holds_others_up && !core::CanHoldEdition(state_, cut.spared)) {
     if (well_placed || !core::CanHoldEdition(state_, {})) {
       round.leaving_bytes -= buffer.whole_metadata;

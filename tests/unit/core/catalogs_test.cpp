@@ -260,6 +260,19 @@ TEST(Catalogs, ThatAreAllWantedAtOnceTakeTurnsWithinTheBudget) {
   }
 }
 
+TEST(Catalogs, ReturnForRepairSeveralAtOnceOnABoundedLoan) {
+  constexpr Step kSteps = 40;
+  Rig rig({.nodes = 12, .memory_bytes = 64 * kMiB, .ledger_bytes = 2 * kMiB, .lends = true});
+  const core::State& state = rig.state();
+  CatalogNodes nodes(rig);
+  ASSERT_EQ(PileUp(rig, nodes, kSteps, 1000, 4096), kSteps);
+  for (Step step = 0; step < kSteps; ++step)
+    rig.Apply(WantOf(rig, step, core::CatalogUse::kRepair));
+  EXPECT_GE(state.catalogs.recalled.size(), 5);
+  EXPECT_LE(state.metadata_bytes, core::MetadataBudget(state));
+  EXPECT_LE(state.loan_bytes, 64 * kMiB / 8);
+}
+
 // Its sender has dropped the copy since.
 TEST(Catalogs, AnAdoptionThatWasRefusedWhileOneWasAwayStaysRefused) {
   Rig rig;
