@@ -31,6 +31,9 @@ constexpr int kRepairDeference = 6;
 // A job lets those of older steps pass for this long. Ever new ones would otherwise shut it out.
 constexpr Duration kLongestDeference = 1s;
 
+// Thousands of ranks may share a client, so not every answer visits those that must go on waiting.
+constexpr Duration kVisitAllPeriod = 10ms;
+
 // Bounds a client's memory. On a long path it is what one thread can move in a round trip.
 std::uint64_t MostInFlight(Duration path) {
   constexpr std::uint64_t kBytesPerMillisecond = 2 * kMiB;
@@ -76,7 +79,11 @@ void Flow::ScheduleSeated() {
 void Flow::Work(Group& group) {
   const bool seated = &group != &unseated_;
   const auto traffic = static_cast<Traffic>(seated ? &group - seated_.data() : 0);
-  Promote(group);
+  const bool visits_all = seated || group.visited_all_at + kVisitAllPeriod <= loop_.Now();
+  if (visits_all) {
+    group.visited_all_at = loop_.Now();
+    Promote(group);
+  }
   if (seated) {
     for (const auto& [place, job] : group.jobs) Publish(*job, false);
     board_->Allot(traffic);
@@ -86,7 +93,9 @@ void Flow::Work(Group& group) {
 
   spent_bytes_ = 0;
   for (const bool overtaking : {true, false}) {
+    if (overtaking && !seated) continue;
     for (const auto& [place, job] : group.jobs) {
+      if (!visits_all && !HasRoom(group)) break;
       if ((seated && board_->Overtakes(*job->seat_)) == overtaking) Work(*job);
     }
   }
@@ -102,8 +111,7 @@ void Flow::Work(Job& job) {
     job.Prepare();
   }
   const std::uint64_t allowance = job.seat_ ? board_->AllowanceOf(*job.seat_) : most;
-  while (job.awake_ && job.in_flight_bytes_ < job.OwnShareOf(allowance) &&
-         group.in_flight_bytes < most && spent_bytes_ < kSpellBytes) {
+  while (job.awake_ && job.in_flight_bytes_ < job.OwnShareOf(allowance) && HasRoom(group)) {
     job.Step();
   }
   group.scarce |= job.awake_ && job.in_flight_bytes_ >= job.OwnShareOf(allowance);
@@ -113,6 +121,10 @@ void Flow::Work(Job& job) {
     job.errand_->NoteMoved(held ? loop_.Now() : group.answered_at);
   }
   if (job.seat_) Publish(job, held);
+}
+
+bool Flow::HasRoom(const Group& group) const {
+  return group.in_flight_bytes < MostInFlight(group.path) && spent_bytes_ < kSpellBytes;
 }
 
 void Flow::Promote(Group& group) {

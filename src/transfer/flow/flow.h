@@ -50,6 +50,7 @@ class Flow {
     bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
     bool due = false;
     Instant answered_at = Instant::min();
+    Instant visited_all_at = Instant::min();
   };
 
   [[nodiscard]] std::optional<Board::Seat> Sit(const Board::Seat& wanted);
@@ -57,6 +58,7 @@ class Flow {
   void ScheduleSeated();
   void Work(Group& group);
   void Work(Job& job);
+  [[nodiscard]] bool HasRoom(const Group& group) const;
   // Counts the jobs that have waited long as being of the oldest step.
   void Promote(Group& group);
   [[nodiscard]] bool NearItsTurn(const Job& job) const;
