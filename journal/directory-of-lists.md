@@ -73,6 +73,41 @@ A part takes its client about 5 µs. Only moving the values to the bands too wou
 | 16 | 1.78 | 0.77 | 1.72 |
 | 1 | 7.58 | 6.80 | 9.15 |
 
+## The cost of every step
+
+With the benchmark's default, all 2,048 readers share one client, and that client's thread is the limit. A profile of it at `scatter` 24 had a quarter in the kernel, a quarter in the allocator, and 15% in flow control's walks over its jobs. I tried one change for each.
+
+| Change, by itself | First step, ms | Third step, ms | Kept |
+|---|--:|--:|---|
+| None | 1,397 | 1,020 | |
+| Fewer requests: join reads from two up, and take whichever copy of a mirror that node has | 1,133 | 753 | Yes |
+| Flow control visits the small jobs that must go on waiting every 10 ms, and not at every answer | 1,316 | 901 | Yes |
+| Reserve the vectors of a get's parts and layouts | 1,404 | 1,064 | No |
+
+A reader there has about 40 parts on 16 nodes. So most nodes had fewer than the four that were joined, and each such part was a request of its own.
+
+The next table has the first step's time in ms, and in brackets its ratio to blocks. "After" has all three changes. Both tables are medians of three runs, in release builds on a quiet machine of 32 cores.
+
+| Mesh | One reading client, before | After | 64 ranks a client, before | After |
+|---|--:|--:|--:|--:|
+| Blocks | 400 | 366 | 232 | 224 |
+| `scatter` 61 | 1,015 (2.5) | 791 (2.2) | 373 (1.6) | 357 (1.6) |
+| `scatter` 24 | 1,397 (3.5) | 1,016 (2.8) | 400 (1.7) | 367 (1.6) |
+| `scatter` 1 | 9,779 (24) | 8,664 (24) | 999 (4.3) | 1,128 (5.0) |
+
+So the goal of 2 is missed with one reading client. With 32 it is met by all but the random mesh, as it was before, and there the changes are within the noise.
+
+**The roofline of the random mesh.** Its 2 million parts take the one client 3.7 µs each. To stay within twice the step in blocks, a part could take 0.25 µs, which is two or three cache misses.
+Its profile is flat: a part is located, copied into a job, queued, encoded and scattered, and it is out of the cache each time. No tuning of that path closes a gap of 15 times. These designs could, and none was built:
+
+| Design | What it would leave | Its price |
+|---|---|---|
+| Nodes keep each reader's plan, and a get only names it | 16 requests a reader, and one shuffle in the client | 2 million parts of soft state on the nodes, and data threads that can see placements |
+| Values go to the bands, as their lists do | One or two parts a reader | A second trip and a second copy for every byte |
+| A client joins its ranks' gets | One part for each put | It gains nothing where each rank is a process, as under MPI |
+
+That cost of a part is fixed, and this benchmark has one array of 8 levels. At the target's 2 TB, the same random cut gives a reader 20,000 parts of 24 KB. Apart from their bytes, those take under 0.1 s of its own core in each step of 25 s, by this sum and not by measurement.
+
 ## Wrong guesses
 
 - I let any error but an overlap send the checker to the tables. A paused gateway then made it read all of them, in 2 of 16 rounds of the fault test. The gateway's errors now repeat the put.
@@ -84,4 +119,3 @@ A part takes its client about 5 µs. Only moving the values to the bands too wou
 - Bands are equal stretches of the index space. A mesh that uses a small part of it loads few nodes.
 - No room is reserved for a directory, and it borrows none for itself. If it does not fit, the first step costs what it did. Seven nodes of 128 MiB held one of 800,000 cells dealt at random, and not one of 2 million.
 - A band is sorted in one turn of its repair loop, and rebuilds on that loop wait meanwhile.
-- A reader with fewer than four small reads for a node asks for whole blocks. I take that for the 20 to 50 MiB a step that nodes send besides the data with 2,048 readers, but have not shown it.

@@ -114,12 +114,11 @@ class GetTransfer final : public Job {
 
   // The fragment, or in a mirror any copy of it, if a node in good standing has it.
   [[nodiscard]] std::optional<std::uint32_t> ChooseCopy(const FragmentRead& wanted) const {
-    const Striping& striping = wanted.placement->striping;
-    const std::uint32_t copies = striping.data == 1 ? striping.width() : 1;
+    const std::uint32_t copies = wanted.copies();
     // On flash all readers agree on one, so that only that is fetched.
     const std::uint64_t first = job_.on_flash ? 0 : random_ % copies;
     for (std::uint32_t i = 0; i < copies; ++i) {
-      const std::uint32_t copy = wanted.fragment + (first + i) % copies;
+      const std::uint32_t copy = wanted.fragment / copies * copies + (first + i) % copies;
       if (context_.links.StandingOf(wanted.placement->nodes[copy]) == Standing::kGood) return copy;
     }
     return std::nullopt;

@@ -3,8 +3,9 @@
 namespace sluice::transfer {
 namespace {
 
-// Fewer save little, and would no longer spread over the copies of a mirror.
-constexpr std::size_t kLeastJoined = 4;
+constexpr std::size_t kLeastJoined = 2;
+// A read of which fewer would fit one request gains little by sharing it.
+constexpr std::size_t kLeastThatFit = 4;
 // The reply stays in the caches of both ends.
 constexpr std::uint64_t kMostJointBytes = 256 * kKiB;
 // Copying this much costs the node less than a request does.
@@ -14,8 +15,8 @@ constexpr std::uint64_t kMostDenseBytes = 4 * kBlockBytes;
 
 bool Joinable(const FragmentRead& read) {
   return (read.hull_bytes <= kMostDenseBytes || read.Thin()) &&
-         read.selected_bytes <= kMostJointBytes / kLeastJoined &&
-         read.RequestBytes() <= wire::kMaxDataHeadBytes / kLeastJoined;
+         read.selected_bytes <= kMostJointBytes / kLeastThatFit &&
+         read.RequestBytes() <= wire::kMaxDataHeadBytes / kLeastThatFit;
 }
 
 ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle, bool packed) {

@@ -1,6 +1,7 @@
 #include "transfer/read_bundles.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "transfer/joint_read.h"
 
@@ -23,10 +24,17 @@ std::uint64_t CostOf(const FragmentRead& read) {
 
 NodeId NodeOf(const FragmentRead& read) { return read.placement->nodes[read.fragment]; }
 
+std::optional<std::uint32_t> CopyOn(NodeId node, const FragmentRead& read) {
+  for (std::uint32_t copy = 0; copy < read.copies(); ++copy) {
+    if (read.placement->nodes[read.fragment + copy] == node) return read.fragment + copy;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ReadBundles::ReadBundles(const GetJob& job, std::uint64_t random)
-    : plan_(job, random), keep_order_(job.on_flash) {}
+    : plan_(job, random), random_(random), keep_order_(job.on_flash) {}
 
 ReadBundles::Bundle ReadBundles::Next(std::uint64_t most_bytes) {
   if (ahead_.empty()) ahead_.push_back(plan_.Next());
@@ -36,13 +44,17 @@ ReadBundles::Bundle ReadBundles::Next(std::uint64_t most_bytes) {
   if (keep_order_ || bytes >= kLargeReadBytes) return bundle;
 
   while (ahead_.size() < kLookahead && !plan_.empty()) ahead_.push_back(plan_.Next());
+  bundle.front().fragment += random_ % bundle.front().copies();
+  const NodeId node = NodeOf(bundle.front());
   for (auto next = ahead_.begin(); next != ahead_.end();) {
     const auto read = next++;
-    if (NodeOf(*read) != NodeOf(bundle.front())) continue;
+    const std::optional<std::uint32_t> copy = CopyOn(node, *read);
+    if (!copy) continue;
     const std::uint64_t cost = CostOf(*read);
     if (cost >= kLargeReadBytes) continue;
     bytes += cost;
     if (bytes > std::min(most_bytes, kMostBundleBytes)) break;
+    read->fragment = *copy;
     bundle.splice(bundle.end(), ahead_, read);
   }
   return bundle;

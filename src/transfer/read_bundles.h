@@ -18,11 +18,12 @@ class ReadBundles {
   [[nodiscard]] std::uint64_t bytes() const { return plan_.bytes(); }
   [[nodiscard]] bool empty() const { return ahead_.empty() && plan_.empty(); }
   // The earliest read that is left. If it is small, later small ones for its node come with it, as
-  // long as they all fit in `most_bytes`.
+  // long as they all fit in `most_bytes`. Of a mirror, they name the copy that this node has.
   [[nodiscard]] Bundle Next(std::uint64_t most_bytes);
 
  private:
   ReadPlan plan_;
+  std::uint64_t random_;
   bool keep_order_;
   Bundle ahead_;  // Taken from the plan, and still to be given out.
 };

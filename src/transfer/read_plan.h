@@ -39,6 +39,10 @@ struct FragmentRead {
   // What is fetched of the stored fragment, unless the node gathers. A packed one comes whole.
   [[nodiscard]] std::uint32_t fetched_offset() const { return packed() ? 0 : hull_offset; }
   [[nodiscard]] std::uint32_t fetched_bytes() const { return packed() ? packed_bytes : hull_bytes; }
+  // A mirror has several, which are all the fragments of its stripe.
+  [[nodiscard]] std::uint32_t copies() const {
+    return placement->striping.data == 1 ? placement->striping.width() : 1;
+  }
   [[nodiscard]] bool packed() const { return packed_bytes != 0; }
   [[nodiscard]] bool summarized() const { return slices.front().part->total != nullptr; }
   // What it costs to have the node gather: the selected bytes, and some for unpacking.

@@ -1,6 +1,8 @@
 // A get that wants a little of very many puts.
 #include "transfer/joint_read.h"
 
+#include <set>
+
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {
@@ -47,6 +49,25 @@ TEST_F(JointReads, TakeOneRequestForEachNode) {
   const std::uint64_t before = rig_.BytesSentByNodes();
   EXPECT_TRUE(AreRight());
   EXPECT_LE(rig_.BytesSentByNodes() - before, got_.size() + 4 * requests * sizeof(Checksum));
+}
+
+TEST_F(JointReads, TakeWhicheverCopyOfAMirrorTheirNodeHas) {
+  for (std::uint32_t put = 0; put < kPuts; ++put) {
+    job_.puts[put].nodes = put % 2 == 0 ? std::vector<NodeId>{0, 1} : std::vector<NodeId>{1, 0};
+  }
+  job_.parts.resize(3);
+  std::set<NodeId> asked;
+  for (std::uint64_t reader = 0; reader < 6; ++reader) {
+    ReadBundles::Bundle bundle = ReadBundles(job_, reader).Next(kMiB);
+    std::multiset<NodeId> nodes;
+    for (const FragmentRead& read : TakeJoint(bundle, false)) {
+      nodes.insert(read.placement->nodes[read.fragment]);
+    }
+    ASSERT_EQ(nodes.size(), 3);
+    EXPECT_EQ(nodes.count(*nodes.begin()), 3);
+    asked.insert(*nodes.begin());
+  }
+  EXPECT_EQ(asked.size(), 2);
 }
 
 TEST_F(JointReads, GetAroundADamagedFragment) {
