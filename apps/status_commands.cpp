@@ -1,4 +1,4 @@
-// status and top.
+// status, top, history and ls.
 
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -7,8 +7,11 @@
 #include <thread>
 
 #include "base/text.h"
+#include "client/porter.h"
 #include "connection.h"
+#include "history_report.h"
 #include "launch/interrupt.h"
+#include "listing_report.h"
 #include "status_text.h"
 #include "wire/status_json.h"
 
@@ -92,11 +95,70 @@ class Top {
   std::uint64_t frames_ = UINT64_MAX;
 };
 
+class ShowHistory {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    app.add_option("--last", last_, "Show so many steps [default: 20, or all with --json]")
+        ->transform(Number(1, UINT32_MAX));
+    app.add_flag("--json", json_, "Print one line of JSON");
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    const std::uint32_t most = last_.value_or(json_ ? wire::kMostRecordedSteps : 20);
+    return connection_.Connect()
+        .and_then([&](const Client& client) {
+          return client::Porter(client).History({stream_, most}, connection_.Rest());
+        })
+        .map([&](const wire::StreamHistory& history) {
+          fmt::print("{}", (json_ ? HistoryJson : HistoryText)(stream_, history));
+        });
+  }
+
+ private:
+  Connection connection_;
+  std::string stream_;
+  std::optional<std::uint32_t> last_;
+  bool json_ = false;
+};
+
+class ShowStreams {
+ public:
+  void Define(CLI::App& app) {
+    CLI::Option* stream =
+        app.add_option("STREAM", wanted_.stream, "Show this stream, with its arrays")
+            ->transform(NotEmpty());
+    app.add_option("--step", wanted_.step, "Show this step's arrays [default: the newest]")
+        ->transform(Number(0, kMaxStep))
+        ->needs(stream);
+    app.add_flag("--json", json_, "Print one line of JSON");
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    return connection_.Connect()
+        .and_then([&](const Client& client) {
+          return client::Porter(client).List(wanted_, connection_.Rest());
+        })
+        .map([&](const wire::StreamListing& listing) {
+          fmt::print("{}", (json_ ? ListingJson : ListingText)(wanted_, listing));
+        });
+  }
+
+ private:
+  Connection connection_;
+  wire::ListStreams wanted_;
+  bool json_ = false;
+};
+
 }  // namespace
 
 void AddStatusCommands(const CommandGroup& group) {
   group.Add<ShowStatus>("status", "Show the nodes, the steps, and who is holding the workflow up");
   group.Add<Top>("top", "The same, refreshed, with each node's traffic");
+  group.Add<ShowHistory>("history", "Show where the time of a stream's recent steps went");
+  group.Add<ShowStreams>("ls", "List the streams, or the arrays of one");
 }
 
 }  // namespace sluice::cli

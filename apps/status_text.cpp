@@ -6,29 +6,10 @@
 
 #include "base/text.h"
 #include "launch/readiness.h"
+#include "table.h"
 
 namespace sluice::cli {
 namespace {
-
-using Row = std::vector<std::string>;
-
-std::string Table(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    std::ranges::transform(row, widths, widths.begin(), [](const auto& cell, std::size_t width) {
-      return std::max(cell.size(), width);
-    });
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:{}}  ", row[column], widths[column]);
-    }
-    text.erase(text.find_last_not_of(' ') + 1);
-    text += '\n';
-  }
-  return text;
-}
 
 std::string Share(std::uint64_t used, std::uint64_t capacity) {
   if (capacity == 0) return "none";

@@ -26,6 +26,14 @@ Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadSt
   co_return image;
 }
 
+Session::Steps<wire::StreamHistory> Session::ReadHistory(Tries& tries, wire::ReadHistory request) {
+  return Insist<wire::StreamHistory>(tries, std::move(request));
+}
+
+Session::Steps<wire::StreamListing> Session::ListStreams(Tries& tries, wire::ListStreams request) {
+  return Insist<wire::StreamListing>(tries, std::move(request));
+}
+
 Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
   tries.Concern(command.stream);
   return Submit(tries, std::move(command));
@@ -43,6 +51,18 @@ Result<std::vector<Covering>> Porter::CoveringsFrom(const OpenStep& step, std::u
       timeout, [&](Session& session, Tries& tries) {
         return session.CoveringsFrom(tries, step.handle_->state, first, most);
       });
+}
+
+Result<wire::StreamHistory> Porter::History(wire::ReadHistory request, Timeout timeout) const {
+  return driver_->Run<wire::StreamHistory>(timeout, [&](Session& session, Tries& tries) {
+    return session.ReadHistory(tries, std::move(request));
+  });
+}
+
+Result<wire::StreamListing> Porter::List(wire::ListStreams request, Timeout timeout) const {
+  return driver_->Run<wire::StreamListing>(timeout, [&](Session& session, Tries& tries) {
+    return session.ListStreams(tries, std::move(request));
+  });
 }
 
 Result<core::Life> Porter::LifeOf(const std::string& stream, Timeout timeout) const {

@@ -8,6 +8,7 @@
 #include "sluice/client.h"
 #include "wire/commands.h"
 #include "wire/export_messages.h"
+#include "wire/history_messages.h"
 
 namespace sluice::client {
 
@@ -22,6 +23,9 @@ class Porter {
                                                                    std::uint32_t first,
                                                                    std::size_t most,
                                                                    Timeout timeout);
+  [[nodiscard]] Result<wire::StreamHistory> History(wire::ReadHistory request,
+                                                    Timeout timeout) const;
+  [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,

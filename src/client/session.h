@@ -147,6 +147,8 @@ class Session {
 
   // porter.cpp
   Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
+  Steps<wire::StreamHistory> ReadHistory(Tries& tries, wire::ReadHistory request);
+  Steps<wire::StreamListing> ListStreams(Tries& tries, wire::ListStreams request);
   Steps<wire::Outcome> Import(Tries& tries, wire::StreamCommand command);
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.

@@ -222,6 +222,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   if (parcel) {
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
+    parcel->spent_ms = tries.Spent().count();
     offer({{parcel->layout}}, parcel->contents);
   }
   auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
@@ -328,6 +329,7 @@ Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall&
     if (send_body && commit.layout) commit.layout->body = contents.packed.body;
     commit.checked = call.checked_cut;
     commit.lists_lost = call.lists_lost;
+    commit.spent_ms = tries.Spent().count();
     auto submitted =
         Submit(tries, wire::StreamCommand{writer.stream, writer.epoch, commit, writer.life});
     const Result<wire::Outcome> outcome = co_await submitted;

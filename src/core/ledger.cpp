@@ -147,9 +147,9 @@ std::uint64_t LoanIn(ByteView encoded) {
 
 }  // namespace
 
-Bytes EntryOf(std::vector<Bytes> batches) {
+Bytes EntryOf(std::vector<Bytes> batches, std::uint64_t time_us) {
   batches.insert(batches.begin(), Bytes{kLedgerFormat});
-  return Encode(batches);
+  return time_us == 0 ? Encode(batches) : Encode(std::pair(std::move(batches), time_us));
 }
 
 Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView /*snapshot*/) {
@@ -196,7 +196,9 @@ bool Ledger::ApplyBatches(ByteView entry, Incarnation origin, Applied& applied) 
   for (std::size_t batch = 0; batch < batches; ++batch) {
     if (!ApplyBatch(reader.View(), origin, applied)) return false;
   }
-  return reader.Finished();
+  if (reader.Finished()) return true;
+  applied.time_us = reader.Next<std::uint64_t>();
+  return applied.time_us != 0 && reader.Finished();
 }
 
 // Reads a Batch a few commands at a time, so that each is applied while it is in cache.

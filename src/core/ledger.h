@@ -26,10 +26,12 @@ struct Applied {
   bool had_commands = false;          // Apart from those that compare replicas.
   std::optional<std::uint64_t> hash;  // Of the whole state, if the entry asked for it.
   std::vector<StateHash> hashes;
+  std::uint64_t time_us = 0;  // The entry's, if it has one.
 };
 
-// A log entry of these encoded batches. It starts with the ledger's format.
-[[nodiscard]] Bytes EntryOf(std::vector<Bytes> batches);
+// A log entry of these encoded batches. It starts with the ledger's format, and ends with its
+// leader's time unless that is 0. No rule reads the time: see node/history/log_clock.h.
+[[nodiscard]] Bytes EntryOf(std::vector<Bytes> batches, std::uint64_t time_us = 0);
 
 // A ledger that an earlier release stored, with the rules by which that release applied its log.
 class EarlierLedger {

@@ -15,6 +15,7 @@
 #include "core/overview.h"
 #include "core/steps/buffer.h"
 #include "core/steps/evictable_steps.h"
+#include "core/steps/progress.h"
 #include "core/streams/dormant_streams.h"
 #include "core/streams/stream.h"
 #include "protocol/commands.h"
@@ -56,6 +57,7 @@ struct Changes {
   std::set<Generation> evicted;   // By admission, so none has been opened or freed since.
   std::set<Generation> catalogs;  // Their CatalogRecords.
   std::vector<Uncommitted> uncommitted;
+  std::map<Generation, StepProgress> progress;  // Nobody waits for this. It has any put or release.
   bool nodes = false;
   bool on_disk = false;
   bool room = false;  // Admission is worth another look.

@@ -203,6 +203,9 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   control_listener_->Limit(config.descriptors.port, io::Listener::IdleOnes::kKeep);
   (*data_listener)->Limit(config.descriptors.port, io::Listener::IdleOnes::kClose);
 
+  config.clock_offset = std::chrono::system_clock::now().time_since_epoch() -
+                        std::chrono::steady_clock::now().time_since_epoch();
+
   std::atomic<bool> removed = false;
   NodeIo node_io{.control = &control,
                  .data = AsLoops(data_loops),

@@ -51,6 +51,12 @@ struct MemoryShares {
   return std::clamp(arena_bytes / 32, 2 * kMiB, 4 * kMiB);
 }
 
+// Heap for the history of steps. The least is among what every node sets aside.
+inline constexpr std::uint64_t kLeastHistoryBytes = 256 * kKiB;
+[[nodiscard]] constexpr std::uint64_t HistoryBytesFor(std::uint64_t arena_bytes) {
+  return kLeastHistoryBytes + std::min<std::uint64_t>(arena_bytes / kGiB, 16) * kMiB;
+}
+
 // The index holds tiny puts in this until they are committed. From then on the ledger pays for
 // them.
 [[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {

@@ -5,12 +5,14 @@
 #include <prometheus/metric_family.h>
 
 #include <array>
+#include <cmath>
 #include <future>
 #include <map>
 #include <optional>
 
 #include "base/text.h"
 #include "core/ledger.h"
+#include "node/history/step_history.h"
 
 namespace sluice::node {
 namespace {
@@ -48,14 +50,42 @@ constexpr Metric kBuffers{"buffers", "Buffers of the cluster, by stream and stat
 constexpr Metric kMissing{"missing_participants", "Participants that incomplete steps lack"};
 constexpr Metric kLost{"lost_producers", "Producers that died between steps"};
 constexpr Metric kFreed{"freed_steps_total", "Steps that were released or discarded"};
+constexpr Metric kLagSteps{"group_lag_steps", "Complete steps that a group has yet to release"};
+constexpr Metric kLagSeconds{"group_lag_seconds", "How long the oldest of those has been complete"};
+constexpr Metric kRelease{"group_release_seconds", "From a step's last seal to a group's release"};
+using OfStream = StepHistory::OfStream;
+constexpr auto kStepMetrics = std::to_array<std::pair<Metric, TimeHistogram OfStream::*>>({
+    {{"step_room_wait_seconds", "How long a step waited for room"}, &OfStream::room_wait},
+    {{"step_fill_seconds", "From a step's declaration to its last seal"}, &OfStream::fill},
+    {{"step_seal_spread_seconds", "From a step's first seal to its last"}, &OfStream::seal_spread},
+    {{"step_longest_put_seconds", "The longest of a step's puts"}, &OfStream::longest_put},
+});
+constexpr Metric kRawBytes{"step_raw_bytes_total", "What was put to complete steps"};
+constexpr Metric kPackedBytes{"step_packed_bytes_total", "The same as packed, without parity"};
+
+// A scrape takes some kilobytes of memory for each.
+constexpr std::size_t kMostHistograms = 1024;
+
+prometheus::ClientMetric::Histogram ForPrometheus(const TimeHistogram& times) {
+  prometheus::ClientMetric::Histogram histogram;
+  histogram.sample_sum = times.seconds;
+  const auto& bounds = TimeHistogram::kBoundsInSeconds;
+  for (std::size_t bucket = 0; bucket < times.counts.size(); ++bucket) {
+    histogram.sample_count += times.counts[bucket];
+    histogram.bucket.push_back(
+        {histogram.sample_count, bucket < bounds.size() ? bounds[bucket] : HUGE_VAL});
+  }
+  return histogram;
+}
 
 // Sums samples that have the same name and labels.
 class Samples {
  public:
-  void Add(const Metric& metric, std::uint64_t value, Labels labels = {}) {
-    Family& family = families_[metric.name];
-    family.help = metric.help;
-    family.values[std::move(labels)] += static_cast<double>(value);
+  void Add(const Metric& metric, auto value, Labels labels = {}) {
+    FamilyOf(metric).values[std::move(labels)] += static_cast<double>(value);
+  }
+  void Set(const Metric& metric, const TimeHistogram& times, Labels labels) {
+    FamilyOf(metric).histograms[std::move(labels)] = times;
   }
 
   [[nodiscard]] std::vector<MetricFamily> Families() const {
@@ -66,6 +96,10 @@ class Samples {
       for (const auto& [labels, value] : family.values) {
         out.back().metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
       }
+      for (const auto& [labels, times] : family.histograms) {
+        out.back().type = MetricType::Histogram;
+        out.back().metric.push_back({.label = labels, .histogram = ForPrometheus(times)});
+      }
     }
     return out;
   }
@@ -74,7 +108,15 @@ class Samples {
   struct Family {
     std::string help;
     std::map<Labels, double> values;
+    std::map<Labels, TimeHistogram> histograms;
   };
+
+  Family& FamilyOf(const Metric& metric) {
+    Family& family = families_[metric.name];
+    family.help = metric.help;
+    return family;
+  }
+
   std::map<std::string, Family> families_;
 };
 
@@ -89,11 +131,66 @@ void AddRecordSamples(const core::State& state, Samples& samples) {
   }
 }
 
+Labels LabelsOfGroup(const std::string& stream, const std::string& group) {
+  return {{"stream", Escaped(stream)}, {"group", Escaped(group)}};
+}
+
+// For the streams that declared a step last.
+void AddStepTimes(const StepHistory& history, Samples& samples) {
+  std::vector<const StepHistory::Streams::value_type*> streams;
+  for (const auto& named : history.streams()) streams.push_back(&named);
+  std::ranges::sort(streams, std::greater(),
+                    [](const auto* named) { return named->second.steps.back().declared_us; });
+  std::size_t histograms = 0;
+  for (const auto* named : streams) {
+    const auto& [name, stream] = *named;
+    histograms += kStepMetrics.size() + stream.groups.size();
+    if (histograms > kMostHistograms) return;
+    const Labels labels{{"stream", Escaped(name)}};
+    for (const auto& [metric, times] : kStepMetrics) samples.Set(metric, stream.*times, labels);
+    samples.Add(kRawBytes, stream.raw_bytes, labels);
+    samples.Add(kPackedBytes, stream.packed_bytes, labels);
+    for (const auto& [group, times] : stream.groups) {
+      samples.Set(kRelease, times.release, LabelsOfGroup(name, group));
+    }
+  }
+}
+
+void AddLags(const Node& node, const std::string& name, const core::Stream& stream,
+             Samples& samples) {
+  struct Lag {
+    std::uint64_t steps = 0;
+    std::uint64_t us = 0;
+  };
+  std::map<std::string, Lag> lags;
+  for (const auto& [group, noted] : stream.groups) {
+    if (!stream.Finished()) lags.try_emplace(group);
+  }
+  const std::uint64_t now_us = node.TimeUs();
+  for (const auto& [step, generation] : stream.live) {
+    const core::Buffer& buffer = node.ledger().state().buffers.at(generation);
+    if (!buffer.complete()) continue;
+    const std::uint64_t age_us = now_us - node.history().CompleteSince(buffer).value_or(now_us);
+    for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
+      if (buffer.groups[group].released.full()) continue;
+      Lag& lag = lags[buffer.GroupName(group)];
+      lag = {lag.steps + 1, std::max(lag.us, age_us)};
+    }
+  }
+  for (const auto& [group, lag] : lags) {
+    samples.Add(kLagSteps, lag.steps, LabelsOfGroup(name, group));
+    samples.Add(kLagSeconds, static_cast<double>(lag.us) / 1e6, LabelsOfGroup(name, group));
+  }
+}
+
 void AddLedgerSamples(const Node& node, Samples& samples) {
   const ClusterStatus view = node.View();
   samples.Add(kLeader, node.Leading() ? 1 : 0);
   samples.Add(kQuorum, view.has_quorum ? 1 : 0);
   AddRecordSamples(node.ledger().state(), samples);
+  AddStepTimes(node.history(), samples);
+  for (const auto& [name, stream] : node.ledger().state().streams)
+    AddLags(node, name, stream, samples);
   for (const NodeStatus& member : view.nodes) {
     samples.Add(kNodes, 1, {{"state", std::string(StateName(member.state))}});
     if (member.ailment == Ailment::kNone) continue;

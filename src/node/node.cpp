@@ -14,6 +14,7 @@
 #include "node/gateway/directory_desk.h"
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
+#include "node/history/history_desk.h"
 #include "node/leader/leader.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/enrolment.h"
@@ -88,8 +89,10 @@ class StagingNode final : public Node {
                      {*io_.log, config.disk_is_absent ? nullptr : io_.disk, *io_.disk_loop}),
         gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
+        log_clock_(config.clock_offset),
+        history_(state(), HistoryBytesFor(io_.arena.size())),
         lookout_(self_, state(), peers_, feed_),
-        port_({self_, state(), peers_, feed_, gateway_, surveyor_, replica_checker_,
+        port_({self_, state(), peers_, feed_, gateway_, surveyor_, history_desk_, replica_checker_,
                [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
@@ -135,6 +138,8 @@ class StagingNode final : public Node {
   }
   [[nodiscard]] const store::Store& store() const override { return *store_; }
   [[nodiscard]] const core::Ledger& ledger() const override { return ledger_; }
+  [[nodiscard]] const StepHistory& history() const override { return history_; }
+  [[nodiscard]] std::uint64_t TimeUs() const override { return log_clock_.At(self_.loop.Now()); }
   [[nodiscard]] bool Leading() const override { return member_->Leading(); }
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
   [[nodiscard]] ClusterStatus View() const override {
@@ -151,7 +156,10 @@ class StagingNode final : public Node {
     if (applied.changes.on_disk) NoteDisk();  // Ahead of any later entry, on the same loop.
     disk_copy_.OnApplied(entry);
     replica_checker_.OnApplied(applied);
-    step_timer_.OnChanges(applied.changes, self_.loop.Now());
+    const Instant now = self_.loop.Now();
+    step_timer_.OnChanges(applied.changes, now);
+    log_clock_.NoteEntry(applied.time_us, now);
+    history_.OnApplied(applied.changes, applied.time_us);
     // Room is given back before anyone hears that there is room.
     if (!replica_checker_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
@@ -174,6 +182,7 @@ class StagingNode final : public Node {
     disk_copy_.OnRestored();
     proposer_.OnSkipped();
     step_timer_.OnRestored(self_.loop.Now());
+    history_.OnRestored();
     keeper_.RecheckAll();
     page_keeper_.RecheckAll();
     gateway_.WakeAll();
@@ -214,6 +223,9 @@ class StagingNode final : public Node {
       Answer(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Report>) {
       surveyor_.Receive(std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::AskForRecords> ||
+                         std::is_same_v<Message, wire::SharedRecords>) {
+      history_desk_.Receive(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Upward>) {
       leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Complaints>) {
@@ -342,7 +354,8 @@ class StagingNode final : public Node {
   void FollowLeadership() {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
-    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_, outreach_);
+    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_, outreach_,
+                    log_clock_);
     leader_->Inherit(clocks_.first, self_.loop.Now() - clocks_.second);
     leader_->Tick();
     FollowFeed();
@@ -483,6 +496,9 @@ class StagingNode final : public Node {
   std::optional<MissingFlash> missing_flash_;
   Gateway gateway_;
   Surveyor surveyor_;
+  LogClock log_clock_;
+  StepHistory history_;
+  HistoryDesk history_desk_{self_, state(), history_, peers_, feed_};
   Lookout lookout_;
   Outreach outreach_{self_, state(), peers_};
   TrueFolder true_folder_{self_, state(), feed_, proposer_, disk_copy_};

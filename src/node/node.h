@@ -28,6 +28,8 @@ class Store;
 
 namespace sluice::node {
 
+class StepHistory;
+
 struct NodeConfig {
   NodeId id = 0;  // Any id past the founders' joins the running cluster.
   wire::ClusterFile cluster;
@@ -53,6 +55,7 @@ struct NodeConfig {
   CatalogLimits catalogs{};
   UpkeepLimits upkeep{};
   std::vector<Card> cards{};
+  Duration clock_offset{};  // The time since 1970 at which the loops' clock read 0.
 };
 
 // Why a node's paths do not lead to its folders, so that it protects nothing.
@@ -105,6 +108,9 @@ class Node {
   [[nodiscard]] virtual NodeUsage Usage() const = 0;
   [[nodiscard]] virtual const store::Store& store() const = 0;
   [[nodiscard]] virtual const core::Ledger& ledger() const = 0;
+  [[nodiscard]] virtual const StepHistory& history() const = 0;
+  // On the clock of that history.
+  [[nodiscard]] virtual std::uint64_t TimeUs() const = 0;
   [[nodiscard]] virtual bool Leading() const = 0;
   // The nodes that take committed entries from this one.
   [[nodiscard]] virtual std::size_t Subscribers() const = 0;

@@ -49,7 +49,8 @@ CombinedCommits CombineRun(std::span<Command> run) {
                              commit.contents,
                              std::move(commit.placement).value(),
                              {},
-                             commit.author.tenure});
+                             commit.author.tenure,
+                             commit.spent_ms});
     for (const Receipt& receipt : commit.receipts) {
       const auto [place, added] =
           places.try_emplace({receipt.node, receipt.incarnation}, places.size());
@@ -83,7 +84,8 @@ StreamCommand Separate(const CombinedCommits& combined, CombinedCommits::Put put
                 .placement = std::move(put.placement),
                 .as_of = combined.as_of,
                 .declared = combined.declared,
-                .author = {put.tenure}};
+                .author = {put.tenure},
+                .spent_ms = put.spent_ms};
   commit.receipts.reserve(put.receipts.size());
   for (const std::uint32_t place : put.receipts) {
     if (place < combined.receipts.size()) commit.receipts.push_back(combined.receipts[place]);

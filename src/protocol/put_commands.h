@@ -41,6 +41,7 @@ struct Commit {
   SharedValues shared{};
   bool lists_lost = false;  // That check lacked some lists, so it holds for this step alone.
   Author author{};
+  std::uint32_t spent_ms = 0;  // By the put so far, for the history of steps.
 };
 
 // A gateway's commits to one step, with what they have in common said once. It stands for those
@@ -54,6 +55,7 @@ struct CombinedCommits {
     PackedPlacement placement;
     std::vector<std::uint32_t> receipts{};  // Places in the common list.
     Tenure tenure = 0;
+    std::uint32_t spent_ms = 0;
   };
   std::string stream;
   Epoch epoch = 0;

@@ -10,6 +10,7 @@
 #include "sluice/cluster_status.h"
 #include "wire/commands.h"
 #include "wire/export_messages.h"
+#include "wire/history_messages.h"
 #include "wire/lifeline.h"
 #include "wire/put_messages.h"
 #include "wire/read_messages.h"
@@ -54,7 +55,7 @@ struct Request {
   // Commands are answered by an Outcome.
   using What = std::variant<Ping, Cancel, StreamCommand, Begin, Open, Locate, Survey, Barrier,
                             Drain, Remove, Disown, Inspect, Observe, ListSteps, ForgetStreams,
-                            ReadStream, CheckLoss, AcceptLoss, SetQuota>;
+                            ReadStream, CheckLoss, AcceptLoss, SetQuota, ReadHistory, ListStreams>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;
@@ -64,8 +65,9 @@ struct Request {
 // changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using Growable = void;
-  using What = std::variant<Pong, Error, Outcome, Grant, Opened, core::Plan, ClusterStatus,
-                            ClusterMap, Shunning, StepList, StreamImage>;
+  using What =
+      std::variant<Pong, Error, Outcome, Grant, Opened, core::Plan, ClusterStatus, ClusterMap,
+                   Shunning, StepList, StreamImage, StreamHistory, StreamListing>;
   std::uint64_t id = 0;
   What what;
   core::Landmark landmark{};  // As of the answer to a request.

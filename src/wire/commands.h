@@ -44,6 +44,7 @@ struct Commit {
   core::SharedValues shared{};
   bool lists_lost = false;
   core::Author author{};
+  std::uint32_t spent_ms = 0;
 };
 struct SetWriter {
   Rank participant = 0;

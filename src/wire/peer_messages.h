@@ -6,6 +6,7 @@
 
 #include "wire/clock_messages.h"
 #include "wire/health_messages.h"
+#include "wire/history_messages.h"
 #include "wire/replication_messages.h"
 
 namespace sluice::wire {
@@ -17,8 +18,8 @@ struct Upward {
   std::vector<Report> reports{};
 };
 
-using PeerMessage =
-    std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward, Summons, Probe, Report,
-                 Whereabouts, Reload, Reloaded, Complaints, Clocks, Echo, Stalled, Consent>;
+using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
+                                 Summons, Probe, Report, Whereabouts, Reload, Reloaded, Complaints,
+                                 Clocks, Echo, Stalled, Consent, AskForRecords, SharedRecords>;
 
 }  // namespace sluice::wire

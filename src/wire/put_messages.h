@@ -16,6 +16,7 @@ struct Parcel {
   Digest contents;
   Bytes bytes;
   core::SharedValues shared{};
+  std::uint32_t spent_ms = 0;  // By the put so far.
 };
 
 // Enough of a put to tell whether it needs room.

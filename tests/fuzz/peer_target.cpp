@@ -27,8 +27,11 @@ bool IsBatch(ByteView batch) { return Decode<core::Batch>(batch).has_value(); }
 bool HasSoundEntries(const wire::PeerMessage& message) {
   const auto* fed = std::get_if<wire::Entry>(&message);
   if (fed == nullptr || fed->entry.empty()) return true;
-  const auto items = Decode<std::vector<Bytes>>(fed->entry).value_or(std::vector<Bytes>());
-  return !items.empty() && items[0] == Bytes{core::kLedgerFormat} &&
+  codec::Reader reader(fed->entry);
+  const auto items = reader.Next<std::vector<Bytes>>();
+  const bool ends_well =
+      reader.Finished() || (reader.Next<std::uint64_t>() != 0 && reader.Finished());
+  return ends_well && !items.empty() && items[0] == Bytes{core::kLedgerFormat} &&
          std::all_of(items.begin() + 1, items.end(), IsBatch);
 }
 

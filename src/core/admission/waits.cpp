@@ -129,6 +129,17 @@ Wait Waits::Of(const Buffer& buffer) {
   return ForMemory(buffer);
 }
 
+WaitCause Waits::CauseFor(const State& state, const Buffer& buffer) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  const auto place = stream.unfinished.find(buffer.step);
+  if (place != stream.unfinished.begin() && PutsWait(*state.FindLive(stream, *std::prev(place)))) {
+    return WaitCause::kOlderStep;
+  }
+  Waits waits(state);
+  waits.holders_ = "";
+  return waits.Of(buffer).cause;
+}
+
 Wait Waits::ForMemory(const Buffer& buffer) {
   const Stream& stream = state_.streams.at(buffer.stream);
   const Step oldest = stream.live.begin()->first;

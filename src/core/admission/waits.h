@@ -27,6 +27,8 @@ class Waits {
 
   // Why its puts wait for room, or may find the nodes full.
   [[nodiscard]] Wait Of(const Buffer& buffer);
+  // Only the cause, for a buffer whose PutsWait. It does not look for what holds the room.
+  [[nodiscard]] static WaitCause CauseFor(const State& state, const Buffer& buffer);
   // What to declare, if its stream has outgrown its estimated window, and only another stream's
   // readers could end the wait. They may be the very ones that wait for this step. Or that a
   // quota has been lowered below it.

@@ -38,6 +38,7 @@ void LetGoOfMetadata(State& state, Buffer& buffer) {
 
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
+  state.changes->progress[buffer.generation].freed = StandingOf(buffer);
   state.changes->evicted.erase(buffer.generation);  // Admission may evict a step, and then skip it.
   ForgetCatalog(state, buffer);
   buffer.reservation = 0;
@@ -86,7 +87,8 @@ bool IsKept(const Stream& stream, const Buffer& buffer) {
          stream.freed.End() <= buffer.step;
 }
 
-auto StoredByChoice(const PlacementView& placement) {
+// It also adds up the lengths of the fragments that are no parity.
+auto StoredByChoice(const PlacementView& placement, std::uint64_t& packed_bytes) {
   const Striping& striping = placement.striping;
   const PackedNodes& nodes = placement.nodes.packed;
   boost::container::small_vector<std::uint64_t, 16> stored(nodes.choices());
@@ -94,6 +96,7 @@ auto StoredByChoice(const PlacementView& placement) {
     for (std::uint32_t column = 0; column < striping.width(); ++column, ++fragment) {
       const std::uint64_t length = LengthOf(striping, placement.lengths, stripe, column);
       if (length > 0) stored[nodes.PlaceOf(fragment)] += StoredBytes(length);
+      if (column < striping.data) packed_bytes += length;
     }
   }
   return stored;
@@ -162,7 +165,9 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlaceme
   const std::size_t shares = buffer.shares.size();
   const PlacementView view = PlacementView::Of(placement);
   const PackedNodes& nodes = view.nodes.packed;
-  const auto stored = StoredByChoice(view);
+  StepProgress& progress = state.changes->progress[buffer.generation];
+  progress.raw_bytes += placement.striping.bytes;
+  const auto stored = StoredByChoice(view, progress.packed_bytes);
   for (std::size_t place = 0; place < stored.size(); ++place) {
     if (stored[place] == 0) continue;
     state.GrowShare(buffer, nodes.Choice(place), stored[place]);
@@ -213,6 +218,7 @@ bool AllReleased(const Buffer& buffer) {
 }
 
 void FreeIfReleased(State& state, Buffer& buffer) {
+  state.changes->progress.try_emplace(buffer.generation);
   Stream& stream = state.streams.at(buffer.stream);
   NoteHolders(state, stream, buffer);
   if (IsFirmlyHeld(buffer)) return;

@@ -348,6 +348,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     WakeNextStep(context, commit);
     context.stream.writers.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
   }
+  NoteCommitted(state, buffer, commit);
   NoteAuthor(state, context.stream, buffer, commit.participant, commit.author);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();

@@ -7,6 +7,7 @@
 #include "io/silence.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
+#include "node/history/history_desk.h"
 #include "node/memory_shares.h"
 
 namespace sluice::node {
@@ -219,9 +220,17 @@ class ControlPort::Connection final : public io::Receiver {
   Gateway::Answer AnswerTo(std::uint64_t /*id*/, auto what, Instant deadline) {
     if constexpr (requires { ForLedger(std::move(what)); }) {
       return parts_.gateway.Serve(ForLedger(std::move(what)), deadline);
+    } else if constexpr (requires { parts_.history_desk.Serve(std::move(what)); }) {
+      return OnceCaughtUp(parts_.history_desk.Serve(std::move(what)), deadline);
     } else {
       return parts_.gateway.Serve(std::move(what), deadline);
     }
+  }
+
+  Gateway::Answer OnceCaughtUp(Gateway::Answer answer, Instant deadline) {
+    auto synced = parts_.gateway.Serve(ForLedger(wire::Barrier{}), deadline);
+    co_await synced;
+    co_return co_await answer;
   }
 
   Gateway::Answer Attested(Gateway::Answer answer, Instant deadline) {

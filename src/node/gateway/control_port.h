@@ -14,6 +14,8 @@
 
 namespace sluice::node {
 
+class HistoryDesk;
+
 class ControlPort {
  public:
   struct Parts {
@@ -23,6 +25,7 @@ class ControlPort {
     const Feed& feed;
     Gateway& gateway;
     Surveyor& surveyor;
+    HistoryDesk& history_desk;
     const ReplicaChecker& replica_checker;
     std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;

@@ -28,6 +28,7 @@ Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
 
 io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffer& buffer) {
   const wire::Parcel& parcel = *begin.parcel;
+  const Instant began = self_.loop.Now();
   wire::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
   commit.as_of = state_.index;
   commit.declared = buffer.declared.low;
@@ -54,6 +55,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   // The stored checksums were computed here. The digest ties them to the bytes that the client had.
   if (commit.contents == parcel.contents) {
     commit.layout = {parcel.layout};
+    commit.spent_ms = parcel.spent_ms + (self_.loop.Now() - began) / 1ms;
     io::Signal<core::Outcome> applied;
     proposer_.Propose(
         ForLedger(wire::StreamCommand{begin.stream, begin.epoch, std::move(commit), begin.life}),

@@ -144,6 +144,7 @@ Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, Lo
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room room,
                                OnHeld on_held) {
+  const Instant arrived = self_.loop.Now();
   const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
   if (!parcel_room) begin.parcel.reset();
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room, on_held);
@@ -151,6 +152,7 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
       !grant->repeat_only && !InOutage()) {
+    begin.parcel->spent_ms += (self_.loop.Now() - arrived) / 1ms;
     grant->committed = co_await courier_.Deliver(begin, *lookups_.FindLive(grant->generation));
   }
   co_return answer;

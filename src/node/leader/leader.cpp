@@ -28,7 +28,8 @@ bool AnyUpstream(const Tree& tree, NodeId node, const std::function<bool(NodeId)
 }  // namespace
 
 Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-               Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach)
+               Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach,
+               const LogClock& clock)
     : self_(self),
       state_(state),
       member_(member),
@@ -37,6 +38,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       proposer_(proposer),
       step_timer_(step_timer),
       outreach_(outreach),
+      clock_(clock),
       term_(member.term()),
       warden_(state, feed.lifeline().spread),
       catalogs_(state, self.catalogs),
@@ -91,8 +93,9 @@ void Leader::Flush() {
     bytes += batch.size();
   }
   if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.NodeCount());
+  const Instant now = self_.loop.Now();
   // If it is lost, its nodes send their batches again.
-  member_.Propose(core::EntryOf(std::move(entry)), self_.loop.Now());
+  member_.Propose(core::EntryOf(std::move(entry), clock_.At(now)), now);
   FlushSoon();
 }
 

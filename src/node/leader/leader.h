@@ -8,6 +8,7 @@
 
 #include "node/health/jury.h"
 #include "node/health/outreach.h"
+#include "node/history/log_clock.h"
 #include "node/leader/catalog_policy.h"
 #include "node/leader/logged_bodies.h"
 #include "node/leader/warden.h"
@@ -18,7 +19,8 @@ namespace sluice::node {
 class Leader {
  public:
   Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-         Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach);
+         Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach,
+         const LogClock& clock);
 
   [[nodiscard]] std::uint64_t term() const { return term_; }
 
@@ -50,6 +52,7 @@ class Leader {
   Proposer& proposer_;
   const StepTimer& step_timer_;
   Outreach& outreach_;
+  const LogClock& clock_;
   std::uint64_t term_;
   Warden warden_;
   CatalogPolicy catalogs_;
