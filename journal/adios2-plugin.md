@@ -37,6 +37,9 @@ Candidates are read through a pipe, so that a bad address is an error and not a 
 match: the base's destructor resets the table, as its disassembly shows. If nothing matches, `Open` throws. The search also replaced a
 process-wide list, by which plugins had worked out which engine was whose.
 
+The search has four uses: the name, the communicator, the variables' link and `BetweenStepPairs`. `PluginEngineInterface` in 2.12.1, which is conda-forge's newest, offers only the
+communicator, and that build passes none. So no use could be dropped. It can all go once ADIOS2 hands a plugin its engine.
+
 ## Any number of readers
 
 A step names its consumers before it is put, and an ADIOS2 writer knows nothing of its readers. Several readers may hold one

@@ -18,14 +18,20 @@ struct Choice {
   std::vector<StepRange> skipped{};
 };
 
+// ADIOS2 has no floats of 16 bits, so a get widens them.
+DType TypeToGet(const ArraySpec& array) {
+  return IsShortFloat(array.dtype) ? DType::kFloat32 : array.dtype;
+}
+
 // For a step that was put without ADIOS2.
 Header HeaderFor(const Declaration& declaration) {
   Header header;
   for (const ArraySpec& array : declaration.arrays) {
+    const DType shown = array.dtype == DType::kBool ? DType::kUint8 : TypeToGet(array);
     std::string type;
-#define SLUICE_TRY_TYPE(T)                                                                \
-  if (!std::is_same_v<T, long double> && DTypeFor(adios2::GetType<T>()) == array.dtype) { \
-    type = adios2::GetType<T>();                                                          \
+#define SLUICE_TRY_TYPE(T)                                                          \
+  if (!std::is_same_v<T, long double> && DTypeFor(adios2::GetType<T>()) == shown) { \
+    type = adios2::GetType<T>();                                                    \
   }
     ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(SLUICE_TRY_TYPE)
 #undef SLUICE_TRY_TYPE
@@ -140,8 +146,8 @@ void StepReader::ReadValues() {
       const Dims& shape = shapes_[place->second] = array.shape;
       if (variables[place->second].kind != Kind::kGlobalValue) continue;
       std::string& value = values_[place->second];
-      value.resize(ElementsIn(shape) * SizeOf(array.dtype));
-      targets.push_back({array.name, {Dims(shape.size()), shape}, array.dtype, value.data()});
+      value.resize(ElementsIn(shape) * SizeOf(TypeToGet(array)));
+      targets.push_back({array.name, {Dims(shape.size()), shape}, TypeToGet(array), value.data()});
     }
     const Status got = Fetch(targets);
     if (got || got.error().code != Code::kHole || !all_put) return Must(got);
@@ -236,7 +242,9 @@ void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
     return GetFromLocal(about, *block, box, wanted.larger_memory, data);
   }
   for (std::size_t axis = 0; axis < box.start.size(); ++axis) box.start[axis] += whole.start[axis];
-  const DType dtype = DTypeFor(about.type);
+  const ArraySpec* const array = SpecOf(about.name);
+  const bool is_bool = array != nullptr && array->dtype == DType::kBool;
+  const DType dtype = is_bool ? DType::kBool : DTypeFor(about.type);
   const Memory memory = MemoryOf(box.count, wanted.larger_memory, SizeOf(dtype));
   targets_.push_back({about.name, std::move(box), dtype,
                       static_cast<std::byte*>(data) + memory.offset, memory.strides});

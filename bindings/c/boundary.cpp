@@ -127,7 +127,7 @@ Timeout ToTimeout(std::int64_t timeout_ms) {
 }
 
 DType ToDType(sluice_dtype dtype, std::string_view name) {
-  if (dtype < SLUICE_INT8 || dtype > SLUICE_COMPLEX128) {
+  if (dtype < SLUICE_INT8 || dtype > SLUICE_BOOL) {
     throw std::invalid_argument(fmt::format("{}: {} is not an element type", Quoted(name), dtype));
   }
   return static_cast<DType>(dtype);
@@ -179,6 +179,9 @@ const char* sluice_code_name(sluice_code code) {
 }
 
 const char* sluice_version() { return sluice::Version().data(); }
+
+uint16_t sluice_to_float16(double value) { return sluice::Float16(value).bits; }
+uint16_t sluice_to_bfloat16(double value) { return sluice::Bfloat16(value).bits; }
 
 bool sluice_is_retryable(sluice_code code) {
   return std::in_range<std::uint8_t>(code) && IsRetryable(static_cast<sluice::Code>(code));

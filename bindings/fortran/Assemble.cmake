@@ -3,9 +3,10 @@
 # The lines between `!<` and `!>` are repeated for each element type, with @dtype@ and @type@ set.
 # If they mention @index@, they are also repeated for both kinds of index. Only the first kind is
 # @optional@, so that a call without indices matches just one procedure.
-set(dtypes int8 int16 int32 int64 float32 float64 complex64 complex128)
+set(dtypes int8 int16 int32 int64 float32 float64 complex64 complex128 bool)
 set(types "integer(c_int8_t)" "integer(c_int16_t)" "integer(c_int32_t)" "integer(c_int64_t)"
-          "real(c_float)" "real(c_double)" "complex(c_float_complex)" "complex(c_double_complex)")
+          "real(c_float)" "real(c_double)" "complex(c_float_complex)" "complex(c_double_complex)"
+          "logical(c_bool)")
 
 function(sluice_repeat_for_types block result)
   if(block MATCHES "@index@")

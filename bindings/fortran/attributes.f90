@@ -55,11 +55,13 @@ contains
     integer, intent(in) :: dtype, extents(:)
     type(sluice_status), intent(out) :: status
     character(*), intent(in), optional :: array
+    integer :: held
+    held = merge(sluice_uint8, dtype, dtype == sluice_bool)
     if (size(extents) > 1 .or. any(extents < 0)) then
       call refuse(status, "attribute '"//trim(name)//"' must be a scalar or a list of known size")
       return
     end if
-    call set(declaration, name, c_attribute(is_list=size(extents) == 1, dtype=dtype, &
+    call set(declaration, name, c_attribute(is_list=size(extents) == 1, dtype=held, &
                                             count=product(extents), values=values), status, array)
   end subroutine
 

@@ -354,6 +354,14 @@ module sluice_c_api
       type(c_ptr), value :: declaration, array
       logical(c_bool), value :: shared
     end function
+    integer(c_int16_t) function c_to_float16(number) bind(c, name="sluice_to_float16")
+      import
+      real(c_double), value :: number
+    end function
+    integer(c_int16_t) function c_to_bfloat16(number) bind(c, name="sluice_to_bfloat16")
+      import
+      real(c_double), value :: number
+    end function
     integer(c_int) function c_set_keep_bits(declaration, array, bits) &
         bind(c, name="sluice_declaration_set_keep_bits")
       import

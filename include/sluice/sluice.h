@@ -81,8 +81,15 @@ enum {
   SLUICE_FLOAT32 = 8,
   SLUICE_FLOAT64 = 9,
   SLUICE_COMPLEX64 = 10,
-  SLUICE_COMPLEX128 = 11
+  SLUICE_COMPLEX128 = 11,
+  SLUICE_FLOAT16 = 12,
+  SLUICE_BFLOAT16 = 13,
+  SLUICE_BOOL = 14
 };
+
+// The bits of the nearest such float, as for a fill value. Past the largest, that is infinity.
+uint16_t sluice_to_float16(double value);
+uint16_t sluice_to_bfloat16(double value);
 
 typedef struct sluice_array {
   const char* name;

@@ -7,6 +7,7 @@
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
+#include "packing/short_conversion.h"
 
 namespace sluice::archive {
 namespace {
@@ -48,6 +49,27 @@ bool IsMarkedUnsigned(const ArraySpec& spec) {
   });
 }
 
+std::vector<Attribute> StoredAttributes(const ArraySpec& spec) {
+  std::vector<Attribute> attributes = spec.attributes;
+  if (!IsShortFloat(spec.dtype)) return attributes;
+  for (Attribute& each : attributes) {
+    if (each.is_text || (each.name != "_FillValue" && each.name != "missing_value")) continue;
+    WithType(each.dtype, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>) {
+        Bytes marks(each.numbers.size() / sizeof(T) * sizeof(float));
+        for (std::size_t index = 0; index < marks.size() / sizeof(float); ++index) {
+          const auto given = static_cast<double>(ElementOf<T>(each.numbers, index));
+          SetElement(marks, index, packing::ShortMark(spec.dtype, given));
+        }
+        each.dtype = DType::kFloat32;
+        each.numbers = std::move(marks);
+      }
+      return true;
+    });
+  }
+  return attributes;
+}
+
 Storage::Storage(const Manifest& manifest, std::size_t array)
     : Storage(manifest.declaration.arrays[array], manifest.HasHoles(array), manifest.mark) {
   // Mending must write the bytes that the checksums are of, and format 1 ignored that attribute.
@@ -56,8 +78,9 @@ Storage::Storage(const Manifest& manifest, std::size_t array)
 
 Storage::Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark)
     : declared_(spec.dtype), stored_(declared_), is_unsigned_(IsMarkedUnsigned(spec)) {
-  // A declared fill value marks what is missing, unless it is zero, which may well be data.
-  if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
+  // A declared fill value marks what is missing, unless it is zero or true, which may well be data.
+  if (declared_ != DType::kBool &&
+      std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
     fill_ = spec.fill;
   } else if (has_holes) {
     fill_ = WithType(declared_, [&]<class T>(T) {
@@ -70,6 +93,13 @@ Storage::Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark)
       }
     });
   }
+  if (declared_ != DType::kBfloat16) return;
+  stored_ = DType::kFloat32;
+  if (!fill_.empty()) fill_ = FillValue<float>(ElementOf<Bfloat16>(fill_, 0));
+}
+
+void Storage::Prepare(ByteSpan chunk) const {
+  FillWith(ByteView(fill_).subspan(declared_ == DType::kBfloat16 ? fill_.size() / 2 : 0), chunk);
 }
 
 void FillWith(ByteView element, ByteSpan chunk) {
@@ -81,6 +111,11 @@ void FillWith(ByteView element, ByteSpan chunk) {
 }
 
 bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const {
+  if (declared_ == DType::kBfloat16) {
+    for (std::size_t index = chunk.size() / sizeof(float); index-- > 0;) {
+      SetElement<float>(chunk, index, ElementOf<Bfloat16>(chunk, index));
+    }
+  }
   if (!marked_) return true;
   const std::vector<bool> is_data = put();
   return WithType(declared_, [&]<class T>(T) {
@@ -108,6 +143,10 @@ void Storage::Decode(ByteSpan chunk) const {
     if constexpr (std::integral<T>) {
       for (std::size_t index = 0; index < chunk.size() / sizeof(Wide<T>); ++index) {
         SetElement(chunk, index, static_cast<T>(ElementOf<Wide<T>>(chunk, index)));
+      }
+    } else if constexpr (std::is_same_v<T, Bfloat16>) {
+      for (std::size_t index = 0; index < chunk.size() / sizeof(float); ++index) {
+        SetElement(chunk, index, ElementOf<T>(chunk, 2 * index + 1));
       }
     }
     return true;

@@ -3,6 +3,7 @@
 // Zarr has no holes, only a fill value, and readers such as xarray mask whatever equals that. So it
 // must not be a value that is data. Integers have no NaN and may use every value of their type, so
 // an integer array with holes is stored twice as wide, which leaves a value over to mark them.
+// So is one of bool. Zarr lacks bfloat16, which is always stored as float32.
 #pragma once
 
 #include <functional>
@@ -19,6 +20,9 @@ namespace sluice::archive {
 // By netCDF's attribute, whatever its type says.
 [[nodiscard]] bool IsMarkedUnsigned(const ArraySpec& spec);
 
+// Its attributes, with the marks of missing data as an array of 16-bit floats holds them.
+[[nodiscard]] std::vector<Attribute> StoredAttributes(const ArraySpec& spec);
+
 // With zeros, if there is no element.
 void FillWith(ByteView element, ByteSpan chunk);
 
@@ -33,7 +37,7 @@ class Storage {
   [[nodiscard]] const Bytes& fill() const { return fill_; }
 
   // A chunk is saved in three moves: Prepare it, get its elements into its start, and Encode it.
-  void Prepare(ByteSpan chunk) const { FillWith(fill_, chunk); }
+  void Prepare(ByteSpan chunk) const;
   // `put` says, when called, which elements are no holes. False if one of those equals the holes'
   // mark, which only 64-bit integers can.
   [[nodiscard]] bool Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const;

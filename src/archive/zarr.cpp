@@ -20,6 +20,11 @@ static_assert(std::endian::native == std::endian::little);
 
 Json NumberJson(auto value) { return value; }
 
+template <unsigned kMantissaBits>
+Json NumberJson(ShortFloat<kMantissaBits> value) {
+  return static_cast<float>(value);
+}
+
 template <class Part>
 Json NumberJson(std::complex<Part> value) {
   return Json::array({NumberJson(value.real()), NumberJson(value.imag())});
@@ -148,6 +153,7 @@ Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes)
 ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
   ArraySpec stored = manifest.declaration.arrays[array];
   const Storage storage(manifest, array);
+  stored.attributes = StoredAttributes(stored);
   stored.dtype = storage.dtype();
   stored.fill = storage.fill();
   return DescribeArray(stored, ChunkShapeOf(manifest, array),

@@ -12,7 +12,7 @@ struct TypeFacts {
 };
 
 TypeFacts FactsOf(DType dtype) {
-  static constexpr std::array<TypeFacts, 12> kTypes{{{"int8", 1},
+  static constexpr std::array<TypeFacts, 15> kTypes{{{"int8", 1},
                                                      {"uint8", 1},
                                                      {"int16", 2},
                                                      {"uint16", 2},
@@ -23,7 +23,10 @@ TypeFacts FactsOf(DType dtype) {
                                                      {"float32", 4},
                                                      {"float64", 8},
                                                      {"complex64", 8},
-                                                     {"complex128", 16}}};
+                                                     {"complex128", 16},
+                                                     {"float16", 2},
+                                                     {"bfloat16", 2},
+                                                     {"bool", 1}}};
   const auto index = static_cast<std::size_t>(dtype);
   return index < kTypes.size() ? kTypes[index] : TypeFacts{"unknown", 0};
 }

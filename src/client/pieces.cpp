@@ -33,8 +33,11 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   const auto fail = [&](const std::string& why) {
     return Fail(Code::kInvalidArgument, "array {}: {}", Quoted(array.name), why);
   };
-  const bool floats = MantissaBits(piece.dtype) > 10 && MantissaBits(array.dtype) > 0;
-  if (piece.dtype != array.dtype && !(floats && array.convertible)) {
+  const bool floats = MantissaBits(piece.dtype) > 0 && MantissaBits(array.dtype) > 0;
+  // Not every language has floats of 16 bits, and a wider one holds the same number.
+  const bool widens =
+      std::is_same_v<P, Target> && IsShortFloat(array.dtype) && !IsShortFloat(piece.dtype);
+  if (piece.dtype != array.dtype && !(floats && (array.convertible || widens))) {
     return fail(fmt::format("it holds {}, not {}{}", DTypeName(array.dtype), DTypeName(piece.dtype),
                             floats ? ", and is not declared convertible" : ""));
   }

@@ -4,10 +4,15 @@
 #include <bit>
 #include <memory>
 
+#include "packing/float_bits.h"
 #include "packing/section_plan.h"
 
 namespace sluice::packing {
 namespace {
+
+// They are packed as the same numbers in float32.
+enum Float16Number : std::uint16_t {};
+enum Bfloat16Number : std::uint16_t {};
 
 // Calls `visit` with a type of number, its kind, and how many of those make an element. Each of
 // them goes to sections of its own.
@@ -24,8 +29,6 @@ bool WithNumbers(DType dtype, auto visit) {
     case DType::kInt16:
       return visit(std::int16_t{}, kInteger, one);
     case DType::kUint16:
-    case DType::kFloat16:
-    case DType::kBfloat16:
       return visit(std::uint16_t{}, kInteger, one);
     case DType::kInt32:
     case DType::kUint32:
@@ -33,6 +36,10 @@ bool WithNumbers(DType dtype, auto visit) {
     case DType::kInt64:
     case DType::kUint64:
       return visit(std::uint32_t{}, kInteger, two);
+    case DType::kFloat16:
+      return visit(Float16Number{}, kFloat32, one);
+    case DType::kBfloat16:
+      return visit(Bfloat16Number{}, kFloat32, one);
     case DType::kFloat32:
       return visit(std::uint32_t{}, kFloat32, one);
     case DType::kFloat64:
@@ -53,6 +60,10 @@ void LoadNumbers(const std::byte* __restrict from, Section& section) {
     if constexpr (sizeof number == 8) {
       values.high[at] = number >> 32U;
       values.low[at] = number;
+    } else if constexpr (std::is_same_v<Number, Float16Number>) {
+      values.high[at] = FromFloat16(number);
+    } else if constexpr (std::is_same_v<Number, Bfloat16Number>) {
+      values.high[at] = std::uint32_t{number} << 16U;
     } else {
       values.high[at] = number;  // NOLINT(*-signed-char-misuse): the sign is to be extended
     }
@@ -63,7 +74,10 @@ template <class Number, std::size_t kStride>
 void StoreNumbers(Section& section, std::byte* __restrict to) {
   const Values values = section.values();
   for (std::size_t at = 0, count = section.count; at < count; ++at) {
-    auto number = static_cast<Number>(values.high[at]);
+    std::uint32_t high = values.high[at];
+    if constexpr (std::is_same_v<Number, Float16Number>) high = BackToFloat16(high);
+    if constexpr (std::is_same_v<Number, Bfloat16Number>) high >>= 16U;
+    auto number = static_cast<Number>(high);
     if constexpr (sizeof number == 8) number = number << 32U | values.low[at];
     Store(to + at * kStride, number);
   }

@@ -3,8 +3,11 @@
 #include <array>
 #include <charconv>
 
+#include <boost/container/small_vector.hpp>
+
 #include "packing/float_bits.h"
 #include "packing/marks.h"
+#include "packing/short_conversion.h"
 #include "packing/unaligned.h"
 
 namespace sluice::packing {
@@ -14,7 +17,12 @@ namespace {
 std::optional<std::uint64_t> AsFloat64(DType dtype, const std::byte* element) {
   if (dtype == DType::kFloat32) return Widened(Load<std::uint32_t>(element));
   if (dtype == DType::kFloat64) return Load<std::uint64_t>(element);
-  if (dtype > DType::kUint64) return std::nullopt;
+  if (IsShortFloat(dtype)) {
+    std::array<std::byte, sizeof(double)> wide{};
+    Recast(dtype, {element, SizeOf(dtype)}, DType::kFloat64, wide, {});
+    return Load<std::uint64_t>(wide.data());
+  }
+  if (!IsInteger(dtype)) return std::nullopt;
   const std::size_t bytes = SizeOf(dtype);
   const bool is_signed = dtype == DType::kInt8 || dtype == DType::kInt16 ||
                          dtype == DType::kInt32 || dtype == DType::kInt64;
@@ -74,7 +82,9 @@ std::optional<Conversion> Conversion::ToStore(const ArraySpec& array, DType give
 }
 
 Conversion Conversion::ToRead(const ArraySpec& array, DType wanted) {
-  return {array, array.dtype, wanted, 0};
+  Conversion conversion(array, array.dtype, wanted, 0);
+  if (!array.convertible) conversion.marks_.clear();  // It is only widened, and no value changes.
+  return conversion;
 }
 
 Conversion::Conversion(const ArraySpec& array, DType from, DType to, std::uint32_t keep_bits)
@@ -176,8 +186,35 @@ bool Conversion::ApplyAs(ByteView in, ByteSpan out) const {
   return fits;
 }
 
+bool Conversion::ApplyToShort(ByteView in, ByteSpan out) const {
+  boost::container::small_vector<std::uint64_t, 4> wide;
+  for (const Mark& mark : marks_) wide.push_back(mark.wide);
+  const WideMarks marks(wide.data(), wide.size());
+  if (dropped_bits_ == 0) return Recast(from_, in, to_, out, marks);
+  std::array<std::byte, 4 * kKiB> recast;  // NOLINT: written before it is read
+  bool fits = true;
+  for (std::size_t at = 0; at < out.size(); at += recast.size()) {
+    const ByteSpan some = out.subspan(at, std::min(recast.size(), out.size() - at));
+    ByteView values =
+        in.subspan(at / out_bytes() * in_bytes(), some.size() / out_bytes() * in_bytes());
+    if (from_ != to_) {
+      fits &= Recast(from_, values, to_, recast, marks);
+      values = ByteView(recast).first(some.size());
+    }
+    if (IsShortFloat(to_)) {
+      RoundShort(to_, dropped_bits_, values, some, marks);
+    } else if (to_ == DType::kFloat32) {
+      Round<std::uint32_t>(values, some.data());
+    } else {
+      Round<std::uint64_t>(values, some.data());
+    }
+  }
+  return fits;
+}
+
 bool Conversion::Apply(ByteView in, ByteSpan out) const {
   Check(in.size() * out_bytes() == out.size() * in_bytes(), "a conversion keeps every element");
+  if (IsShortFloat(from_) || IsShortFloat(to_)) return ApplyToShort(in, out);
   if (to_ == DType::kFloat32) return ApplyAs<std::uint64_t, std::uint32_t>(in, out);
   return ApplyAs<std::uint32_t, std::uint64_t>(in, out);
 }

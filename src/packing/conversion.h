@@ -15,15 +15,16 @@ class Conversion {
  public:
   // From a producer's memory to what is stored. Nothing if those are the same bytes.
   [[nodiscard]] static std::optional<Conversion> ToStore(const ArraySpec& array, DType given);
-  // From what is stored to the other kind of float.
+  // From what is stored to another kind of float.
   [[nodiscard]] static Conversion ToRead(const ArraySpec& array, DType wanted);
 
+  [[nodiscard]] DType to() const { return to_; }
   // Of one element.
   [[nodiscard]] std::size_t in_bytes() const { return SizeOf(from_); }
   [[nodiscard]] std::size_t out_bytes() const { return SizeOf(to_); }
 
   // Both have the same number of whole elements, at any alignment, and they do not overlap.
-  // False if a value that is no mark was too large for float32, and has become the largest.
+  // False if a value that is no mark was too large for its new type. `out` is then of no use.
   bool Apply(ByteView in, ByteSpan out) const;
 
  private:
@@ -43,6 +44,7 @@ class Conversion {
   void Round(ByteView values, std::byte* out) const;
   template <class Other, class Bits>
   bool ApplyAs(ByteView in, ByteSpan out) const;
+  [[nodiscard]] bool ApplyToShort(ByteView in, ByteSpan out) const;
 
   DType from_;
   DType to_;

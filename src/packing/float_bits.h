@@ -7,12 +7,14 @@
 
 namespace sluice::packing {
 
-template <class Bits>
+template <class Unsigned, unsigned kMantissa = sizeof(Unsigned) == 4 ? 23 : 52>
 struct Float {
-  static constexpr unsigned kMantissaBits = sizeof(Bits) == 4 ? 23 : 52;
+  using Bits = Unsigned;
+  static constexpr unsigned kMantissaBits = kMantissa;
   static constexpr Bits kSign = Bits{1} << (8 * sizeof(Bits) - 1);
   static constexpr Bits kLeastNormal = Bits{1} << kMantissaBits;
   static constexpr Bits kInfinity = kSign - kLeastNormal;
+  static constexpr unsigned kBias = kInfinity >> (kMantissaBits + 1);
 };
 using Float32 = Float<std::uint32_t>;
 using Float64 = Float<std::uint64_t>;
@@ -74,6 +76,25 @@ constexpr std::uint64_t Widened(std::uint32_t value) {
   const unsigned below = std::max(std::countl_zero(magnitude) - 40, 0);  // Of a subnormal one.
   return sign | ((magnitude << (kWiderMantissa + below)) +
                  ((kWiderBias - below) << Float64::kMantissaBits));
+}
+
+// A float16 as a float32, and back, with every bit kept. These choose by masks, so that they are
+// vectorised. Their arithmetic is exact, and so raises no exception.
+constexpr std::uint32_t FromFloat16(std::uint32_t value) {
+  const std::uint32_t magnitude = value & 0x7fffU;
+  const float small = static_cast<float>(static_cast<std::int32_t>(magnitude)) * 0x1p-24F;
+  const std::uint32_t is_small = magnitude < 0x400 ? ~0U : 0;
+  const std::uint32_t large = (magnitude << 13U) + ((magnitude < 0x7c00 ? 112U : 224U) << 23U);
+  return (value ^ magnitude) << 16U | (std::bit_cast<std::uint32_t>(small) & is_small) |
+         (large & ~is_small);
+}
+constexpr std::uint32_t BackToFloat16(std::uint32_t value) {
+  const std::uint32_t magnitude = value & ~Float32::kSign;
+  const std::uint32_t is_small = 0 - ((magnitude - (113U << 23U)) >> 31U);
+  const auto small =
+      static_cast<std::int32_t>(std::bit_cast<float>(magnitude & is_small) * 0x1p24F);
+  const std::uint32_t large = (magnitude >> 13U & 0x3fffU) | (magnitude >> 16U & 0x4000U);
+  return (value ^ magnitude) >> 16U | static_cast<std::uint32_t>(small) | (large & ~is_small);
 }
 
 }  // namespace sluice::packing

@@ -20,6 +20,10 @@ Status CheckAttribute(const Attribute& attribute) {
   };
   const std::size_t element_bytes = SizeOf(attribute.dtype);
   if (element_bytes == 0) return fail("has an unknown type");
+  if (IsShortFloat(attribute.dtype) || attribute.dtype == DType::kBool) {
+    return fail(fmt::format("holds {}, which only arrays may: use {}", DTypeName(attribute.dtype),
+                            attribute.dtype == DType::kBool ? "uint8" : "float32"));
+  }
   const bool sound = attribute.is_text
                          ? attribute.numbers.empty()
                          : attribute.texts.empty() && attribute.numbers.size() % element_bytes == 0;
@@ -106,15 +110,15 @@ Status CheckArray(const ArraySpec& array) {
   }
   if (const std::uint32_t most = MantissaBits(array.dtype); array.keep_bits > most) {
     return fail(Code::kInvalidArgument,
-                most == 0 ? fmt::format("holds {}, and keep_bits is only for float32 and float64",
+                most == 0 ? fmt::format("holds {}, and keep_bits is only for real floats",
                                         DTypeName(array.dtype))
                           : fmt::format("has keep_bits of {}, and the mantissa of {} has only {}",
                                         array.keep_bits, DTypeName(array.dtype), most));
   }
   if (array.convertible && MantissaBits(array.dtype) == 0) {
-    return fail(Code::kInvalidArgument,
-                fmt::format("holds {}, and only float32 and float64 are convertible",
-                            DTypeName(array.dtype)));
+    return fail(
+        Code::kInvalidArgument,
+        fmt::format("holds {}, and only real floats are convertible", DTypeName(array.dtype)));
   }
   if (!array.dims.empty() && array.dims.size() != array.shape.size()) {
     return fail(Code::kInvalidArgument, "must name all its axes or none");

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "packing/marks.h"
+#include "packing/short_conversion.h"
 #include "packing/unaligned.h"
 #include "summary/scan.h"
 
@@ -32,6 +33,9 @@ std::optional<T> AsMark(long double mark) {
                       mark <= std::numeric_limits<T>::max() && mark == std::trunc(mark);
     return fits ? std::optional(static_cast<T>(mark)) : std::nullopt;
   } else {
+    if constexpr (IsShortFloat(DTypeOf<T>())) {
+      mark = packing::ShortMark(DTypeOf<T>(), static_cast<double>(mark));
+    }
     const auto nearest = static_cast<T>(static_cast<double>(mark));
     const double became = nearest;
     const bool fits =
@@ -51,8 +55,10 @@ Bytes MarksOf(const ArraySpec& array) {
       std::ranges::copy(std::as_bytes(std::span(&*mark, 1)), std::back_inserter(marks));
     });
   };
-  // Zero is too often real data.
-  if (!array.fill.empty() && RealOf(array.dtype, array.fill) != 0) add(array.dtype, array.fill);
+  // Zero and true are too often real data.
+  if (!array.fill.empty() && array.dtype != DType::kBool && RealOf(array.dtype, array.fill) != 0) {
+    add(array.dtype, array.fill);
+  }
   packing::ForEachNamedMark(array, add);
   return marks;
 }

@@ -31,11 +31,12 @@ void Converted::Gather(const std::byte* base, std::uint64_t from, ByteSpan out) 
 
 Status Converted::TakeOverflow() const {
   if (!overflowed.exchange(false)) return {};
-  return Fail(
-      Code::kInvalidArgument,
-      "array {} has a value that is too large for float32, which ends at 3.4e38: use "
-      "float64, or declare it as the fill value or `missing_value` if it marks missing data",
-      Quoted(array));
+  const DType to = conversion.to();
+  return Fail(Code::kInvalidArgument,
+              "array {} has a value that is too large for {}, which ends at {}: use {}, or declare "
+              "it as the fill value or `missing_value` if it marks missing data",
+              Quoted(array), DTypeName(to), to == DType::kFloat16 ? "65504" : "3.4e38",
+              to == DType::kFloat16 ? "bfloat16 or float32" : "float64");
 }
 
 }  // namespace sluice::transfer

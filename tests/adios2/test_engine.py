@@ -149,6 +149,20 @@ def test_each_side_may_use_sluice_itself() -> None:
     assert "my part: 0 1 2" in seen("out")[0]
 
 
+def test_types_that_adios2_lacks_are_read_as_wider_ones() -> None:
+    numbers = np.array([[-2.5, 8, 1]], "f4")
+    arrays = [
+        sluice.Array("a", "bfloat16", (1, 3), convertible=True),
+        sluice.Array("b", "float16", (1, 3)),
+        sluice.Array("c", bool, (1, 3)),
+    ]
+    with sluice.connect() as client, client.writer("native") as writer:
+        pieces = {"a": numbers, "b": numbers.astype("f2"), "c": numbers > 0}
+        writer.put(0, pieces, sluice.Declaration(arrays, consumers={"adios2": 1}))
+    launch(*program(config(), 1, "read", "native", "out", "ranges"))
+    assert re.findall(r"range: (.*)", seen("out")[0]) == ["-2.5 8", "-2.5 8", "0 1"]
+
+
 @pytest.mark.parametrize("readers", [1, 3])
 def test_min_and_max_of_a_step_without_statistics_are_of_what_was_put(readers: int) -> None:
     wide = np.full((3, 3_000_000), 5, "f4")  # More than one get.

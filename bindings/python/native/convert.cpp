@@ -68,7 +68,7 @@ py::dict FromAttributes(const std::vector<Attribute>& attributes) {
 
 ArraySpec ToArraySpec(py::handle array) {
   ArraySpec spec{.name = ToText(array.attr("name"), "an array's name")};
-  spec.dtype = ToDType(array.attr("dtype"), spec.name);
+  spec.dtype = ToDType(array.attr("element_type"), spec.name);
   spec.shape = ToNaturals(array.attr("shape"), "a shape");
   const auto fill = array.attr("_fill").cast<std::string>();
   const auto fill_bytes = std::as_bytes(std::span(fill));
@@ -159,10 +159,10 @@ DType ToDType(py::handle dtype, std::string_view array) {
   for (std::uint8_t number = 0; SizeOf(DType{number}) != 0; ++number) {
     if (DTypeName(DType{number}) == name) return DType{number};
   }
-  Raise({Code::kInvalidArgument,
-         fmt::format("array '{}' has type {}: use an integer type, float32, float64, complex64 or "
-                     "complex128, in native byte order",
-                     array, name)});
+  Raise({Code::kInvalidArgument, fmt::format("array '{}' has type {}: use bool, an integer type, "
+                                             "float16, bfloat16, float32, float64, complex64 or "
+                                             "complex128, in native byte order",
+                                             array, name)});
 }
 
 Declaration ToDeclaration(py::handle declaration) {

@@ -8,6 +8,7 @@
 
 #include "calls.h"
 #include "convert.h"
+#include "packing/short_conversion.h"
 #include "pieces.h"
 #include "sluice/client.h"
 
@@ -280,6 +281,9 @@ void BindClient(const py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
+  module.def("nearest_bfloat16", [](double value) -> float { return Bfloat16(value); });
+  module.def("short_mark",
+             [](Arg dtype, double mark) { return packing::ShortMark(ToDType(dtype, ""), mark); });
   module.def("check_timeout",
              [](Arg timeout) { return std::chrono::duration<double>(ToTimeout(timeout)).count(); });
   py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));

@@ -29,6 +29,9 @@ std::optional<DType> PlainDType(const Py_buffer& buffer) {
   const std::string_view format = buffer.format;
   if (format == "f") return DType::kFloat32;
   if (format == "d") return DType::kFloat64;
+  if (format == "e") return DType::kFloat16;
+  if (format == "?") return DType::kBool;
+  if (format.ends_with("H:bfloat16:}") && buffer.itemsize == 2) return DType::kBfloat16;
   if (format == "Zf") return DType::kComplex64;
   if (format == "Zd") return DType::kComplex128;
   const std::size_t at = std::string_view("bBhHiIlLqQ").find(format);
@@ -63,14 +66,27 @@ py::object Evaluated(py::handle data) {
   return Call(Import("numpy", "asanyarray"), py::make_tuple(values));
 }
 
+py::object AsArray(py::handle data, const std::string& array) {
+  return Call(Import("sluice._tensors", "as_array"), py::make_tuple(data, FromText(array)));
+}
+
+// The buffer protocol has no code for bfloat16, so what holds that refuses.
+py::memoryview MemoryOf(py::handle data, const std::string& array) {
+  if (PyObject* view = PyMemoryView_FromObject(data.ptr())) return Own<py::memoryview>(view);
+  if (PyErr_ExceptionMatches(PyExc_Exception) == 0) throw py::error_already_set();
+  PyErr_Clear();
+  return {AsArray(data, array)};
+}
+
 template <class P>
 py::memoryview ViewOf(py::handle data, P& piece) {
   const std::string& array = piece.array;
   const bool is_buffer = PyObject_CheckBuffer(data.ptr()) != 0;
+  const bool has_memory = is_buffer || !AttributeOf(data, "__dlpack__").is_none();
   if constexpr (std::is_same_v<P, Source>) {
     const py::object values =
-        is_buffer ? py::reinterpret_borrow<py::object>(data) : Evaluated(data);
-    py::memoryview view(values);
+        has_memory ? py::reinterpret_borrow<py::object>(data) : Evaluated(data);
+    py::memoryview view = MemoryOf(values, array);
     if (IsMasked(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim) || HidesAny(values)) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
@@ -81,8 +97,8 @@ py::memoryview ViewOf(py::handle data, P& piece) {
     }
     return view;
   } else {
-    if (!is_buffer) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);
-    py::memoryview view(py::reinterpret_borrow<py::object>(data));
+    if (!has_memory) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);
+    py::memoryview view = MemoryOf(data, array);
     if (PyMemoryView_GET_BUFFER(view.ptr())->readonly != 0) {
       Raise({Code::kInvalidArgument, fmt::format("the memory for '{}' is read-only", array)});
     }

@@ -19,8 +19,8 @@ struct Borrowed {
   std::vector<py::memoryview> views;
 };
 
-// Takes an iterable of (array, data, start). Data is reached through the buffer protocol, so one
-// build works with every version of NumPy.
+// Takes an iterable of (array, data, start). Data is reached through the buffer protocol or DLPack,
+// so one build works with every version of NumPy.
 template <class P>
 Borrowed<P> Borrow(py::handle pieces);
 

@@ -57,7 +57,8 @@ def _encode(name: str, value: object) -> Encoded:
         for item, held in zip(value, numbers.tolist(), strict=True)
     ):
         raise InvalidArgumentError(f"attribute {name!r}: no one type holds all of {value!r:.80}")
-    native = numbers.astype(numbers.dtype.newbyteorder("="))
+    is_float16 = numbers.dtype.char == "e"  # Only arrays may hold that.
+    native = numbers.astype(np.float32 if is_float16 else numbers.dtype.newbyteorder("="))
     return Encoded(name, numbers.ndim == 1, native.dtype.name, native.tobytes())
 
 

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping
+from functools import partial
 from typing import Any, TypeAlias
 
 import numpy as np
 import xarray
 from numpy.typing import NDArray
 
+from . import _native
 from ._lists import IndexList
 from ._model import Array
 from ._variable import Variable
@@ -28,6 +30,19 @@ def is_time(attrs: Mapping[str, Any]) -> bool:
     return "since" in str(attrs.get("units"))
 
 
+def marks_as_read(array: Array) -> dict[str, Any]:
+    """The attributes that mark missing data, where 16 bits have made other numbers of them."""
+    is_widened = array.element_type == "bfloat16" and not array.convertible
+    if array.element_type != "float16" and not is_widened:
+        return {}
+    as_read = np.vectorize(partial(_native.short_mark, array.element_type), [array.dtype])
+    return {
+        name: as_read(marks)[()]
+        for name, marks in array.attrs.items()
+        if name in ("_FillValue", "missing_value") and np.asarray(marks).dtype.kind in "iuf"
+    }
+
+
 def take_coding(array: Array, attrs: dict[str, Any], decode_times: bool) -> Coding:
     """Takes out of `attrs` those that xarray could not apply rightly to the masked values."""
     times = decode_times and is_time(attrs)
@@ -40,7 +55,7 @@ def take_coding(array: Array, attrs: dict[str, Any], decode_times: bool) -> Codi
 def masked_type(variable: Variable, coding: Coding) -> np.dtype[Any]:
     """What `masked` gives for anything but times and integers that float64 would round."""
     decoded = _decoded(np.zeros(1, variable.dtype), coding).dtype
-    return np.dtype(np.float64) if variable.fill is not None and decoded.kind in "iu" else decoded
+    return np.dtype(np.float64) if variable.fill is not None and decoded.kind in "biu" else decoded
 
 
 def masked(variable: Variable, index: _Index, values: NDArray[Any], coding: Coding) -> NDArray[Any]:
@@ -48,12 +63,13 @@ def masked(variable: Variable, index: _Index, values: NDArray[Any], coding: Codi
     if variable.fill is None:
         return values
     missing = np.asarray(values == variable.fill)
-    if variable.fill == 0 and missing.any():  # Zero is too often real data to be a mark.
+    # Zero and True are too often real data to be marks.
+    if (variable.fill == 0 or variable.dtype == bool) and missing.any():
         missing = _in_holes(variable, index)
     if coding:
         values[missing] = 0 if missing.all() else values[~missing][0]  # One that is a valid time.
         values = _decoded(values, coding)
-    if values.dtype.kind in "iu":
+    if values.dtype.kind in "biu":
         doubles = values.astype(np.float64)
         exact = np.all(missing | (np.abs(doubles) < _LARGEST_EXACT_DOUBLE))
         values = doubles if exact else values.astype(np.longdouble)

@@ -14,7 +14,9 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
 from ._attributes import Encoded, decode_all, encode_all
+from ._element_types import as_dtype, name_of
 from ._lists import Start
+from ._tensors import Tensor
 from .errors import InvalidArgumentError
 
 # A minute in which nothing moves. The odd millisecond tells it from a caller's own minute.
@@ -29,12 +31,12 @@ class Piece(NamedTuple):
     """
 
     array: str
-    data: ArrayLike
+    data: ArrayLike | Tensor
     start: Start | None = None
 
 
-Sources: TypeAlias = Mapping[str, ArrayLike] | Sequence[Piece]
-Targets: TypeAlias = Mapping[str, NDArray[Any]] | Sequence[Piece]
+Sources: TypeAlias = Mapping[str, ArrayLike | Tensor] | Sequence[Piece]
+Targets: TypeAlias = Mapping[str, NDArray[Any] | Tensor] | Sequence[Piece]
 
 
 def require_list(given: object, what: str, forms: str) -> None:
@@ -63,13 +65,15 @@ class Array:
 
     name: str
     dtype: np.dtype[Any]
+    """What it is read as. That is its element type, but float32 for bfloat16, which NumPy lacks."""
+    element_type: str
     shape: tuple[int, ...]
     dims: tuple[str, ...]
     units: str
     shared: bool
     """Any number of ranks may put it, each of them whole and with the same bytes."""
     convertible: bool
-    """Puts and reads may use float32 or float64, whichever of the two it holds."""
+    """Puts and reads may use any type of real floats, whichever of those it holds."""
     keep_bits: int | None
     """Puts round to so many bits of mantissa. A value errs by at most 2**-(keep_bits + 1) of it."""
     _attributes: tuple[Encoded, ...] = field(repr=False)
@@ -78,7 +82,7 @@ class Array:
     def __init__(
         self,
         name: str,
-        dtype: DTypeLike,
+        dtype: DTypeLike | object,
         shape: int | Iterable[int] = (),
         *,
         fill: complex | np.number[Any] | None = None,
@@ -93,9 +97,12 @@ class Array:
             raise InvalidArgumentError(
                 f"array '{name}': keep_bits is {keep_bits}; give 1 or more, or None to keep all"
             )
+        held = as_dtype(dtype)
+        element_type = name_of(held)
         vars(self).update(
             name=name,
-            dtype=np.dtype(dtype),
+            dtype=np.dtype(np.float32) if element_type == "bfloat16" else held,
+            element_type=element_type,
             shape=tuple(shape) if isinstance(shape, Iterable) else (shape,),
             dims=(dims,) if isinstance(dims, str) else tuple(() if dims is None else dims),
             units=units,
@@ -109,7 +116,8 @@ class Array:
     @property
     def fill(self) -> np.number[Any] | None:
         """What holes read as."""
-        return np.frombuffer(self._fill, self.dtype)[0] if self._fill else None
+        widened = self._fill.rjust(self.dtype.itemsize, b"\0")  # A bfloat16 is a float32's top.
+        return np.frombuffer(widened, self.dtype)[0] if self._fill else None
 
     @property
     def attrs(self) -> Mapping[str, Any]:
@@ -119,8 +127,10 @@ class Array:
     def _encode(self, fill: Any) -> bytes:
         if not self._can_hold(fill):
             raise InvalidArgumentError(
-                f"array '{self.name}': {self.dtype} cannot hold the fill value {fill}"
+                f"array '{self.name}': {self.element_type} cannot hold the fill value {fill}"
             )
+        if self.element_type == "bfloat16":
+            return np.float32(_native.nearest_bfloat16(fill)).tobytes()[2:]
         return np.array(int(fill) if self.dtype.kind in "iu" else fill, self.dtype).tobytes()
 
     def _can_hold(self, fill: Any) -> bool:
@@ -136,6 +146,8 @@ class Array:
             return True  # The declaration refuses the type.
         with np.errstate(all="ignore"):
             given, held = np.array(fill, np.clongdouble), np.array(fill, self.dtype)
+        if self.element_type == "bfloat16":
+            held = np.array(_native.nearest_bfloat16(fill))
         return bool(np.isinf(held) == np.isinf(given) and (held == 0) == (given == 0))
 
 

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
+from ._element_types import name_of
 from ._lists import IndexList
 from ._model import Array
 from ._points import Indices, Points, from_zero, is_indices
@@ -162,10 +163,11 @@ def _count(term: slice | IndexList) -> int:
 def _memory(array: Array, shape: tuple[int, ...], out: NDArray[Any] | None) -> NDArray[Any]:
     if out is None:
         return np.empty(shape, array.dtype)
-    if out.shape != shape or (out.dtype != array.dtype and not array.convertible):
+    converts = array.convertible or array.element_type in ("float16", "bfloat16")
+    if out.shape != shape or (out.dtype != array.dtype and not converts):
         raise InvalidArgumentError(
             f"array '{array.name}': the selection is {array.dtype} of shape {shape}, "
-            f"but `out` is {out.dtype} of shape {out.shape}"
+            f"but `out` is {name_of(out.dtype)} of shape {out.shape}"
         )
     return out
 

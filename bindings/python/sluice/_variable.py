@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from operator import getitem
-from typing import Any
+from typing import Any, TypeVar, overload
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -15,6 +15,9 @@ from ._access import Access
 from ._model import Array
 from ._selection import Index, select
 from ._statistics import Statistics, statistics_of
+from ._tensors import Tensor, as_array
+
+_Out = TypeVar("_Out", bound="NDArray[Any] | Tensor")
 
 
 class Variable:
@@ -42,6 +45,11 @@ class Variable:
     def attrs(self) -> Mapping[str, Any]:
         """The array's attributes."""
         return self._array.attrs
+
+    @property
+    def element_type(self) -> str:
+        """The name of what it holds. That is `dtype`, except that bfloat16 is read as float32."""
+        return self._array.element_type
 
     @property
     def keep_bits(self) -> int | None:
@@ -97,13 +105,19 @@ class Variable:
     def __ne__(self, other: object) -> Any:
         return self.read() != other
 
-    def read(self, index: Index = ..., *, out: NDArray[Any] | None = None) -> NDArray[Any]:
-        """Reads a selection into a new array, or in place into `out`, which may be any view."""
-        return self._access.read([select(self._array, index, out)])[0]
-
     def statistics(self, box: Index = ...) -> Statistics:
         """Has the nodes find the minimum, maximum and mean, so that the values are not moved."""
         return statistics_of(self._access, [(self._array, box)])[0]
+
+    @overload
+    def read(self, index: Index = ..., *, out: None = None) -> NDArray[Any]: ...
+    @overload
+    def read(self, index: Index = ..., *, out: _Out) -> _Out: ...
+    def read(self, index: Index = ..., *, out: Any = None) -> Any:
+        """Reads a selection into a new array, or in place into `out`: any view, or a CPU tensor."""
+        memory = None if out is None else as_array(out, self.name)
+        values = self._access.read([select(self._array, index, memory)])[0]
+        return values if out is None else out
 
     def holes(self) -> list[tuple[slice, ...]]:
         """Disjoint boxes that cover what nobody put, each usable as an index."""

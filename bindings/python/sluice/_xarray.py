@@ -13,7 +13,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from ._lists import IndexList
-from ._missing import Coding, is_time, masked, masked_type, take_coding
+from ._missing import Coding, is_time, marks_as_read, masked, masked_type, take_coding
 from ._model import Array
 from ._points import Indices, Points, from_zero, is_indices
 from ._selection import Index
@@ -64,7 +64,7 @@ def to_dataset(
         kept = [isinstance(term, slice | IndexList) for term in index]
         dims = list(compress(_dims(array), kept))
         attrs = described[array.name]
-        marked = array.fill and "_FillValue" not in attrs
+        marked = array.fill and array.dtype != bool and "_FillValue" not in attrs
         encoding = {"_FillValue": array.fill, "dtype": array.dtype} if marked else {}
         variables[array.name] = xarray.Variable(dims, data, attrs, encoding | coding)
     # Bounds have their units by now, and some are decoded: xarray must not hand them down again.
@@ -98,6 +98,7 @@ def _attributes(arrays: Sequence[Array], decode_times: bool) -> dict[str, dict[s
         for array in arrays
     }
     for array in arrays:
+        described[array.name] |= marks_as_read(array)
         if array.keep_bits is not None:
             described[array.name]["quantization_nsb"] = array.keep_bits
     for attrs in described.values():

@@ -110,8 +110,8 @@ def test_a_repeat_is_compared_after_rounding(
     [
         ("f4", 24, "has only 23"),
         ("f8", 53, "has only 52"),
-        ("i4", 8, "only for float32 and float64"),
-        ("c8", 8, "only for float32 and float64"),
+        ("i4", 8, "only for real floats"),
+        ("c8", 8, "only for real floats"),
         ("f4", 0, "None to keep all"),
         ("f4", True, "None to keep all"),
         ("f4", -1, "out of range for keep_bits"),
@@ -260,7 +260,7 @@ def test_nothing_else_is_converted(client: sluice.Client, stream: str) -> None:
         writer.put(0, {"t": np.ones(2)}, declared(sluice.Array("t", "f4", 2)))
     with pytest.raises(InvalidArgumentError, match="holds float32, not int64"):
         writer.put(0, {"t": np.arange(2)}, declared(sluice.Array("t", "f4", 2, convertible=True)))
-    with pytest.raises(InvalidArgumentError, match="only float32 and float64"):
+    with pytest.raises(InvalidArgumentError, match="only real floats"):
         client.declare(stream, 0, declared(sluice.Array("t", "i4", 2, convertible=True)))
 
 

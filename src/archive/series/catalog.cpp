@@ -51,8 +51,6 @@ class Names {
   std::map<std::string, std::uint64_t> lengths_;
 };
 
-DType TypeOfMean(DType dtype) { return dtype < DType::kFloat32 ? DType::kFloat64 : dtype; }
-
 // As CF has it, after what the model did.
 void AddCellMethod(std::vector<Attribute>& attributes, Statistic statistic) {
   std::string methods = fmt::format("{}: {}{}", kStepAxis, NameOf(statistic),
@@ -164,6 +162,7 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
   ArraySpec variable = one.declared;
   variable.name = one.variables[statistic];
   variable.dims = one.dims;
+  variable.attributes = StoredAttributes(variable);
   const Storage storage = kind == Statistic::kMean
                               ? Storage({"", TypeOfMean(variable.dtype), {}}, true, mark)
                               : StorageOf(one);

@@ -19,11 +19,12 @@ bool IsCoordinate(const ArraySpec& array) {
 
 Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
   const ArraySpec& spec = step.manifest().declaration.arrays[array];
-  Bytes values(core::ArrayBytes(spec));
+  const auto storage = std::make_shared<const Storage>(spec, false, 0);
+  Bytes values(geometry::Elements(spec.shape) * SizeOf(storage->dtype()));
   const Chunk whole{.array = array,
                     .box = geometry::Whole(spec.shape),
                     .bytes = values.size(),
-                    .storage = std::make_shared<const Storage>(spec, false, 0)};
+                    .storage = storage};
   return step.Get(client, {whole}, values).map([&] { return std::move(values); });
 }
 
@@ -60,8 +61,9 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
                   Quoted(spec.name));
     }
     // Integers keep their type unless it is known that some are missing.
-    series.marks_holes = spec.dtype >= DType::kFloat32 || manifest.HasHoles(array) ||
-                         step.live().step != catalog.first_step;
+    const bool has_nan = !IsInteger(spec.dtype) && spec.dtype != DType::kBool;
+    series.marks_holes =
+        has_nan || manifest.HasHoles(array) || step.live().step != catalog.first_step;
     series.tile = TileShapeOf(catalog.recipe, manifest, array, catalog.StorageOf(series).dtype());
   }
   catalog.Add(std::move(met));

@@ -23,4 +23,9 @@ std::string Recipe::Describe() const {
   return text;
 }
 
+DType TypeOfMean(DType dtype) {
+  if (IsInteger(dtype) || dtype == DType::kBool) return DType::kFloat64;
+  return IsShortFloat(dtype) ? DType::kFloat32 : dtype;
+}
+
 }  // namespace sluice::archive

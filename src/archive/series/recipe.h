@@ -33,4 +33,6 @@ struct Recipe {
   bool operator==(const Recipe&) const = default;
 };
 
+[[nodiscard]] DType TypeOfMean(DType dtype);
+
 }  // namespace sluice::archive

@@ -20,15 +20,27 @@ std::span<T> As(auto&& bytes) {
 
 void WithRealType(DType dtype, auto use) {
   WithType(dtype, [&]<class T>(T zero) {
-    if constexpr (std::is_arithmetic_v<T>) use(zero);
+    if constexpr (std::is_convertible_v<T, double>) use(zero);
     return true;
   });
 }
 
 DType PartType(DType stored, bool is_unsigned) {
   if (IsComplex(stored)) return stored == DType::kComplex64 ? DType::kFloat32 : DType::kFloat64;
-  const bool is_integer = stored < DType::kFloat32;
-  return is_integer && is_unsigned ? DType(static_cast<unsigned>(stored) | 1U) : stored;
+  return IsInteger(stored) && is_unsigned ? DType(static_cast<unsigned>(stored) | 1U) : stored;
+}
+
+// The element that stands for the number, if there is one.
+template <class T>
+std::optional<Bytes> ElementFor(long double number) {
+  if constexpr (std::is_arithmetic_v<T>) {
+    using Limits = std::numeric_limits<T>;
+    const bool fits = number >= Limits::lowest() && number <= Limits::max();
+    if (!fits || (std::integral<T> && std::trunc(number) != number)) return std::nullopt;
+    return FillValue(static_cast<T>(number));
+  } else {
+    return FillValue(T(static_cast<double>(number)));
+  }
 }
 
 // Those of the attribute's numbers that an element can equal.
@@ -39,12 +51,9 @@ void AddMarks(const Attribute* attribute, DType stored, std::vector<Bytes>& mark
     for (const T number : As<const T>(attribute->numbers)) numbers.push_back(number);
   });
   WithRealType(stored, [&]<class T>(T) {
-    using Limits = std::numeric_limits<T>;
     for (const long double number : numbers) {
-      const bool fits = number >= Limits::lowest() && number <= Limits::max();
-      if (!fits || (std::integral<T> && std::trunc(number) != number)) continue;
-      const Bytes mark = FillValue(static_cast<T>(number));
-      if (std::ranges::count(marks, mark) == 0) marks.push_back(mark);
+      const std::optional<Bytes> mark = ElementFor<T>(number);
+      if (mark && std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
     }
   });
 }
@@ -82,7 +91,7 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
     for (std::size_t at = 0; at < count; ++at) {
       best[at] = beats(now[at], before[at]) ? now[at] : before[at];
     }
-    if constexpr (std::floating_point<T>) {
+    if constexpr (!std::integral<T>) {
       for (std::size_t at = 0; at < count; ++at)
         best[at] = std::isnan(now[at]) ? now[at] : best[at];
     }
@@ -101,10 +110,12 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.recipe.statistics) {
   const Storage storage = catalog.StorageOf(series);
   part_type_ = PartType(storage.dtype(), IsMarkedUnsigned(series.declared));
+  is_bool_ = series.declared.dtype == DType::kBool;
   parts_ = IsComplex(storage.dtype()) ? 2 : 1;
   if (!storage.fill().empty()) missing_.push_back(storage.fill());
+  const std::vector<Attribute> attributes = StoredAttributes(series.declared);
   for (const char* name : {"_FillValue", "missing_value"}) {
-    AddMarks(FindAttribute(series.declared.attributes, name), storage.dtype(), missing_);
+    AddMarks(FindAttribute(attributes, name), storage.dtype(), missing_);
   }
   WithRealType(part_type_, [&]<class T>(T) {
     std::erase_if(missing_, [](const Bytes& mark) { return std::isnan(As<const T>(mark)[0]); });
@@ -115,7 +126,19 @@ Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.r
   }
 }
 
+// Some compilers write true as another byte than 1.
+Bytes Sums::OnesAndZeros(ByteView tile) const {
+  Bytes plain(tile.begin(), tile.end());
+  const auto flatten = [](auto values) {
+    for (auto& value : values) value = value > 1 && value >> 8U == 0 ? 1 : value;
+  };
+  SizeOf(part_type_) == 1 ? flatten(As<std::uint8_t>(plain)) : flatten(As<std::uint16_t>(plain));
+  return plain;
+}
+
 void Sums::Add(ByteView tile) {
+  const Bytes truths = is_bool_ ? OnesAndZeros(tile) : Bytes();
+  if (is_bool_) tile = truths;
   const bool is_first = steps_++ == 0;
   WithRealType(part_type_, [&]<class T>(T) {
     const std::span values = As<const T>(tile);
@@ -145,7 +168,7 @@ ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
                            [=](double sum) { return static_cast<T>(sum / steps); });
     return as_bytes(means);
   };
-  return part_type_ == DType::kFloat32 ? divided(float{}) : divided(double{});
+  return TypeOfMean(part_type_) == DType::kFloat32 ? divided(float{}) : divided(double{});
 }
 
 Sums::Saved Sums::Save() const {

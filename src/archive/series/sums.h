@@ -28,6 +28,9 @@ class Sums {
   [[nodiscard]] bool Restore(const Saved& saved);
 
  private:
+  [[nodiscard]] Bytes OnesAndZeros(ByteView tile) const;
+
+  bool is_bool_ = false;
   std::vector<Statistic> statistics_;
   DType part_type_;             // Of an element, or of half a complex one.
   std::size_t parts_;           // Of an element.

@@ -16,8 +16,8 @@ constexpr std::size_t kTilesInBundle = 24;
 }  // namespace
 
 Dims TileShapeOf(const Recipe& recipe, const Manifest& step, std::size_t array, DType stored) {
-  const bool becomes_float64 = recipe.Reduces() && stored < DType::kFloat32;
-  return ChunkShapeOf(step, array, kTileBytes / SizeOf(becomes_float64 ? DType::kFloat64 : stored));
+  const DType widest = recipe.Reduces() ? TypeOfMean(stored) : stored;
+  return ChunkShapeOf(step, array, kTileBytes / SizeOf(widest));
 }
 
 std::vector<Bundle> BundlesOf(const Catalog& catalog) {

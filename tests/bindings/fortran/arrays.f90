@@ -5,6 +5,7 @@ program arrays
 
   call sections_need_no_temporary()
   call every_kind()
+  call logicals_and_short_floats()
   call every_rank()
   call sections_and_bounds()
   call expressions_and_components()
@@ -72,6 +73,32 @@ contains
                 .and. all(i64 == [-7_int64, huge(i64)]), "integers arrive")
     call expect(all(r32 == [0.5, 9.0]) .and. all(r64 == [0.25, 10.0]), "reals arrive")
     call expect(all(c32 == [(1, 2), (3, 4)]) .and. all(c64 == [(5, 6), (7, 8)]), "complex arrive")
+  end subroutine
+
+  subroutine logicals_and_short_floats()
+    use, intrinsic :: iso_c_binding, only: c_bool
+    logical(c_bool) :: wet(3)
+    real(real32) :: half(3)
+    real(real64) :: brain(3)
+    call begin("short")
+    call layout%set_array("half", sluice_float16, status, [3], fill=1e20)
+    call refused(sluice_invalid_argument, "cannot hold its fill value")
+    call layout%set_array("wet", sluice_bool, status, [3], fill=.true.); call ok()
+    call layout%set_array("half", sluice_float16, status, [3], fill=-999.0, convertible=.true.)
+    call ok()
+    call layout%set_array("brain", sluice_bfloat16, status, [3], fill=0d0, convertible=.true.)
+    call ok()
+    call writer%put(0, "wet", logical([.true., .false.], c_bool), status, declaration=layout, &
+                    seal=.false.); call ok()
+    call writer%put(0, "half", [0.5d0, 2049d0], status, seal=.false.); call ok()
+    call writer%put(0, "brain", [0.5, 257.0], status); call ok()
+    call open_next()
+    call step%get("wet", wet, status); call ok()
+    call step%get("half", half, status); call ok()
+    call step%get("brain", brain, status); call ok()
+    call expect(all(logical(wet) .eqv. [.true., .false., .true.]), "logicals arrive")
+    call expect(all(half == [0.5, 2048.0, -999.0]), "float16 is rounded")
+    call expect(all(brain == [0.5, 256.0, 0.0]), "bfloat16 is rounded")
   end subroutine
 
   subroutine every_rank()

@@ -14,7 +14,7 @@ import sluice
 from lab import MIB, ROOT, Cluster, Lab, Outcome, run
 
 TYPES = [f"{kind}{bits}" for kind in ("int", "uint") for bits in (8, 16, 32, 64)]
-TYPES += ["float32", "float64", "complex64", "complex128"]
+TYPES += ["float32", "float64", "complex64", "complex128", "float16", "bool"]
 ZARR_3 = Path(os.environ.get("ZARR_3_PYTHON", ROOT / "build/deps/zarr3/bin/python"))
 
 
