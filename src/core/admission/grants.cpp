@@ -258,7 +258,7 @@ bool Grants::IsBeyondWindow(const Buffer& buffer) const {
   const Holder& holder = HolderOf(buffer);
   std::int64_t left = holder.sums.allowed - holder.sums.owed_to_gaps;
   for (auto live = holder.stream->live.begin(); left >= 0; ++live) {
-    left -= std::min(HeldBy(state_.buffers.at(live->second)), holder.window.step_bytes);
+    left -= std::min(HeldBy(state_, state_.buffers.at(live->second)), holder.window.step_bytes);
     if (live->first == buffer.step) break;
   }
   return left < 0 || holder.sums.allowed == 0;

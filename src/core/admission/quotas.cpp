@@ -86,9 +86,10 @@ std::optional<std::pair<std::string_view, std::int64_t>> MemoryCapOf(const State
 std::vector<QuotaStatus> StatusOfQuotas(const State& state) {
   std::vector<QuotaStatus> quotas;
   for (const auto& [pattern, quota] : state.quotas) {
-    quotas.push_back({pattern, quota,
-                      SumOver(state, pattern, [](const Buffer& buffer) { return HeldBy(buffer); }),
-                      SumOver(state, pattern, FlashTakenBy)});
+    quotas.push_back(
+        {pattern, quota,
+         SumOver(state, pattern, [&](const Buffer& buffer) { return HeldBy(state, buffer); }),
+         SumOver(state, pattern, FlashTakenBy)});
   }
   return quotas;
 }

@@ -55,7 +55,7 @@ bool HasEnded(const State& state, const Stream& stream) {
 Window WhatIsLeftOf(const State& state, const Stream& stream) {
   if (stream.live.empty()) return {};
   const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
-  const std::int64_t held = HeldBy(oldest);
+  const std::int64_t held = HeldBy(state, oldest);
   if (held == 0 || IsAbandoned(oldest)) return {};
   return {.step_bytes = held,
           .filled = held,
@@ -83,7 +83,7 @@ Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_
   for (const auto& [step, generation] : stream.live) {
     const Buffer& buffer = state.buffers.at(generation);
     if (HasOwnRoom(buffer)) {
-      lowest.beside += HeldBy(buffer);
+      lowest.beside += HeldBy(state, buffer);
       continue;
     }
     const bool follows_open =
@@ -91,7 +91,8 @@ Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_
     if (!follows_open && lowest.held >= lowest.open + OwnSteps(stream) * step_bytes) break;
     // What a step has beyond the size of the next ones is not passed on to them.
     const bool larger = buffer.expected_bytes > stream.newest.expected_bytes;
-    const std::int64_t held = larger ? std::min(HeldBy(buffer), step_bytes) : HeldBy(buffer);
+    const std::int64_t held =
+        larger ? std::min(HeldBy(state, buffer), step_bytes) : HeldBy(state, buffer);
     if (!buffer.reservation && !before_waiting) before_waiting = lowest.held - lowest.open;
     if (!lowest.before_gap &&
         (FollowsGap(stream, step) || (before_waiting && buffer.reservation))) {
@@ -115,7 +116,7 @@ std::int64_t ForUnknownCut(const State& state, const Stream& stream) {
   if (stream.unfinished.size() < stream.live.size()) return 0;
   const Buffer& first = state.buffers.at(stream.live.begin()->second);
   if (!first.reservation || first.sealed.count > 0 || first.origin) return 0;
-  return HeldBy(first) + static_cast<std::int64_t>(MoreForSmallPuts(state, first));
+  return HeldBy(state, first) + static_cast<std::int64_t>(MoreForSmallPuts(state, first));
 }
 
 // Adds parts to a window, each as far as a total that the stream's steps may fill.
@@ -297,16 +298,19 @@ std::int64_t MostKeptForWindows(const State& state) {
   return ReservationFor(state, state.windows.value);
 }
 
-std::int64_t HeldBy(const Buffer& buffer) {
+std::int64_t HeldBy(const Overview& state, const Buffer& buffer) {
   std::uint64_t held = buffer.promised_bytes;
-  for (const Share& share : std::views::values(buffer.shares)) held += share.resident();
+  const bool evicted = buffer.flash.sent() && buffer.evicted();
+  for (const auto& [node, share] : buffer.shares) {
+    if (!evicted || !state.nodes[node].dead) held += share.resident();
+  }
   return static_cast<std::int64_t>(held);
 }
 
 std::int64_t HeldBy(const State& state, const Stream& stream) {
   std::int64_t held = 0;
   for (const Generation generation : std::views::values(stream.live)) {
-    held += HeldBy(state.buffers.at(generation));
+    held += HeldBy(state, state.buffers.at(generation));
   }
   return held;
 }

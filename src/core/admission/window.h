@@ -77,8 +77,9 @@ void CountWindow(State& state, Stream& stream);
 // All windows together have no more room empty. It takes no walk.
 [[nodiscard]] std::int64_t MostKeptForWindows(const State& state);
 
-// The memory that the buffer fills, or has reserved.
-[[nodiscard]] std::int64_t HeldBy(const Buffer& buffer);
+// The memory that the buffer fills, or has reserved. Once it has been evicted, a dead node's part
+// does not count: no spill can free that, and repair passes it on to flash.
+[[nodiscard]] std::int64_t HeldBy(const Overview& state, const Buffer& buffer);
 [[nodiscard]] std::int64_t HeldBy(const State& state, const Stream& stream);
 
 }  // namespace sluice::core

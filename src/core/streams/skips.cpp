@@ -105,7 +105,7 @@ bool HasRoomToBegin(const State& state, const Stream& stream, const Buffer& next
   for (const Generation generation : std::views::values(stream.live)) {
     const Buffer& buffer = state.buffers.at(generation);
     if (std::ranges::none_of(buffer.groups, has_begun)) continue;
-    begun += HeldBy(buffer);
+    begun += HeldBy(state, buffer);
     records += buffer.metadata_bytes + buffer.puts_metadata;
   }
   if (records > OwnBudget(state) / 4) return false;

@@ -27,25 +27,49 @@ constexpr Timeout kLongestPatience = 60s;
 // While nobody waits, small buffers gather until each node has about this much to write.
 constexpr std::int64_t kWorthwhileBytes = kMiB;
 
+// Among the patterns of quotas, this one stands for all of memory.
+constexpr std::string_view kAllStreams = "*";
+
+// What is on its way to flash of the streams that a pattern names.
+enum class Relief : std::uint8_t {
+  kNone,
+  kRest,   // What is left of a buffer, on the nodes that were slower.
+  kWhole,  // Some buffer that is still in memory.
+};
+
 struct Pressure {
   std::int64_t flash_free = 0;
   bool has_flash = false;
-  bool someone_waits = false;  // For room, not for a queue limit or a quota.
-  bool relief_coming = false;  // Some buffer in memory is on its way to flash.
-  bool rest_coming = false;    // Or what is left of one, on the nodes that were slower.
   std::uint64_t spilled_bytes = 0;
-  std::set<std::string_view> full_quotas{};  // Under which some step waits.
+  // The patterns under which some step waits for room. Only their own streams can relieve them.
+  std::map<std::string_view, Relief> waits{};
 
-  // Whether a step would get room if this stream's backlog left memory.
-  [[nodiscard]] bool WaitsFor(std::string_view stream) const {
-    return someone_waits || std::ranges::any_of(full_quotas, [&](std::string_view pattern) {
-             return core::Matches(pattern, stream);
-           });
+  // The least of any wait that would end if this stream's backlog left memory.
+  [[nodiscard]] std::optional<Relief> ReliefBeside(std::string_view stream) const {
+    std::optional<Relief> least;
+    for (const auto& [pattern, relief] : waits) {
+      if (core::Matches(pattern, stream)) least = std::min(least.value_or(relief), relief);
+    }
+    return least;
+  }
+  void NoteRelief(std::string_view stream, Relief coming) {
+    for (auto& [pattern, relief] : waits) {
+      if (core::Matches(pattern, stream)) relief = std::max(relief, coming);
+    }
   }
 };
 
+// For a buffer that was sent to flash. A dead node will not finish its part.
+Relief ReliefFrom(const core::State& state, const core::Buffer& buffer) {
+  if (!buffer.MayLeaveMemory() || core::HeldBy(state, buffer) == 0) return Relief::kNone;
+  const auto resident = [](const core::Share& share) { return share.resident() > 0; };
+  return std::ranges::all_of(std::views::values(buffer.shares), resident) ? Relief::kWhole
+                                                                          : Relief::kRest;
+}
+
 Pressure PressureOf(const core::State& state) {
-  Pressure pressure{.someone_waits = core::RoomIsVital(state)};
+  Pressure pressure;
+  if (core::RoomIsVital(state)) pressure.waits.try_emplace(kAllStreams);
   for (const core::Node& node : state.nodes) {
     if (TakesPuts(node.state())) {
       pressure.flash_free += static_cast<std::int64_t>(core::UsableFlash(node));
@@ -58,17 +82,15 @@ Pressure PressureOf(const core::State& state) {
     if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) {
       const std::string* quota =
           grants ? grants->QuotaThatHolds(buffer, core::RoomToAdmit(state, buffer)) : nullptr;
-      if (quota != nullptr) pressure.full_quotas.insert(*quota);
-      pressure.someone_waits |= quota == nullptr;
+      pressure.waits.try_emplace(quota != nullptr ? std::string_view(*quota) : kAllStreams);
     }
+  }
+  for (const auto& [generation, buffer] : state.buffers) {
     if (!buffer.flash.sent() || buffer.shares.empty()) continue;
     pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
     const auto shares = std::views::values(buffer.shares);
     for (const core::Share& share : shares) pressure.spilled_bytes += share.spilled;
-    if (!buffer.MayLeaveMemory()) continue;
-    const auto resident = [](const core::Share& share) { return share.resident() > 0; };
-    pressure.relief_coming |= std::ranges::all_of(shares, resident);
-    pressure.rest_coming |= std::ranges::any_of(shares, resident);
+    pressure.NoteRelief(buffer.stream, ReliefFrom(state, buffer));
   }
   return pressure;
 }
@@ -228,17 +250,19 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
 bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t total_room,
                                  Duration now) {
   Pressure pressure = PressureOf(state_);
-  const bool plenty = !pressure.someone_waits && core::FreeRoom(state_).safe > total_room / 2;
-  if (plenty && pressure.full_quotas.empty()) return false;
+  const bool plenty =
+      !pressure.waits.contains(kAllStreams) && core::FreeRoom(state_).safe > total_room / 2;
+  if (plenty && pressure.waits.empty()) return false;
   if (std::exchange(spilled_bytes_, pressure.spilled_bytes) != pressure.spilled_bytes) {
     spilled_at_ = now;
   }
-  pressure.relief_coming |= pressure.rest_coming && now - spilled_at_ < kSlowerNodePatience;
+  const Relief enough = now - spilled_at_ < kSlowerNodePatience ? Relief::kRest : Relief::kWhole;
 
   std::int64_t found_bytes = 0;
   core::FlashQuotas quotas(state_);
   for (auto& [stream, watch, candidates] : lagging) {
-    const bool awaited = pressure.WaitsFor(state_.buffers.at(stream->live.begin()->second).stream);
+    const std::string& name = state_.buffers.at(stream->live.begin()->second).stream;
+    const bool awaited = pressure.ReliefBeside(name).has_value();
     if (!awaited && (plenty || CatchingUp(state_, *stream))) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
     for (const auto& [step, generation] : std::views::reverse(stream->live)) {
@@ -248,8 +272,9 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       if (core::OnlyLags(buffer) && !core::HasOwnRoom(buffer)) continue;  // It is skipped instead.
       if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
       if (!buffer.flash.sent()) {
+        const bool relief_coming = pressure.ReliefBeside(name) >= enough;
         if (bytes > pressure.flash_free) {
-          if (pressure.has_flash && awaited && !pressure.relief_coming &&
+          if (pressure.has_flash && awaited && !relief_coming &&
               warnings_.Due(Instant(now), kWarningPeriod)) {
             spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
                          buffer.Name());
@@ -260,12 +285,12 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
         const bool queue_fits =
             limit > 0 && core::ReservationFor(state_, buffer) <= total_room / limit;
         const bool read_next = step == stream->live.begin()->first;
-        if (awaited ? read_next && pressure.relief_coming : read_next || queue_fits) {
+        if (awaited ? read_next && relief_coming : read_next || queue_fits) {
           continue;
         }
         if (!quotas.TryTake(buffer)) continue;
         pressure.flash_free -= bytes;
-        pressure.relief_coming = true;
+        pressure.NoteRelief(name, Relief::kWhole);
       }
       candidates.push_back(&buffer);
       found_bytes += bytes;
@@ -273,8 +298,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
     std::ranges::stable_partition(candidates,
                                   [](const core::Buffer* one) { return one->flash.sent(); });
   }
-  return pressure.someone_waits || !pressure.full_quotas.empty() ||
-         found_bytes >= WorthwhileBytes(state_, total_room);
+  return !pressure.waits.empty() || found_bytes >= WorthwhileBytes(state_, total_room);
 }
 
 std::optional<FlashSpeed> SpillPolicy::Speed() const {

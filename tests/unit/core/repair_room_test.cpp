@@ -70,7 +70,7 @@ TEST(RepairRoom, ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed) {
   rig.Apply("ocean", core::CloseStream{});
   // The unread step frees less than the next one must reserve.
   std::int64_t left = core::FreeRoom(rig.state()).all - core::BytesToBringOver(rig.state()) +
-                      core::HeldBy(*rig.Find("ice", 0));
+                      core::HeldBy(rig.state(), *rig.Find("ice", 0));
   for (const NodeId node : {0, 1, 2}) {
     EXPECT_GT(core::RoomToAdoptEvicted(rig.state(), node), 0);
     ASSERT_LT(core::RoomToAdoptEvicted(rig.state(), node), 16 * kMiB);

@@ -280,6 +280,36 @@ TEST(Quota, LetsABacklogGoOnThroughFlashAsFarAsThatIsCapped) {
   for (Step step = 0; step < 4; ++step) EXPECT_FALSE(rig.Find("ice", step)->evicted());
 }
 
+// Many streams under one quota each put a step, for which earlier ones must go to flash.
+void ExpectEachNewStreamToGetRoom(Rig& rig) {
+  SetQuota(rig, "m*", {.memory_bytes = 20 * kMiB});
+  for (std::uint64_t member = 0; member < 40; ++member) {
+    Program next{rig, fmt::format("m{}", member), WindowOf((member % 8 == 7 ? 12 : 2) * kMiB)};
+    for (Duration waited{}; !next.TryPut(); waited += 100ms) {
+      ASSERT_LT(waited, 4s) << next.stream << ": " << next.Wait().words;
+      rig.Advance(100ms);
+    }
+  }
+}
+
+TEST(Quota, IsNotTakenUpByWhatADeadNodeCannotSpill) {
+  Rig rig({.nodes = 10, .flash_bytes = kGiB});
+  for (const char* name : {"ma", "mb", "mc", "md", "me", "mf", "mg"}) {
+    ASSERT_TRUE((Program{rig, name, WindowOf(2 * kMiB)}.TryPut()));
+  }
+  rig.silent = {8, 9};
+  rig.Advance(20s);
+  ASSERT_TRUE(rig.state().nodes[8].dead && rig.state().nodes[9].dead);
+  ExpectEachNewStreamToGetRoom(rig);
+}
+
+TEST(Quota, WaitsForNoSpillOfAStreamOutsideIt) {
+  Rig rig({.nodes = 10, .flash_bytes = kGiB});
+  ASSERT_TRUE((Program{rig, "other", WindowOf(kMiB)}.TryPut()));
+  rig.Apply(core::BufferCommand{rig.Find("other", 0)->generation, core::CopyAhead{}});
+  ExpectEachNewStreamToGetRoom(rig);
+}
+
 TEST(Quota, IsNotUndoneByALateRepeat) {
   Rig rig;
   const core::SetQuota first{"s", {.memory_bytes = kMiB}, rig.state().index};
