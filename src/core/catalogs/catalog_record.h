@@ -19,6 +19,9 @@ struct PlacementSummary {
 
   boost::container::flat_map<NodeId, Part> parts;
   bool any_misplaced = false;  // At the time.
+  // While it is being made: how many puts it covers, and the map by which they were judged.
+  std::uint32_t puts = 0;
+  std::uint64_t map_version = 0;
 
   [[nodiscard]] Part PartOf(NodeId node) const {
     const auto found = parts.find(node);
@@ -40,7 +43,7 @@ struct CatalogRecord {
   LogIndex wanted_at = 0;
   LogIndex left_at = 0;
 
-  PlacementSummary summary;                 // Unless it is here.
+  PlacementSummary summary;                 // Whole, unless it is here.
   std::map<std::uint32_t, Bytes> returned;  // Pages, while it is returning.
 
   // Its parts of the ledger's sums of the same names.

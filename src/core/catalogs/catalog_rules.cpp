@@ -138,6 +138,7 @@ void Apply(State& state, Buffer& buffer, const CutCatalog& cut) {
     return;
   }
   CatalogRecord& record = state.catalogs.records[buffer.generation];
+  record.summary = {};  // Fragments may have moved since part of it was made.
   SetEdition(state, record, CutEdition(state, EncodeCatalog(buffer), cut.page_bytes, cut.spared));
   ReckonCatalog(state, buffer, record);
 }
@@ -164,7 +165,8 @@ void Apply(State& state, Buffer& buffer, const PutCatalogAway& command) {
       !IsWellPlaced(state, *edition) || !IsWritten(state, *edition, buffer.lasting())) {
     return;
   }
-  record.summary = SummarisePlacements(state, buffer);
+  // The leader repeats the command for as long as the catalog is here.
+  if (!SummariseMore(state, buffer, record.summary)) return ReckonCatalog(state, buffer, record);
   record.use = CatalogUse::kNone;
   record.left_at = state.index;
   DropCatalog(state, buffer);

@@ -44,28 +44,34 @@ Bytes EncodeCatalog(const Buffer& buffer) {
   return Encode(catalog);
 }
 
-PlacementSummary SummarisePlacements(const Overview& state, const Buffer& buffer) {
-  PlacementSummary summary;
+bool SummariseMore(const Overview& state, const Buffer& buffer, PlacementSummary& summary) {
+  constexpr std::uint64_t kFragmentsAnEntry = 1U << 18U;
+  if (summary.map_version != state.map_version)
+    summary = {.parts = {}, .map_version = state.map_version};
   std::vector<PlacementSummary::Part> parts(state.nodes.size());
-  for (const PlacementView placement : buffer.placements) {
-    summary.any_misplaced = summary.any_misplaced || !FindMisplaced(state, placement).empty();
-    for (std::uint32_t first = 0; first < placement.nodes.size();) {
-      const Stripe stripe = placement.StripeAt(first / placement.striping.width());
+  for (const auto& [node, part] : summary.parts) parts[node] = part;
+  for (std::uint64_t seen = 0; seen < kFragmentsAnEntry && summary.puts < buffer.puts.size();) {
+    const PlacementView placement = buffer.placements[summary.puts++];
+    seen += placement.nodes.size();
+    const bool in_place = SurelyInPlace(state, placement);
+    for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
+      const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
       const std::uint8_t width = stripe.size() - std::ranges::count(stripe, kNoNode);
-      for (const NodeId node : stripe) {
-        const std::uint32_t fragment = first++;
-        if (node == kNoNode) continue;
-        parts[node].fragments += FragmentMark(placement.put, fragment);
-        parts[node].widest = std::max(parts[node].widest, width);
+      for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
+        if (stripe[column] == kNoNode) continue;
+        summary.any_misplaced |= !in_place && Misplaced(state, stripe, column);
+        PlacementSummary::Part& part = parts[stripe[column]];
+        part.fragments += FragmentMark(placement.put, fragment);
+        part.widest = std::max(part.widest, width);
       }
     }
   }
   for (std::size_t node = 0; node < parts.size(); ++node) {
     parts[node].domain = state.nodes[node].domain;
-    if (parts[node].widest > 0) summary.parts.emplace(node, parts[node]);
+    if (parts[node].widest > 0) summary.parts[node] = parts[node];
   }
   summary.parts.shrink_to_fit();
-  return summary;
+  return summary.puts == buffer.puts.size();
 }
 
 void DropCatalog(State& state, Buffer& buffer) {

@@ -46,8 +46,8 @@ class CatalogNodes {
     }
     return commands;
   }
-  void Settle() {
-    for (int round = 0; round < 8; ++round) {
+  void Settle(int rounds = 8) {
+    for (int round = 0; round < rounds; ++round) {
       if (auto commands = Commands(); !commands.empty()) rig_.Apply(std::move(commands));
     }
   }
@@ -79,6 +79,51 @@ Step PileUp(Rig& rig, CatalogNodes& nodes, Step most, Rank ranks, std::uint64_t 
 
 core::Command WantOf(const Rig& rig, Step step, core::CatalogUse use) {
   return core::BufferCommand{rig.Find("s", step)->generation, core::WantCatalog{use}};
+}
+
+TEST(Catalogs, OfAMillionFragmentsAreSummarisedOverSeveralEntriesThoughOneMovesMeanwhile) {
+  constexpr Rank kRanks = 64;
+  constexpr std::uint64_t kBytes = 4 * kGiB;
+  Rig rig({.nodes = 10, .memory_bytes = 200 * kGiB, .ledger_bytes = kGiB});
+  ASSERT_FALSE(rig.Apply("s", DeclareOf(0, StepOf(kRanks * kBytes, kRanks))).error);
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    ASSERT_FALSE(
+        rig.Apply("s", rig.Store("s", {0, rank, rank * kBytes, (rank + 1) * kBytes})).error);
+  }
+  const core::State& state = rig.state();
+  const core::Buffer& buffer = *rig.Find("s", 0);
+  CatalogNodes nodes(rig, {.longest_stay = 300ms});
+  const auto summarised = [&] {
+    const core::CatalogRecord* record = state.catalogs.Find(buffer.generation);
+    return record != nullptr ? record->summary.puts : 0;
+  };
+  for (int round = 0; round < 8 && summarised() == 0; ++round) nodes.Settle(1);
+  ASSERT_GT(summarised(), 0);
+  EXPECT_LT(summarised(), kRanks / 3);
+
+  const core::PlacementView first = buffer.placements[0];
+  NodeId adopter = 0;
+  while (std::ranges::count(first.StripeAt(0), adopter) > 0) ++adopter;
+  const Receipt holder = rig.ReceiptOf(first.nodes[0]);
+  const core::Adopt adopt{rig.ReceiptOf(adopter), first.put, 0, state.map_version};
+  rig.Apply({core::BufferCommand{buffer.generation, core::Shed{holder, core::Shedding::kOnFlash}},
+             core::BufferCommand{buffer.generation, adopt},
+             core::BufferCommand{buffer.generation, core::Shed{holder, core::Shedding::kNo}}});
+  ASSERT_EQ(buffer.placements[0].nodes[0], adopter);
+  std::vector<std::uint64_t> marks(state.nodes.size());
+  for (const core::PlacementView placement : buffer.placements) {
+    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      marks[placement.nodes[index]] += core::FragmentMark(placement.put, index);
+    }
+  }
+
+  nodes.Settle(16);
+  ASSERT_FALSE(buffer.catalog.present());
+  const core::PlacementSummary& summary = state.catalogs.Find(buffer.generation)->summary;
+  EXPECT_FALSE(summary.any_misplaced);
+  for (std::size_t node = 0; node < marks.size(); ++node) {
+    EXPECT_EQ(summary.PartOf(node).fragments, marks[node]);
+  }
 }
 
 TEST(Catalogs, ReturnAsTheyLeftHoweverCommandsAreRepeatedOrDelayed) {
