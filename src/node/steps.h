@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/state.h"
+#include "node/absences.h"
 
 namespace sluice::node {
 
@@ -39,8 +40,10 @@ class Steps {
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;
-  // Sets each step's `absent_nodes` and `stranded`. `status` is from Describe.
-  void NoteAbsences(ClusterStatus& status, const std::vector<bool>& present) const;
+  // `status` is from Describe.
+  [[nodiscard]] Absences NoteAbsences(ClusterStatus& status, std::vector<bool> present) const {
+    return {state_, status, std::move(present)};
+  }
 
  private:
   // They are asked for each fragment under repair, and may walk all streams.

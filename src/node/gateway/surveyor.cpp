@@ -5,11 +5,13 @@
 
 #include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
+#include "node/absences.h"
 
 namespace sluice::node {
 namespace {
 
 constexpr Duration kPollPeriod = 2ms;
+constexpr Duration kPauseInAWalk = 1ms;
 
 std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size_t losses) {
   for (; losses > 0 && !by_domain.empty(); --losses) {
@@ -79,7 +81,13 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
     if (all_in) break;
   }
   if (!has_quorum && given_up) PassOnConsent(*reports, *given_up);
-  co_return Summarise(*reports, has_quorum);
+  ClusterStatus status = Summarise(*reports, has_quorum);
+  Absences absences = steps_.NoteAbsences(status, Serving(*reports));
+  while (!absences.Settle(kPlacedPerHeld * self_.upkeep.fragments_a_turn)) {
+    auto woken = io::Sleep(self_.loop, kPauseInAWalk);
+    co_await woken;
+  }
+  co_return status;
 }
 
 void Surveyor::Receive(wire::Report report) {
@@ -205,7 +213,6 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     foreigners.insert(report.foreigners.begin(), report.foreigners.end());
   }
   status.foreign_nodes.assign(foreigners.begin(), foreigners.end());
-  steps_.NoteAbsences(status, serving);
   if (has_quorum) return status;
   status.missing_nodes.clear();
   status.awaiting =

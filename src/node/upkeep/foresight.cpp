@@ -28,17 +28,40 @@ void Foresight::Tell(const core::Buffer& buffer) {
       !buffer.catalog.present() || !told_.insert(buffer.generation).second) {
     return;
   }
-  std::vector<FragmentId> data;
-  for (const core::PlacementView placement : buffer.placements) {
-    if (!placement.MayUse(self_.id())) continue;
-    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
-      if (placement.nodes[index] == self_.id() &&
-          index % placement.striping.width() < placement.striping.data) {
-        data.push_back({buffer.generation, placement.put, index});
+  Search search;
+  if (!Advance(buffer, search)) searches_.emplace(buffer.generation, std::move(search));
+}
+
+void Foresight::TakeTurn() {
+  if (searches_.empty()) return;
+  auto& [generation, search] = *searches_.begin();
+  const core::Buffer* buffer = steps_.Find(generation);
+  if (buffer == nullptr || !buffer->catalog.present()) return Forget(generation);
+  if (Advance(*buffer, search)) searches_.erase(searches_.begin());
+}
+
+void Foresight::Forget(Generation generation) {
+  told_.erase(generation);
+  searches_.erase(generation);
+}
+
+bool Foresight::Advance(const core::Buffer& buffer, Search& search) {
+  std::size_t left = kPlacedPerHeld * self_.upkeep.fragments_a_turn;
+  for (; search.put < buffer.puts.size(); ++search.put, search.index = 0) {
+    if (left == 0) return false;
+    const core::PlacementView placement = buffer.placements[search.put];
+    const std::size_t fragments = placement.MayUse(self_.id()) ? placement.nodes.size() : 0;
+    for (; search.index < fragments; ++search.index, --left) {
+      if (left == 0) return false;
+      if (placement.nodes[search.index] == self_.id() &&
+          search.index % placement.striping.width() < placement.striping.data) {
+        search.found.push_back({buffer.generation, placement.put, search.index});
       }
     }
+    left -= std::min(left, kPlacedPerHeld);
   }
-  store_.ExpectReads(std::move(data));
+  store_.ExpectReads(std::move(search.found));
+  return true;
 }
 
 }  // namespace sluice::node

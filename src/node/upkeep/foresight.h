@@ -2,7 +2,9 @@
 // have opened, and of the steps that come next.
 #pragma once
 
+#include <map>
 #include <set>
+#include <vector>
 
 #include "node/self.h"
 #include "node/steps.h"
@@ -17,15 +19,28 @@ class Foresight {
 
   // Whenever the buffer has changed.
   void Look(const core::Buffer& buffer);
-  void Forget(Generation generation) { told_.erase(generation); }
+  // Goes on with the steps that were too large for one turn.
+  void TakeTurn();
+  [[nodiscard]] bool WantsAnotherTurn() const { return !searches_.empty(); }
+  void Forget(Generation generation);
 
  private:
+  // For this node's data fragments.
+  struct Search {
+    std::size_t put = 0;
+    std::uint32_t index = 0;
+    std::vector<FragmentId> found;
+  };
+
   void Tell(const core::Buffer& buffer);
+  // Returns whether it has come to the end, and has told the store.
+  bool Advance(const core::Buffer& buffer, Search& search);
 
   const Self& self_;
   Steps steps_;
   store::Store& store_;
-  std::set<Generation> told_;
+  std::set<Generation> told_;  // Or about to be.
+  std::map<Generation, Search> searches_;
 };
 
 }  // namespace sluice::node

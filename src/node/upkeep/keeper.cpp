@@ -5,8 +5,6 @@
 namespace sluice::node {
 namespace {
 
-// A few milliseconds' work. A step with more fragments here is dropped on the repairer's thread.
-constexpr std::size_t kDroppedAtOnce = 16384;
 // Between two turns of a long job, which so leaves the thread to calls for most of the time.
 constexpr Duration kPauseBetweenTurns = 4ms;
 
@@ -21,12 +19,13 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       repairer_(repairer),
       trusts_replica_(std::move(trusts_replica)),
       room_(self, state, store, proposer),
-      spills_(self, state, store, proposer),
+      spills_(self, state, store, proposer, repairer),
       foresight_(self, steps_, store),
       mover_(self, state, store, proposer, Rechecker()),
-      shedder_(self, proposer, Rechecker()),
+      way_maker_(self, state),
+      shedder_(self, proposer, way_maker_, Rechecker()),
       strays_(self, proposer),
-      unclaimed_(state, store),
+      unclaimed_(state, store, self.upkeep.fragments_a_turn),
       write_offs_(self, state, proposer, Rechecker()),
       helpers_(self, state),
       rebuilds_(self, state, repairer, room_, mover_, write_offs_, helpers_,
@@ -93,10 +92,13 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   const bool stays_full = unclaimed_.NoteFlash(news.flash_full, self_.loop.Now());
   const bool needs_room = news.index_full || (stays_full && spills_.AreAwaited());
   for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
+  unclaimed_.TakeTurn();
+  foresight_.TakeTurn();
   audited_ = true;
   const bool lacks = auditor_.AnyLack();
   shedder_.Note(news.flash_blocked, lacks && room_.Full());
   helpers_.NoteLack(lacks ? auditor_.MissingBytes() : 0);
+  for (const Generation shed : way_maker_.Tend(planner_.HomelessBytes())) auditor_.Recheck(shed);
 
   spills_.Order();
   planner_.BeginTurn();
@@ -107,7 +109,10 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
 
 void Keeper::StartRebuilds() {
   planner_.StartRebuilds();
-  if (!auditor_.WantsAnotherTurn() && !planner_.WantsAnotherTurn()) return;
+  if (!auditor_.WantsAnotherTurn() && !planner_.WantsAnotherTurn() &&
+      !unclaimed_.WantsAnotherTurn() && !foresight_.WantsAnotherTurn()) {
+    return;
+  }
   extra_turn_.HoldFor(kPauseBetweenTurns);
   extra_turn_.Soon();
 }
@@ -151,7 +156,7 @@ bool Keeper::DoubtsFlash() const { return flash_suspect_ || auditor_.AnyMisrecor
 bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
 
 void Keeper::Forget(Generation generation) {
-  store_.Count(generation) > kDroppedAtOnce ? repairer_.Drop(generation) : store_.Drop(generation);
+  repairer_.Drop(generation);
   ForgetWork(generation);
 }
 
@@ -169,8 +174,7 @@ void Keeper::ForgetWork(Generation generation) {
 
 void Keeper::Evict(const core::Buffer& buffer) {
   Check(buffer.MayLeaveMemory(), "a buffer that is being filled or read is never evicted");
-  const core::Share share = buffer.ShareOf(self_.id());
-  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+  spills_.Evict(buffer);
   auditor_.Recheck(buffer.generation);  // Flash may have lost a copy since the spill was reported.
 }
 

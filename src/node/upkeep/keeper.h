@@ -18,7 +18,7 @@ class Keeper {
 
   // The ledger is about to take so much of the arena's memory.
   void ExpectLoan(std::uint64_t bytes);
-  // After each entry. Evictions, and all but the largest frees, take effect before this returns.
+  // After each entry. All but the largest evictions and frees take effect before this returns.
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
@@ -58,6 +58,7 @@ class Keeper {
   Spills spills_;
   Foresight foresight_;
   Mover mover_;
+  WayMaker way_maker_;
   Shedder shedder_;
   Strays strays_;
   Unclaimed unclaimed_;

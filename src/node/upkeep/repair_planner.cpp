@@ -64,6 +64,12 @@ RepairPlanner::Own RepairPlanner::OwnOf(Generation generation) const {
   return plan != plans_.end() ? plan->second.own : Own::kNotSought;
 }
 
+std::uint64_t RepairPlanner::HomelessBytes() const {
+  std::uint64_t bytes = 0;
+  for (const Plan& plan : std::views::values(plans_)) bytes += plan.last.homeless_bytes;
+  return bytes;
+}
+
 // Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
 // memory takes a moment, and must not wait for what has to come from flash. Steps that are stuck
 // come last, by turns, or their sweeps could use up all the time.
@@ -168,8 +174,12 @@ bool RepairPlanner::Visit(const core::Buffer& buffer, const core::PlacementView&
       if (sweep.for_own && !VisitOwn(buffer, placement, index, sweep)) return false;
     } else if (moves) {
       Spend(kAdopterCost, sweep);
-      const bool adopts = Adopts(buffer, placement, index, plan.round.number);
-      if (adopts && !Start(buffer, placement, index, sweep)) return false;
+      if (!core::CanTake(state_, buffer, placement, index, self_.id())) continue;
+      const NodeId adopter = AdopterOf(buffer, placement, index, plan.round.number);
+      if (adopter == kNoNode && core::Misplaced(state_, nodes, column)) {
+        sweep.homeless_bytes += StoredBytes(placement.Length(index));
+      }
+      if (adopter == self_.id() && !Start(buffer, placement, index, sweep)) return false;
     }
   }
   return true;
@@ -202,7 +212,7 @@ void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
   const Sweep sweep = std::exchange(plan.sweep, std::nullopt).value();
   const bool in_vain =
       buffer.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
-  plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes,
+  plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes, sweep.homeless_bytes,
                in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0};
   if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
   if (plan.own == Own::kNotSought) {
@@ -221,9 +231,8 @@ void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
   if (std::exchange(plan.own, own) != own || settled) on_swept_(buffer.generation);
 }
 
-bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
-                           std::uint32_t fragment, std::uint64_t round) const {
-  if (!core::CanTake(state_, buffer, placement, fragment, self_.id())) return false;
+NodeId RepairPlanner::AdopterOf(const core::Buffer& buffer, const core::PlacementView& placement,
+                                std::uint32_t fragment, std::uint64_t round) const {
   const NodeId holder = placement.nodes[fragment];
   const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
   // A dead node's goes to a node with flash for it too, but does not wait long for one.
@@ -232,10 +241,11 @@ bool RepairPlanner::Adopts(const core::Buffer& buffer, const core::PlacementView
   if (adopter == kNoNode && wants_flash && !needs_flash) {
     adopter = core::AdopterOf(state_, buffer, placement, fragment, round, false);
   }
-  if (adopter != kNoNode) return adopter == self_.id();
+  if (adopter != kNoNode) return adopter;
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
   const NodeUsage usage = store_.Usage();
-  return usage.memory_used + StoredBytes(placement.Length(fragment)) <= usage.memory_capacity;
+  const std::uint64_t bytes = StoredBytes(placement.Length(fragment));
+  return usage.memory_used + bytes <= usage.memory_capacity ? self_.id() : kNoNode;
 }
 
 }  // namespace sluice::node

@@ -53,6 +53,8 @@ class RepairPlanner {
   [[nodiscard]] bool Idle(Generation generation) const { return !plans_.contains(generation); }
   [[nodiscard]] bool SeeksOwn() const;
   [[nodiscard]] Own OwnOf(Generation generation) const;
+  // What this node could adopt if it had the room, and no other has room for.
+  [[nodiscard]] std::uint64_t HomelessBytes() const;
 
  private:
   struct Sweep {
@@ -69,6 +71,7 @@ class RepairPlanner {
 
     std::size_t cost = 0;  // In fragments of UpkeepLimits.
     std::uint64_t held_bytes = 0;
+    std::uint64_t homeless_bytes = 0;
     bool any_missing = false;
     bool any_unproven = false;  // Missing, and not proven lost.
     bool any_misplaced = false;
@@ -83,6 +86,7 @@ class RepairPlanner {
     Instant ended_at{};
     std::size_t cost = 0;
     std::uint64_t held_bytes = 0;
+    std::uint64_t homeless_bytes = 0;
     int in_vain = 0;  // So many in a row have seen nothing rebuilt or moved.
   };
   struct Plan {
@@ -113,8 +117,9 @@ class RepairPlanner {
   bool Start(const core::Buffer& buffer, const core::PlacementView& placement, std::uint32_t index,
              Sweep& sweep);
   void End(const core::Buffer& buffer, Plan& plan);
-  [[nodiscard]] bool Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
-                            std::uint32_t fragment, std::uint64_t round) const;
+  // For a fragment that this node can take. kNoNode if none has the room.
+  [[nodiscard]] NodeId AdopterOf(const core::Buffer& buffer, const core::PlacementView& placement,
+                                 std::uint32_t fragment, std::uint64_t round) const;
 
   const Self& self_;
   const core::Overview& state_;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kIdleAfter = 150ms;
 // A smaller fragment counts as this much, which bounds their number.
 constexpr std::uint64_t kLeastHelpBytes = 32 * kKiB;
+// Fragments. That is a few milliseconds' work.
+constexpr std::size_t kFreedAtOnce = 16384;
 
 // Counts a fragment that is rebuilt for another node, until the reply has been sent.
 class HelpUnderWay {
@@ -104,7 +106,15 @@ void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done)
 }
 
 void Repairer::Drop(Generation generation) {
-  NextWorker().loop.Post([this, generation] { store_.Drop(generation); });
+  RunAsideIfLarge(generation, [this, generation] { store_.Drop(generation); });
+}
+
+void Repairer::Trim(Generation generation, std::uint64_t resident_bytes) {
+  RunAsideIfLarge(generation, [=, this] { store_.Trim(generation, resident_bytes); });
+}
+
+void Repairer::RunAsideIfLarge(Generation generation, io::Task task) {
+  store_.Count(generation) > kFreedAtOnce ? NextWorker().loop.Post(std::move(task)) : task();
 }
 
 void Repairer::Cancel(Generation generation) {

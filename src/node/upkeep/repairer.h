@@ -1,5 +1,5 @@
-// Rebuilds fragments, for this node's store or for another node, and drops large steps. It does so
-// on loops of its own.
+// Rebuilds fragments, for this node's store or for another node, and drops or evicts large steps.
+// It does so on loops of its own.
 #pragma once
 
 #include <atomic>
@@ -24,7 +24,9 @@ class Repairer {
   void Follow(bool served_ranks);
   // If the job's helper fails, this node tries by itself.
   void Rebuild(transfer::RecoverJob job, std::function<void(Status)> done);
+  // As the store's. A step with few fragments here is done before they return.
   void Drop(Generation generation);
+  void Trim(Generation generation, std::uint64_t resident_bytes);
   // Ends the step's rebuilds with kCancelled.
   void Cancel(Generation generation);
 
@@ -47,6 +49,7 @@ class Repairer {
   };
 
   void FollowMap();
+  void RunAsideIfLarge(Generation generation, io::Task task);
   [[nodiscard]] Worker& NextWorker() { return workers_[turns_++ % workers_.size()]; }
 
   // These run on the worker's loop.

@@ -40,7 +40,10 @@ core::Shedding Shedder::Wanted(const core::Buffer& buffer, const Findings& findi
   const bool none_on_flash = findings.on_flash_bytes == 0;
   const bool failed = Blocked() && none_on_flash && buffer.ShareOf(self_.id()).evicted > 0;
   const bool starved = starved_since_ && self_.loop.Now() - *starved_since_ >= kStarvedPatience;
-  if (!findings.lacking || buffer.lost) return core::Shedding::kNo;
+  if (buffer.lost) return core::Shedding::kNo;
+  if (!findings.lacking) {
+    return way_maker_.GivesUp(buffer.generation) ? core::Shedding::kOnFlash : core::Shedding::kNo;
+  }
   const core::Shedding now = core::SheddingOf(buffer, self_.id());
   if (!failed && !starved && (now == core::Shedding::kNo || now == core::Shedding::kForSpeed)) {
     return findings.wants_adopters ? core::Shedding::kForSpeed : core::Shedding::kNo;

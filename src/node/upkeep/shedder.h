@@ -7,6 +7,7 @@
 
 #include "node/replication/proposer.h"
 #include "node/steps.h"
+#include "node/upkeep/way_maker.h"
 
 namespace sluice::node {
 
@@ -21,8 +22,12 @@ class Shedder {
   };
 
   // `on_settled` is told when the ledger has heard of a buffer.
-  Shedder(const Self& self, Proposer& proposer, std::function<void(Generation)> on_settled)
-      : self_(self), proposer_(proposer), on_settled_(std::move(on_settled)) {}
+  Shedder(const Self& self, Proposer& proposer, const WayMaker& way_maker,
+          std::function<void(Generation)> on_settled)
+      : self_(self),
+        proposer_(proposer),
+        way_maker_(way_maker),
+        on_settled_(std::move(on_settled)) {}
 
   // At each audit. A starved node lacks fragments, and has no memory for them.
   void Note(bool flash_blocked, bool starved);
@@ -36,6 +41,7 @@ class Shedder {
 
   const Self& self_;
   Proposer& proposer_;
+  const WayMaker& way_maker_;
   std::function<void(Generation)> on_settled_;
   std::optional<Instant> blocked_since_;
   std::optional<Instant> starved_since_;

@@ -45,8 +45,13 @@ bool Spills::Review(const core::Buffer& buffer, const Stock& held, bool exact,
                           (share.spilled < share.bytes || part == core::PartOnFlash::kUnwritten ||
                            (owed && !buffer.lost));
   if (unreported) Report(buffer.generation, share.bytes);
-  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+  Evict(buffer);
   return unreported;
+}
+
+void Spills::Evict(const core::Buffer& buffer) {
+  const core::Share share = buffer.ShareOf(self_.id());
+  if (share.evicted > 0) repairer_.Trim(buffer.generation, share.resident());
 }
 
 void Spills::Report(Generation generation, std::uint64_t bytes) {

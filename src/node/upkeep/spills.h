@@ -5,19 +5,28 @@
 #include <set>
 
 #include "node/replication/proposer.h"
+#include "node/upkeep/repairer.h"
 #include "node/upkeep/stock.h"
 
 namespace sluice::node {
 
 class Spills {
  public:
-  Spills(const Self& self, const core::State& state, store::Store& store, Proposer& proposer)
-      : self_(self), state_(state), steps_(state), store_(store), proposer_(proposer) {}
+  Spills(const Self& self, const core::State& state, store::Store& store, Proposer& proposer,
+         Repairer& repairer)
+      : self_(self),
+        state_(state),
+        steps_(state),
+        store_(store),
+        proposer_(proposer),
+        repairer_(repairer) {}
 
   // `incoming_bytes` are of fragments that it can adopt only once they are on flash. Returns
   // whether the ledger has yet to hear that the share is spilled.
   bool Review(const core::Buffer& buffer, const Stock& held, bool exact,
               std::uint64_t incoming_bytes);
+  // Gives up the memory that the ledger counts as evicted.
+  void Evict(const core::Buffer& buffer);
   // Passes on to the store what the reviews have found.
   void Order();
   void Forget(Generation generation);
@@ -35,6 +44,7 @@ class Spills {
   Steps steps_;
   store::Store& store_;
   Proposer& proposer_;
+  Repairer& repairer_;
 
   std::map<Generation, std::uint64_t> to_spill_;  // With their FlashRecord::order.
   std::map<Generation, std::uint64_t> uncounted_;

@@ -25,15 +25,34 @@ bool Unclaimed::IsOfALoss(Generation generation) const {
 
 bool Unclaimed::Keep(Generation generation) {
   if (!IsOfALoss(generation) && !FreeMayBeUndone(generation)) return false;
-  for (const store::HeldFragment& fragment : store_.Inventory(generation)) {
+  kept_.insert(generation);
+  leaving_memory_[generation] = {};
+  if (leaving_memory_.size() == 1) TakePartOutOfMemory(generation);
+  return true;
+}
+
+void Unclaimed::TakeTurn() {
+  std::erase_if(leaving_memory_, [this](const auto& leaving) {
+    return !kept_.contains(leaving.first) || state_.FindBuffer(leaving.first) != nullptr;
+  });
+  if (!leaving_memory_.empty()) TakePartOutOfMemory(leaving_memory_.begin()->first);
+}
+
+void Unclaimed::TakePartOutOfMemory(Generation generation) {
+  std::vector<store::HeldFragment> part;
+  store::WalkCursor& cursor = leaving_memory_.at(generation);
+  const store::Walked walked =
+      store_.Walk(generation, cursor, fragments_a_turn_,
+                  [&](const store::HeldFragment& fragment) { part.push_back(fragment); });
+  for (const store::HeldFragment& fragment : part) {
     if (!fragment.on_flash && !fragment.shadowed) {
       store_.Drop(fragment.id);
     } else if (fragment.in_memory) {
       store_.Trim(fragment.id);
     }
   }
-  kept_.insert(generation);
-  return true;
+  if (walked == store::Walked::kLostItsPlace) cursor = {};
+  if (walked == store::Walked::kToTheEnd) leaving_memory_.erase(generation);
 }
 
 bool Unclaimed::NoteFlash(bool full, Instant now) {

@@ -3,6 +3,7 @@
 // for observers stay until the entry that freed it is on disk, or their room is needed.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -13,12 +14,16 @@ namespace sluice::node {
 
 class Unclaimed {
  public:
-  Unclaimed(const core::State& state, store::Store& store) : state_(state), store_(store) {}
+  Unclaimed(const core::State& state, store::Store& store, std::size_t fragments_a_turn)
+      : state_(state), store_(store), fragments_a_turn_(fragments_a_turn) {}
 
   // By a reboot. Nobody waits for the disks when a declaration frees a kept step.
   [[nodiscard]] bool FreeMayBeUndone(Generation generation) const;
   // For a generation that the ledger lacks. Whether it stays, and then only on flash.
   [[nodiscard]] bool Keep(Generation generation);
+  // Goes on taking those out of memory that were too large for one turn.
+  void TakeTurn();
+  [[nodiscard]] bool WantsAnotherTurn() const { return !leaving_memory_.empty(); }
   // At each audit. Returns whether it has been full for too long to wait for other room.
   [[nodiscard]] bool NoteFlash(bool full, Instant now);
   // Those that stay no longer.
@@ -26,10 +31,13 @@ class Unclaimed {
 
  private:
   [[nodiscard]] bool IsOfALoss(Generation generation) const;
+  void TakePartOutOfMemory(Generation generation);
 
   const core::State& state_;
   store::Store& store_;
+  std::size_t fragments_a_turn_;
   std::set<Generation> kept_;
+  std::map<Generation, store::WalkCursor> leaving_memory_;
   std::optional<Instant> full_since_;
 };
 

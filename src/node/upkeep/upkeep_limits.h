@@ -9,6 +9,8 @@
 namespace sluice::node {
 
 inline constexpr Duration kAuditPeriod = 50ms;
+// So many fragments of a placement take as long to look at as one in the store.
+inline constexpr std::size_t kPlacedPerHeld = 16;
 
 struct UpkeepLimits {
   // So many take a millisecond or two to look at. The control thread then turns to other work.

@@ -23,7 +23,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   // The disks of the `hung` nodes take nothing once those have started.
   void Start(std::uint32_t nodes, const Nodes& hung = {}) {
     Plan plan = PlanFor(nodes, 0);
-    plan.flash_bytes = 8 * kMiB;
+    plan.flash_bytes = flash_bytes_;
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
     plan.catalogs = catalogs_;
@@ -186,6 +186,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   std::optional<User> user_;
   User::WriterPtr writer_;
   std::vector<ConsumerGroup> groups_{{"g", 1}};
+  std::uint64_t flash_bytes_ = 8 * kMiB;
   std::uint32_t parity_ = 1;
   node::CatalogLimits catalogs_;
   std::optional<std::uint64_t> ledger_bytes_;

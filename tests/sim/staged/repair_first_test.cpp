@@ -31,5 +31,23 @@ TEST_P(RepairFirstTest, ANodeWithNoFlashAdoptsWhatWasEvictedThoughAStepWaits) {
   EXPECT_TRUE(IsEmptiedWithin(1, 100s));
 }
 
+// The reserve just holds what a node had, and two of the four that are left can take each fragment.
+TEST_P(RepairFirstTest, FullNodesMakeWayForWhatOnlyTheyCanAdopt) {
+  data_fragments_ = 2;
+  flash_bytes_ = 0;
+  Start(5);
+  values_ = 2 * kBlockBytes / sizeof(std::uint32_t);
+  Step steps = 0;
+  while (Put(steps, 2s)) ++steps;
+  ASSERT_GT(StateOf(0).nodes[1].memory_used(), StateOf(0).nodes[1].info.memory_bytes / 4 * 3);
+
+  cluster().Kill(machine(1));
+  ASSERT_TRUE(IsEmptiedWithin(1, 60s));
+  world().RunFor(5s);
+  EXPECT_TRUE(user().GetStatus().is_protected);
+  cluster().Kill(machine(2));
+  for (Step step = 0; step < steps; ++step) ASSERT_TRUE(Ok(Read(step))) << "step " << step;
+}
+
 }  // namespace
 }  // namespace sluice::sim

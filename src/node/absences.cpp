@@ -1,0 +1,78 @@
+#include "node/absences.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/catalogs/catalog_rules.h"
+#include "core/steps/losses.h"
+
+namespace sluice::node {
+namespace {
+
+// Unpacking a placement takes about as long as looking at so many fragments.
+constexpr std::size_t kFragmentsPerPlacement = 8;
+
+// Without its catalog, any of its holders may share a stripe, unless they share a domain.
+bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummary& summary,
+                           const std::vector<bool>& present) {
+  std::set<NodeId> lacking;
+  for (const auto& [node, part] : summary.parts) {
+    if (!present[node]) lacking.insert(summary.any_misplaced ? node : part.domain);
+  }
+  return lacking.size() > state.policy.parity;
+}
+
+void NoteUnreachablePage(const core::State& state, const core::Buffer& buffer, BufferStatus& step) {
+  const core::Edition& edition = *state.catalogs.FindEdition(buffer.generation);
+  const core::Edition::Page* page = core::FindUnreachablePage(state, edition);
+  if (page == nullptr) return;
+  std::set<NodeId> nodes(step.absent_nodes.begin(), step.absent_nodes.end());
+  nodes.insert(page->holders.begin(), page->holders.end());
+  step.absent_nodes.assign(nodes.begin(), nodes.end());
+  step.stranded = true;
+}
+
+}  // namespace
+
+Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<bool> present)
+    : state_(state), present_(std::move(present)) {
+  for (BufferStatus& step : status.buffers) {
+    const core::Buffer& buffer = *state.FindLive(*state.FindStream(step.stream), step.step);
+    for (const auto& [node, share] : buffer.shares) {
+      if (share.bytes > 0 && !present_[node]) step.absent_nodes.push_back(node);
+    }
+    const std::size_t absent = step.absent_nodes.size();
+    step.stranded = buffer.lost && absent > 0;  // Its parity is spent.
+    if (!buffer.catalog.present()) NoteUnreachablePage(state, buffer, step);
+    step.durable = step.durable && step.absent_nodes.empty();
+    if (!step.stranded && absent > std::min(state.policy.parity, 1U)) {
+      doubts_.push_back({&step, buffer.generation});
+    }
+  }
+}
+
+bool Absences::Settle(std::size_t fragments) {
+  present_.resize(std::max(present_.size(), state_.nodes.size()));
+  while (!doubts_.empty() && Settle(doubts_.back(), fragments)) doubts_.pop_back();
+  return doubts_.empty();
+}
+
+bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
+  const core::Buffer* buffer = state_.FindBuffer(doubt.generation);
+  if (buffer == nullptr) return true;
+  bool& stranded = doubt.step->stranded;
+  if (!buffer->catalog.present()) {
+    stranded =
+        MayLackMoreThanParity(state_, state_.catalogs.Find(doubt.generation)->summary, present_);
+    return true;
+  }
+  for (; !stranded && doubt.next_put < buffer->puts.size(); ++doubt.next_put) {
+    if (fragments == 0) return false;
+    const core::PlacementView placement = buffer->placements[doubt.next_put];
+    stranded = core::LacksMoreThanParity(placement, present_);
+    fragments -= std::min(fragments, kFragmentsPerPlacement + placement.nodes.size());
+  }
+  return true;
+}
+
+}  // namespace sluice::node
