@@ -77,6 +77,7 @@ class Cluster {
   void ListWithout(const Machine& leaving, const core::Overview& state);
   // For the nodes that start from now on.
   void AcceptLossAfter(std::optional<Timeout> patience) { file_.accept_loss_after = patience; }
+  void ListNoCards() { file_.cards.clear(); }
   [[nodiscard]] Disk BlankDisk();
 
   // For the nodes that start from now on.

@@ -38,7 +38,6 @@ class Peers::Link {
 
   void Dial(const Address& address) {
     dialled = address;
-    has_cards_ = peers_.CardsAt(node_, address).size() > 1;
     channel = Connect(*ear_);
     silence = card_silence_ = {};
     introduced_as.reset();
@@ -67,7 +66,7 @@ class Peers::Link {
   // A busy node is silent too, and what is queued for it must not be dropped. So a connection gives
   // way only to a rival that the node has answered while it still left this one waiting.
   void CheckCard() {
-    if (!has_cards_) return;
+    if (peers_.CardsAt(node_, dialled).size() < 2) return;
     const Instant now = peers_.self_.loop.Now();
     if (!checking_) card_silence_.End();
     if (!std::exchange(checking_, true)) SendLinkCheck(*channel);
@@ -155,7 +154,6 @@ class Peers::Link {
   Ear* rivals_ear_ = &ears_.back();
   std::unique_ptr<io::Channel> rival_;
   std::optional<Instant> rival_answered_at_;
-  bool has_cards_ = false;
   bool checking_ = false;  // A check of CheckCard's is unanswered.
   std::size_t turn_ = 0;
   int one_way_checks_ = 0;

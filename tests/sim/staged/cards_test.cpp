@@ -9,7 +9,7 @@ class CardsTest : public Backlog {
   static constexpr std::uint64_t kCardBytesPerS = 32 * kMiB;
   static constexpr std::uint64_t kStepBytes = 16 * kMiB;
 
-  void StartWithCards(std::size_t cards) {
+  void StartWithCards(std::size_t cards, bool in_cluster_file = true) {
     Plan plan = PlanFor(4, 0);
     plan.policy = {.max_fragment_bytes = 64 * kKiB};
     plan.arena_bytes = 4 * kStepBytes;
@@ -18,7 +18,9 @@ class CardsTest : public Backlog {
     plan.cards = cards;
     writer_.reset();
     user_.reset();
-    users_.emplace(GetParam(), std::move(plan));
+    users_.emplace(GetParam(), std::move(plan), 0s);
+    if (!in_cluster_file) cluster().ListNoCards();
+    world().RunFor(2s);
     user_.emplace(world(), cluster(), "user");
     values_ = kStepBytes / sizeof(std::uint32_t);
     writer_ = user().OpenWriter("s");
@@ -130,6 +132,15 @@ TEST_P(CardsTest, TheClusterOutlastsTheNetworkThatItIsListedOn) {
   writer_.reset();
   user_.emplace(world(), cluster(), "newcomer");
   EXPECT_TRUE(Ok(Read(next_)));
+}
+
+TEST_P(CardsTest, ConnectionsFromBeforeTheLedgerMoveToo) {
+  StartWithCards(2, /*in_cluster_file=*/false);
+  const Duration usual = HandOff();
+  world().After(usual / 3, [&] { network().UnplugSome(0, 100); });
+  EXPECT_LT(HandOff(), 2 * usual + 1s);
+  world().RunFor(8s);
+  ExpectNobodyBlamed();
 }
 
 TEST_P(CardsTest, ANodeWithNoCardLeftIsGoneAround) {
