@@ -159,7 +159,6 @@ class ClusterStatus:
     losses_covered: int
     has_quorum: bool
     awaiting: str
-    network_troubles: list[str]
     domains_are_hosts: bool
     data_fragments: int
     parity_fragments: int
@@ -174,3 +173,4 @@ class ClusterStatus:
     missing_nodes: list[int]
     keeps_lost_files: bool
     quotas: list[QuotaStatus]
+    network_troubles: list[str]

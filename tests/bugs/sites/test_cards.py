@@ -30,6 +30,8 @@ def test_default_takes_slow_network(lab: Lab) -> None:
     first = cluster.status()["nodes"][0]
     assert first["address"].startswith("10.1.0.1:")
     assert first["cards"] == ["10.2.0.1", "10.1.0.1"]
+    with cluster.connect() as client:
+        assert client.status().nodes[0].cards == first["cards"]
     shell("tc qdisc add dev sw1 root tbf rate 20mbit burst 128kb limit 16mb")
     cluster.put(0, data := noise(16 * MIB))
     expect(received(hosts, 2) > received(hosts, 1), "the data took the slow network")
