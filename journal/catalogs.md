@@ -100,7 +100,12 @@ Such a step is *settled*, and every complete step is now either settled or able 
 Those have a second count of references for that. Charging them to the first step that used them would go wrong when ensemble members share a declaration, and that member is read first.
 The loan now also covers a step's share for each node, which had stayed in the ledger's own budget even while the catalog was away.
 
-In the unit test, 155 streams of 48 ranks put 4 KiB a rank to 12 nodes with arenas of 96 MiB. They reach 1,811 steps, with 60 MiB of data and 29 MiB of records on each node. The ledger's own budget of 6 MiB could hold at most 370.
+On 12 real nodes of 160 MiB, 155 streams of 48 ranks put 4 KiB a rank with no reader. These are single runs:
+
+| | Steps taken | Stopped by | Data on node 0, MiB | Highest resident memory, MiB |
+|---|--:|---|--:|--:|
+| Before | 454 | The ledger | 15 | 139 |
+| After | 2,207 | Memory | 73 | 135 |
 
 The price is that the replicated ledger grows with such a backlog, and the nodes' timeouts with it. I took a slower failover over a stalled model.
 
@@ -123,5 +128,6 @@ Release 0.3.0 took 3.3 s with the whole backlog in its ledger, but that was anot
 
 - The ledger still grows with the depth: by 3 KiB a step, 0.3 KiB for each node, and 5 bytes for each consumer rank. By that count, the wait for a dead node passes 6 s behind some 6,000 such steps on 128 nodes.
 - Small steps, and the lists of arrays in declarations, stay on every node. By the ledger's count, the wait for a dead node passes 6 s behind some 18,000 steps of 48 puts. That needs runs of steps put away together, and snapshots in parts.
+- While the ledger is full and cannot borrow, an export waits out each catalog's lease, which is half a second a step.
 - Cutting a catalog, summing it and taking it back each walk the whole step in one entry, on every node's control thread.
 - Every node still applies every commit. Groups remain the answer to that.

@@ -264,6 +264,30 @@ TEST_P(CatalogsTest, RepairGoesOnThoughTooFewDisksWork) {
   }
 }
 
+TEST_P(CatalogsTest, RepairWithTooFewDisksCostsNoDurableStepAtAReboot) {
+  ledger_bytes_ = 400 * kKiB;
+  for (const Nodes& hung : {Nodes{1}, Nodes{1, 2}}) {
+    StartWithBacklog(4);
+    for (Step step = kBacklog; Put(step, 5s);) ++step;
+    world().RunFor(10s);
+    Steps durable;
+    for (const BufferStatus& step : user().GetStatus().buffers) {
+      if (step.durable) durable.insert(step.step);
+    }
+    ASSERT_GE(durable.size(), 4);
+    HangDisks(hung);
+    cluster().Kill(machine(3));
+    world().RunFor(60s);
+    const auto is_makeshift = [this](Step step) {
+      const core::Edition* edition = Newest().catalogs.FindEdition(BufferOf(step).generation);
+      return !BufferOf(step).catalog.present() && edition->makeshift;
+    };
+    EXPECT_EQ(std::ranges::any_of(durable, is_makeshift), hung.size() == 1);
+    Reboot(All());
+    for (const Step step : durable) EXPECT_TRUE(Ok(Read(step))) << "step " << step;
+  }
+}
+
 TEST_P(CatalogsTest, APageThatIsGoneEverywhereLosesItsStepAloud) {
   StartWithSmallSteps(5);
   for (Machine& one : cluster().machines()) {
