@@ -112,6 +112,13 @@ Result<Reader> Consumer::Open(Connection& connection) const {
   });
 }
 
+void SaySkipped(const std::vector<StepRange>& skipped) {
+  for (const auto& [first, last, stride] : skipped) {
+    Say(fmt::format("sluice: the group skipped steps {} to {}{}", first, last,
+                    stride > 1 ? fmt::format(", in strides of {}", stride) : ""));
+  }
+}
+
 // The script may be killed before it acts on a rewind or a loss, or may be gone already. So only
 // its own `confirm` counts its consumer as told.
 Status ExitIfNews(const Reader& reader, Timeout timeout, Status status) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "command.h"
 
@@ -61,6 +62,8 @@ struct Consumer {
   std::uint32_t ranks = 0;  // Of its job, if given.
 };
 
+// Names the steps that a group has skipped, on standard error.
+void SaySkipped(const std::vector<StepRange>& skipped);
 // Ends the command if `status` tells the reader of a rewind or a loss. Otherwise returns it.
 [[nodiscard]] Status ExitIfNews(const Reader& reader, Timeout timeout, Status status);
 

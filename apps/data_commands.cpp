@@ -416,13 +416,9 @@ class Next {
 
  private:
   void Tell(const std::vector<StepRange>& skipped) const {
+    if (!print_skipped_) return SaySkipped(skipped);
     for (const auto& [first, last, stride] : skipped) {
-      if (print_skipped_) {
-        fmt::print("skipped {} {} {}\n", first, stride, last);
-      } else {
-        Say(fmt::format("sluice: the group skipped steps {} to {}{}", first, last,
-                        stride > 1 ? fmt::format(", in strides of {}", stride) : ""));
-      }
+      fmt::print("skipped {} {} {}\n", first, stride, last);
     }
   }
 

@@ -74,10 +74,9 @@ class Work {
                    "exits with 0 to have it released")
         ->required()
         // Otherwise CLI11 would take a word in square brackets for a list, and split it.
-        ->expected(kMostWords)
-        ->allow_extra_args(false)
         ->take_all()
-        ->option_text("WORD...");
+        ->expected(kMostWords, -1)
+        ->allow_extra_args(false);
     connection_.Define(app);
   }
 
@@ -90,13 +89,16 @@ class Work {
       const Result<OpenStep> step = worker->Next(connection_.Patience());
       const Status done = step.and_then([&](const OpenStep& open) { return WorkOn(open); });
       if (done || done.error().code == Code::kNotYet) continue;
-      if (done.error().code == Code::kEndOfStream) return {};
+      if (done.error().code == Code::kEndOfStream) {
+        return worker->Skipped(connection_.Patience()).map(SaySkipped);
+      }
       return ExitIfNews(*worker, connection_.Patience(), done);
     }
   }
 
  private:
   Status WorkOn(const OpenStep& step) {
+    SaySkipped(step.skipped());
     const Status ran = RunToItsEnd(
         command_, EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
                                    {"SLUICE_STREAM", stream_},

@@ -14,12 +14,14 @@ namespace sluice {
 namespace client {
 namespace {
 
-wire::Open PeekOf(const ReaderState& reader, SessionId session) {
+wire::Open PeekOf(const ReaderState& reader, SessionId session, bool has_a_step) {
   wire::Open open{.stream = reader.stream,
                   .epoch = reader.heard.value().epoch,
                   .pin = {.consumer = reader.consumer, .session = session},
                   .peeks = true};
   reader.Inform(open, /*next=*/true);
+  // Two programs that each had a step, of different streams, would stand by for each other.
+  if (has_a_step && reader.is_worker()) open.role = wire::ReaderRole::kHastyWorker;
   return open;
 }
 
@@ -47,6 +49,8 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
   for (;;) {
     io::Signal<Result<std::size_t>> first;
     std::size_t not_ended = readers.size();
+    const bool has_a_step = std::ranges::any_of(
+        readers, [](const ReaderPtr& one) { return one->is_worker() && !one->opened.empty(); });
     std::deque<Peek> peeks;
     for (const std::size_t place : LongestWaitingFirst(readers)) {
       const auto on_reply = [&not_ended, place, end = first.Setter()](wire::Reply::What reply) {
@@ -59,7 +63,8 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
           end(Fail(Code::kEndOfStream, "all the streams were closed, and no step is left"));
         }
       };
-      peeks.emplace_back(gateway_, tries.Left(), PeekOf(*readers[place], id_), on_reply);
+      peeks.emplace_back(gateway_, tries.Left(), PeekOf(*readers[place], id_, has_a_step),
+                         on_reply);
     }
     const Result<std::size_t> found = co_await first;
     peeks.clear();
@@ -96,6 +101,7 @@ Arrival Client::NextOfAny(std::span<const Reader> readers, Timeout timeout) cons
         });
     if (!place) return {Fail(place.error())};
     Result<OpenStep> step = readers[*place].Next(std::min(for_next, left()));
+    if (!step && step.error().code == Code::kEndOfStream) continue;  // The others may go on.
     if (step || !IsRetryable(step.error().code)) return {std::move(step), *place};
     if (left() == Timeout()) return {std::move(step)};
     if (step.error().code != Code::kNotYet) for_next += 1s;

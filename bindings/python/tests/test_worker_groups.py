@@ -2,6 +2,7 @@
 
 import multiprocessing
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -104,6 +105,31 @@ def test_any_of_reads_all_streams_and_names_the_one_that_fails(
         seen.append((names.index(step.stream), step.number))
         step.release()
     assert sorted(seen) == [(1, 0), (2, 0), (2, 1)]
+
+
+def test_a_lost_race_for_one_streams_last_step_does_not_end_the_others(
+    client: sluice.Client, stream: str
+) -> None:
+    names = [f"{stream}-{member}" for member in range(12)]
+    for name in names:
+        with client.writer(name) as writer:
+            put_steps(writer, range(1))
+
+    def release_all(members: sluice.AnyOf) -> None:
+        for step in members:
+            with suppress(errors.ConflictError):
+                step.release()
+
+    def work(members: sluice.AnyOf) -> None:
+        with pytest.raises(errors.RetryableError):  # `stream` itself never ends.
+            release_all(members)
+
+    crews = [
+        [client.worker(name, "analysis", stand_by=False) for name in [*names, stream]]
+        for _ in range(4)
+    ]
+    with ThreadPoolExecutor(len(crews)) as pool:
+        list(pool.map(work, (client.any_of(crew, timeout=1) for crew in crews)))
 
 
 def test_the_command_releases_only_what_its_script_has_done(
