@@ -37,6 +37,10 @@ Data was the easy half. The ledger's messages and the health pings had to move t
 
 My first version of that never moved the leader's connections in the simulator, though it did on real processes. It took a shrinking send queue for life, and a leader always has a few short messages there, which leave even when they go nowhere. Only a backlog counts now.
 
+The next fault was the other way round. All of the simulator's tests passed, but when I took the first of four switches down under a real benchmark, the step stalled for 2.5 to 3.3 s, and healthy nodes were declared dead.
+A file from `sluice init` lists no cards, and a connection looked only once, when it was made, at whether its node had any. The simulator's file had always listed them.
+In three runs since, the step that lost the switch took 1,127, 972 and 994 ms. Those before took about 700, and those after it 940, which is four thirds of that.
+
 ## Measured
 
 With noise, 64 MiB from each of two hosts, six nodes, and emulated cards of 500 Mbit/s on a busy machine. Stalls are in ms, of three steps after the first two.
@@ -48,6 +52,7 @@ With noise, 64 MiB from each of two hosts, six nodes, and emulated cards of 500 
 | 16 | 1,413, 1,404, 1,406 | 346, 347, 356 | 4.1 |
 | 64 | 1,385, 1,384, 1,393 | 421, 357, 350 | 3.9 |
 
+Four cards in one subnet, with a routing rule for each, were as fast as in four: 705 ms against 714 to 724 for a first step at 250 Mbit/s.
 A ratio can pass 4 because each emulated card begins with a burst. With four hosts, ten nodes and cards of 1 Gbit/s, under a load average of 80, four cards took 365, 414 and 200 ms against 644, 644 and 629.
 
 ## NAT
