@@ -25,6 +25,20 @@ Dropping the oldest lets a coupling stream of hundreds of steps a second push ou
 ever. So a stream gives way by its bytes times the age of its oldest record. In 256 KiB, after 400 ended streams and 3,000 quick steps, a stream that was 150 times slower had all of its 20
 steps, the quick one had over 500, and the ended ones were gone.
 
+## A gap that nobody announced
+
+At first a node asked others only if its replica had announced a jump. The simulator's test wiped the node, and passed. On real processes, a leader that was killed and restarted then gave an
+empty history, in 4 of 20 calls: it had loaded its ledger from disk, which announces nothing. The history now sees for itself that an entry's index does not follow the last.
+
+## Cost
+
+`perf record sluice bench`, in a build with -O1, gave these shares of all processes' CPU time to the history's own functions. What they spend in the allocator is not counted.
+
+| Workload | Share |
+|---|---|
+| One rank, 4 KiB a step, 6,000 steps, 3 nodes | 0.38%, or 5 µs a step on each node |
+| `tiny.json`: 256 + 32 ranks, 200 steps, 9 nodes | 0.15% |
+
 ## What it leaves out
 
 - A node follows only steps whose declaration it applied. When it skips entries, it marks the open ones as unknown, and guesses nothing.

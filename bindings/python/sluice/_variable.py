@@ -39,7 +39,7 @@ class Variable:
         self._array = array
 
     def __repr__(self) -> str:
-        return f"<sluice variable '{self.name}': {self.dtype} of shape {self.shape}>"
+        return f"<sluice variable '{self.name}': {self.element_type} of shape {self.shape}>"
 
     @property
     def attrs(self) -> Mapping[str, Any]:

@@ -44,6 +44,7 @@ StepRecord::Group::Stage StageOfGroup(core::StepStanding::Reading reading) {
 }  // namespace
 
 void StepHistory::OnApplied(const core::Changes& changes, std::uint64_t time_us) {
+  if (state_.index != ++index_) OnRestored();  // As from the disk, before the node started.
   now_us_ = std::max(now_us_, time_us);
   // In the order of their generations, which is that of their declarations.
   auto progress = changes.progress.begin();
@@ -57,6 +58,7 @@ void StepHistory::OnApplied(const core::Changes& changes, std::uint64_t time_us)
 }
 
 void StepHistory::OnRestored() {
+  index_ = state_.index;
   has_gaps_ = has_gaps_ || state_.last_generation != Generation{};
   for (const auto& [generation, step] : std::exchange(followed_, {})) {
     NoteRoom(*step.record, nullptr);

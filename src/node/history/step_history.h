@@ -73,6 +73,7 @@ class StepHistory {
   std::size_t most_bytes_;
   std::size_t bytes_ = 0;
   std::uint64_t now_us_ = 1;
+  LogIndex index_ = 0;
   bool has_gaps_ = false;
   Streams streams_;
   std::map<Generation, Followed> followed_;  // Live steps, of which it has missed no entry.

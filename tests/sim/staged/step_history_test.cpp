@@ -77,6 +77,17 @@ TEST_P(HistoryOfSteps, OutlivesTheLeaderAndIsWholeThroughANodeThatMissedIt) {
   EXPECT_EQ(Encode(after), Encode(before));
 }
 
+TEST_P(HistoryOfSteps, IsWholeThroughANodeThatTookItsLedgerFromDisk) {
+  for (Step step = 0; step < 3; ++step) HandOver(step);
+  users_.Pass(10s);
+  Machine& leader = NodeThatLeads(true);
+  users_.cluster.Kill(leader);
+  users_.Pass(3s);
+  users_.cluster.Start(leader);
+  users_.Pass(5s);
+  EXPECT_EQ(AskAround(leader.id).size(), 3);
+}
+
 TEST_P(HistoryOfSteps, APutThatWaitsForRoomCountsThatTime) {
   Declaration declaration = User::EmptyStep();
   declaration.queue_limit = 1;
