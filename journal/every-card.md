@@ -54,6 +54,7 @@ With noise, 64 MiB from each of two hosts, six nodes, and emulated cards of 500 
 
 Four cards in one subnet, with a routing rule for each, were as fast as in four: 705 ms against 714 to 724 for a first step at 250 Mbit/s.
 A ratio can pass 4 because each emulated card begins with a burst. With four hosts, ten nodes and cards of 1 Gbit/s, under a load average of 80, four cards took 365, 414 and 200 ms against 644, 644 and 629.
+A second run, on a machine as busy, gave 177, 241 and 177 ms against 687, 622 and 678, which is 3.8 times. Neither has been repeated on a quiet one.
 
 ## NAT
 
