@@ -70,7 +70,35 @@ About a second of each run is the node's start and the wait for protection, whic
 I expected adoption alone to scale, and it gained nothing. A stripe was nine neighbours on one ring, so the next node had a part in eight of nine stripes, and its link set the pace at any size.
 Each client now orders the domains in its own way, in groups of 32, for heavy puts only. Those were scattered over 64 nodes already, and a client keeps as few connections as before.
 With few clients some node is still in too many stripes. The price is that more pairs of nodes share a stripe, so two losses at once, which one parity does not cover, more often cost a step.
-Its effect on the stall of a step was not measured.
+
+It costs no stall. Eight hosts put 512 MiB a step to 32 nodes with links of 250 Mbit/s. These are medians of eight steps, in ms.
+
+| Clients | One ring | Shuffled |
+|---|---|---|
+| 128 | 372 | 369 |
+| 16 | 417 | 377 |
+
+### Few clients
+
+At 60% of all links, the busiest node's link was 86% used. It had 1.44 times its share of the lost node's stripes. With one parity each of the eight must send,
+whoever rebuilds, so only placement can help. Wider arcs would cost every client connections. But a client that has drifted round the whole ring has used every node, so it now shuffles anew for each lap.
+For one client that places 200 GiB on 32 nodes, the busiest partner fell from 3.16 times the mean to 1.12.
+
+The run above gains nothing from that, since each of its clients puts a ninth of a lap. I tried it once with the drift scaled down as its fragments are, which stands for nodes that hold 4 GiB.
+It reached 72%, and 3.0 times the rate of ten nodes. That is about one lap, so the gain is the drift's and hardly the new shuffle's. I did not keep that scaling: it does nothing for usual fragments.
+
+## The last whole turns
+
+| Turn | Before, ms | Now | How |
+|---|---|---|---|
+| An eviction | 217 | 4.0 | It runs on a repair thread, as a large free does |
+| Finding what to read ahead | 16 | 4.1 | A cursor |
+| A status with two nodes absent | 6 | Under 2 | A cursor, with pauses |
+| Keeping a lost step's files | | | A cursor. Not timed |
+| A catalog's summary | 30 | | 262,144 fragments an entry. Not timed apart: no turn of a repair of 354,000 fragments a node passed 11.7 |
+
+The first three are of one step of 1.8 million fragments. A status could have judged a large step by its failure domains alone, but `sluice remove` trusts that answer, so it stays exact.
+Sums that are kept up at each commit would have made the summary free, at a cost to every put. Now the leader repeats its command, and the record says how far the summary has come.
 
 ## Four nodes at once
 

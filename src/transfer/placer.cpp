@@ -99,12 +99,9 @@ void Placer::OnNewMap() {
     if (map.nodes[node].state != NodeState::kRemoved) members.insert(map.nodes[node].domain);
     if (TakesPuts(map.nodes[node].state)) by_domain[map.nodes[node].domain].push_back(node);
   }
-  std::vector<NodesOfDomain> domains(by_domain.begin(), by_domain.end());
-  ring_ = RingOf(domains);
-  std::ranges::sort(domains, {}, [this](const NodesOfDomain& domain) {
-    return std::pair(domain.first / kShuffledDomains, HashOf(shuffle_, std::size_t{domain.first}));
-  });
-  shuffled_ring_ = RingOf(domains);
+  by_domain_.assign(by_domain.begin(), by_domain.end());
+  ring_ = RingOf(by_domain_);
+  Shuffle();
   domains_ = by_domain.size();
   spans_hosts_ = std::ranges::any_of(ring_, [&](NodeId node) {
     return map.nodes[node].data.host != map.nodes[ring_.front()].data.host;
@@ -112,6 +109,15 @@ void Placer::OnNewMap() {
   doubles_up_ = DoublesUp(map.policy, domains_, members.size());
   max_data_ = DataFragmentsFor(map.policy, Columns(domains_));
   full_until_.resize(map.nodes.size(), Instant::min());
+}
+
+void Placer::Shuffle() {
+  const auto lap = static_cast<std::size_t>(drift_);
+  std::ranges::sort(by_domain_, {}, [&](const NodesOfDomain& domain) {
+    return std::pair(domain.first / kShuffledDomains,
+                     HashOf(shuffle_ + lap, std::size_t{domain.first}));
+  });
+  shuffled_ring_ = RingOf(by_domain_);
 }
 
 void Placer::NoteFull(NodeId node) { full_until_[node] = loop_.Now() + kAvoidFullFor; }
@@ -204,9 +210,11 @@ Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   std::size_t step = striping.width();
   while (std::gcd(step, route.arc_size) != 1) ++step;
   route.start = rotation_ += step;
-  if (route.arc_size < ring_.size()) {
+  if (route.shuffled || route.arc_size < ring_.size()) {
+    const double next_lap = std::floor(drift_) + 1;
     drift_ += static_cast<double>(std::uint64_t{striping.fragment_bytes} * striping.data) /
               static_cast<double>(kDriftBytes * ring_.size());
+    if (drift_ >= next_lap) Shuffle();
   }
   return route;
 }

@@ -14,7 +14,8 @@ namespace sluice::transfer {
 // of the ring, and goes past the arc's end only to get around full, shunned and suspect nodes.
 //
 // For heavy puts each client shuffles the ring in its own way. Otherwise a node would share nearly
-// every stripe with the next one, whose one link would then set the pace of its repair.
+// every stripe with the next one, whose one link would then set the pace of its repair. It does
+// so anew for each lap of its arc, so that a few clients favour no pair of nodes either.
 class Placer {
  public:
   // An order in which to try nodes: once around the arc, from `start`, then the rest of the ring.
@@ -48,6 +49,7 @@ class Placer {
   [[nodiscard]] std::vector<NodeId> Suspects() const;
 
  private:
+  void Shuffle();
   [[nodiscard]] NodeId NodeAlong(const Route& route, std::size_t places) const;
   [[nodiscard]] bool Reachable(NodeId node) const;
   [[nodiscard]] bool Shunned(NodeId node) const;
@@ -67,6 +69,7 @@ class Placer {
   io::Loop& loop_;
   const Links& links_;
   const Flow& flow_;
+  std::vector<std::pair<NodeId, std::vector<NodeId>>> by_domain_;
   std::vector<NodeId> ring_;
   std::vector<NodeId> shuffled_ring_;
   std::size_t domains_ = 0;

@@ -60,6 +60,16 @@ class Network:
         """Limits what the host receives, to a rate such as "8mbit"."""
         shell(f"tc qdisc replace dev v{host} root tbf rate {rate} burst 20k latency 1500ms")
 
+    def cap(self, host: int, rate: str) -> None:
+        """Limits the host's link both ways, behind a queue like a switch's."""
+        cap, there = f"root tbf rate {rate} burst 80kb limit 2mb", " ".join(map(str, self.on(host)))
+        shell(f"tc qdisc add dev v{host} {cap}; {there} tc qdisc add dev eth0 {cap}")
+
+    def namespace(self, host: int) -> str:
+        """The file by which a program enters that host."""
+        self.on(host)
+        return f"/proc/{self._holders[host].pid}/ns/net"
+
     @staticmethod
     def _nft(*lines: str) -> None:
         script = "\n".join(["add table ip lab", *lines, ""])

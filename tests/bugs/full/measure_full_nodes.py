@@ -10,7 +10,7 @@ import time
 import pytest
 from full_site import RANKS, SMALL_FRAGMENTS, FullSite, Model, Turns
 
-from lab import MIB, Lab, Network, shell
+from lab import MIB, Lab, Network, Nodes, error_of, shell
 
 GIB = 1024 * MIB
 
@@ -19,11 +19,11 @@ def show(text: str) -> None:
     print(f"\n= {text}", flush=True)
 
 
-def start_and_join(site: FullSite, node: int) -> float:
+def start_and_join(cluster: Nodes, node: int) -> float:
     began = time.monotonic()
-    site.cluster.start(node)
-    pid = site.cluster.processes[node].pid
-    site.cluster.await_status(lambda now: now["nodes"][node]["pid"] == pid, 300)
+    cluster.start(node)
+    pid = cluster.processes[node].pid
+    cluster.await_status(lambda now: now["nodes"][node]["pid"] == pid, 300)
     return time.monotonic() - began
 
 
@@ -31,7 +31,7 @@ def start_and_join(site: FullSite, node: int) -> float:
 def test_start(lab: Lab, gib: int) -> None:
     site = FullSite(lab, [GIB // 4, GIB // 4, gib * GIB])
     site.cluster.power_off(2)
-    show(f"a node of {gib} GiB has joined after {start_and_join(site, 2):.2f} s")
+    show(f"a node of {gib} GiB has joined after {start_and_join(site.cluster, 2):.2f} s")
 
 
 @pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (12, False), (5, True)])
@@ -41,12 +41,34 @@ def test_restart(lab: Lab, gib: int, small: bool) -> None:
     held = site.cluster.status()["nodes"][2]["memory_used"]
     site.cluster.kill(2)
     began = time.monotonic()
-    joined = start_and_join(site, 2)
+    joined = start_and_join(site.cluster, 2)
     site.await_protected()
     show(
         f"with {held / GIB:.1f} of {gib} GiB in {'small' if small else 'usual'} fragments it has "
         f"joined after {joined:.2f} s, and protects after {time.monotonic() - began:.2f} s"
     )
+
+
+def test_restart_of_the_largest(lab: Lab) -> None:
+    """With no parity, one node can hold nearly everything, and the others need not be as large."""
+    shell(f"mount -o remount,size={32 * GIB} /dev/shm")
+    cluster = lab.nodes(3, "--threads", 4, init=("--parity", 0, "--data-fragments", 1))
+    cluster.start(0, "--memory", GIB)
+    cluster.start(1, "--memory", GIB)
+    cluster.start(2, "--memory", 24 * GIB)
+    model = Model("s", 20 * GIB)
+    model.put(0)
+    held = cluster.status()["nodes"][2]["memory_used"]
+    began = time.monotonic()
+    cluster.kill(2)
+    ended = time.monotonic() - began
+    joined = start_and_join(cluster, 2)
+    cluster.await_status(lambda now: now["nodes"][2]["state"] == "up")
+    show(
+        f"with {held / GIB:.1f} of 24 GiB it took {ended:.2f} s to end, {joined:.2f} s to join, "
+        f"and had verified all {time.monotonic() - began:.2f} s after the kill"
+    )
+    model.take(0)
 
 
 @pytest.mark.parametrize(
@@ -69,6 +91,38 @@ def test_planning(lab: Lab, nodes: int, mib: int, flash_gib: int) -> None:
     site.check()
 
 
+def test_one_large_step(lab: Lab) -> None:
+    """A step of 1.8 million fragments is evicted, foreseen, and searched by a status."""
+    turns = Turns(lab)
+    site = FullSite(lab, [4 * GIB] * 6, SMALL_FRAGMENTS, nodes_per_host=2, flash=3 * GIB // 2)
+    turns.begin()
+
+    def report(what: str) -> None:
+        show(f"{what}: the longest turns took {turns.milliseconds()[:5]} ms")
+        turns.begin()
+
+    small, large = Model("s", 128 * MIB), 7 * GIB // 2
+    small.put(0)
+    small.detach()
+    (model := Model("s", large)).put(1)
+    model.detach()
+    small.connect()
+    small.put(2)
+    report("putting it")
+    site.cluster.sluice("quota", "s", "--memory", "1GiB").must()
+    while error_of(lambda: small.put(3)):
+        pass
+    report("evicting it")
+    site.cluster.sluice("quota", "s", "--remove").must()
+    small.take(0)
+    time.sleep(5)
+    report("foreseeing its reads")
+    site.cluster.kill(4, 5)
+    for _ in range(3):
+        assert not any(step["stranded"] for step in site.cluster.status()["buffers"])
+    report("a status without one host")
+
+
 @pytest.mark.parametrize("clients", [128, 768])
 @pytest.mark.parametrize("percent", [40, 85])
 @pytest.mark.parametrize("nodes", [10, 32])
@@ -77,25 +131,28 @@ def test_return(lab: Lab, nodes: int, percent: int, clients: int) -> None:
     link_bytes_per_s = 125e6 / 8
     network = Network()
     site = FullSite(
-        lab, [GIB * 3 // 4] * nodes, ("--min-fragment", "32KiB", "--max-fragment", "32KiB"), network
+        lab,
+        [GIB * 3 // 4] * nodes,
+        ("--min-fragment", "32KiB", "--max-fragment", "32KiB"),
+        network,
     )
     room = site.cluster.status()["nodes"][0]["memory_capacity"] * (nodes - 1) * 8 // 9
     site.fill(room * percent // 100, clients // RANKS)
     for node in range(nodes):
-        cap = f"root tbf rate {link_bytes_per_s:.0f}bps burst 80kb limit 2mb"
-        there = " ".join(map(str, network.on(node)))
-        shell(f"tc qdisc add dev v{node} {cap}; {there} tc qdisc add dev eth0 {cap}")
+        network.cap(node, f"{link_bytes_per_s:.0f}bps")
     held = site.cluster.status()["nodes"][-1]["memory_used"]
     site.cluster.wipe(nodes - 1)
-    start_and_join(site, nodes - 1)
+    start_and_join(site.cluster, nodes - 1)
     began = time.monotonic()
     after = site.await_protected()["nodes"]
     done, kept = [node["repaired_bytes"] for node in after], after[-1]["memory_used"]
     took = time.monotonic() - began
+    busiest = max(node["sent_bytes"] for node in after) / link_bytes_per_s
     allowed = 8 * held / nodes / link_bytes_per_s
     show(
         f"{nodes} nodes, {percent}% full: {held // MIB} MiB in {took:.1f} s, {allowed / took:.0%} "
-        f"of what the links allow; {sum(done) // MIB} MiB rebuilt, {kept // MIB} on the node"
+        f"of what the links allow, and {busiest / took:.0%} of what the busiest does; "
+        f"{sum(done) // MIB} MiB rebuilt, {kept // MIB} on the node"
     )
 
 

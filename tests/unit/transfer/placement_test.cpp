@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "transfer/placer.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {
@@ -104,6 +105,28 @@ TEST(Placement, HeavyPutsDoNotFavourTheNextNode) {
     for (const NodeId node : nodes) with_the_next += nodes.count((node + 1) % 32);
   }
   EXPECT_LT(with_the_next, used * 2 / 5);
+}
+
+// It places 200 GiB, as each of 32 clients would that fill 32 nodes of real size.
+TEST(Placement, EvenOneClientFavoursNoPairOfNodesInTheEnd) {
+  constexpr std::size_t kNodes = 32;
+  Rig rig({.nodes = kNodes, .policy = {}});
+  const Flow flow(rig.client_loop(), {});
+  Links links(rig.client_loop(), {});
+  links.SetMap(rig.map());
+  Placer placer(rig.client_loop(), links, flow);
+  placer.OnNewMap();
+  const Striping striping = placer.Plan(16 * kMiB).value();
+  std::vector<std::size_t> with_first(kNodes);
+  for (std::uint64_t placed = 0; placed < 200 * kGiB; placed += 2 * kMiB) {
+    const Placer::Route route = placer.NextRoute({}, striping);
+    std::vector<NodeId> stripe;
+    while (stripe.size() < striping.width()) stripe.push_back(placer.Pick(route, stripe).value());
+    if (std::ranges::count(stripe, 0) == 0) continue;
+    for (const NodeId node : stripe) ++with_first[node];
+  }
+  const std::size_t mean = with_first[0] * striping.data / (kNodes - 1);
+  EXPECT_LT(*std::max_element(with_first.begin() + 1, with_first.end()), mean * 13 / 10);
 }
 
 TEST(Placement, AHugePutSpreadsOverAllNodes) {
