@@ -2,6 +2,8 @@ add_subdirectory(languages)
 add_subdirectory(meshes)
 
 find_package(CLI11 REQUIRED)
+add_subdirectory(ensemble)
+
 add_executable(pack_blocks pack_blocks.cpp)
 target_link_libraries(pack_blocks PRIVATE sluice_packing CLI11::CLI11)
 

@@ -1,29 +1,15 @@
 #include "harness/rank_processes.h"
 
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
-#include "launch/interrupt.h"
+#include "harness/fork.h"
 
 namespace sluice::bench {
 namespace {
-
-// Runs `body` in a child that dies with its parent.
-template <class Body>
-Result<pid_t> Fork(const Body& body) {
-  const pid_t parent = getpid();
-  const pid_t child = fork();
-  if (child < 0) return Fail(Code::kSystem, "cannot start a process: {}", std::strerror(errno));
-  if (child > 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  launch::UncatchInterrupts();
-  if (getppid() == parent) body();
-  _exit(0);
-}
 
 std::string DescribeEnd(std::string_view rank, int status) {
   if (WIFSIGNALED(status)) {

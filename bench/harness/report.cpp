@@ -13,15 +13,6 @@ Report MillisBetween(Nanos from, Nanos to) {
   return from != 0 && to != 0 ? Report(Millis(to - from)) : Report();
 }
 
-Report Percentiles(std::vector<Nanos> values) {
-  if (values.empty()) return {};
-  std::ranges::sort(values);
-  const std::size_t count = values.size();
-  return {{"p50", Millis(std::midpoint(values[(count - 1) / 2], values[count / 2]))},
-          {"p99", Millis(values[DivideUp(count * 99, 100) - 1])},
-          {"max", Millis(values.back())}};
-}
-
 class Reporter {
  public:
   Reporter(const Workload& workload, const Measurements& measured)
@@ -190,6 +181,15 @@ class Reporter {
 };
 
 }  // namespace
+
+Report Percentiles(std::vector<Nanos> values) {
+  if (values.empty()) return {};
+  std::ranges::sort(values);
+  const std::size_t count = values.size();
+  return {{"p50", Millis(std::midpoint(values[(count - 1) / 2], values[count / 2]))},
+          {"p99", Millis(values[DivideUp(count * 99, 100) - 1])},
+          {"max", Millis(values.back())}};
+}
 
 Report MakeReport(const Workload& workload, const Decomposition& decomposition,
                   const Measurements& measured) {

@@ -20,6 +20,9 @@ struct Measurements {
 
 using Report = nlohmann::ordered_json;
 
+// Their p50, p99 and max in milliseconds, or null if there are none.
+[[nodiscard]] Report Percentiles(std::vector<Nanos> values);
+
 // The fields are listed in bench/README.md. "verified" is left to the caller.
 [[nodiscard]] Report MakeReport(const Workload& workload, const Decomposition& decomposition,
                                 const Measurements& measured);

@@ -47,6 +47,12 @@ def test_a_pool_of_workers_outlasts_a_crash() -> None:
     assert printed == "workers that crashed: 1\nmeans: 0 1 2 3 4 5 6 7 8 9 10 11\n"
 
 
+def test_the_ensemble_example_prints_what_the_manual_shows() -> None:
+    manual = (ROOT / "docs/ensembles.md").read_text()
+    shown = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)[0]
+    assert shown in run("env", f"PYTHON={sys.executable}", EXAMPLES / "ensemble/run.sh")
+
+
 def test_the_archive_example_prints_what_the_manual_shows() -> None:
     manual = (ROOT / "docs/archive.md").read_text()
     (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
