@@ -31,15 +31,22 @@ struct Sections : Transfer {
 // that knows how to narrow its stripes and when to give up.
 class DividedPut final : public Sections {
  public:
-  DividedPut(DataPath& path, PutJob job, PutId put, DataPath::Done<StoredPut> done)
-      : path_(path), job_(std::move(job)), put_(put), done_(std::move(done)) {}
+  DividedPut(DataPath& path, PutJob job, DataPath::Done<StoredPut> done)
+      : path_(path), job_(std::move(job)), done_(std::move(done)) {}
   // It has nothing to keep. But its repeat then goes in one piece, which can be kept.
   ~DividedPut() override {
     if (put_ && job_.on_cut_short) io::Survive([this] { job_.on_cut_short({}); });
     Abandon();
   }
 
+  // Until this is called, its one transfer is the whole put.
+  [[nodiscard]] std::vector<PutJob> Adopt(const PutJob::Section& rest, std::size_t count) {
+    put_ = rest.put;
+    return Divide(job_, rest.put, rest.striping, count, rest.first);
+  }
+
   void OnSection(Result<StoredPut> section) {
+    if (!put_) return std::exchange(done_, nullptr)(std::move(section));
     if (!section || (stored_ && !Join(*stored_, *section))) {
       Abandon();
       running.push_back(path_.Put(job_, std::move(done_)));
@@ -50,6 +57,10 @@ class DividedPut final : public Sections {
     put_.reset();  // The try is now the caller's to commit or abandon.
     std::exchange(done_, nullptr)(std::move(*stored_));
   }
+
+  [[nodiscard]] const PutJob& job() const { return job_; }
+  [[nodiscard]] bool in_one_piece() const { return done_ && !put_; }
+  [[nodiscard]] const io::Lifetime& lifetime() const { return lifetime_; }
 
  private:
   void Abandon() {
@@ -63,6 +74,7 @@ class DividedPut final : public Sections {
   std::optional<PutId> put_;
   DataPath::Done<StoredPut> done_;
   std::optional<StoredPut> stored_;
+  io::Lifetime lifetime_;
 };
 
 class DividedGet final : public Sections {
@@ -127,14 +139,17 @@ class ParallelPath final : public DataPath {
     Team& team = OwnTeam();
     const std::size_t threads = Muster(team, team.put_threads, bytes);
     const Result<Striping> striping = StripingFor(bytes);
+    auto whole = std::make_unique<DividedPut>(*own_, std::move(job), std::move(done));
     if (threads == 1 || !striping) {
-      return own_->Put(std::move(job), Watched(team.put_threads, 1, std::move(done)));
+      const Done<StoredPut> ended = std::bind_front(&DividedPut::OnSection, whole.get());
+      whole->running.push_back(own_->Put(whole->job(), Watched(team.put_threads, 1, ended)));
+      DivideOnceBusy(*whole, parallelism_.start_watch());
+      return whole;
     }
-    const PutId id{loop_.Random()};
-    std::vector<PutJob> sections = Divide(job, id, *striping, threads);
+    std::vector<PutJob> sections =
+        whole->Adopt({PutId{loop_.Random()}, *striping, 0, striping->stripes()}, threads);
     return Deal<StoredPut>(
-        std::make_unique<DividedPut>(*own_, std::move(job), id, std::move(done)),
-        std::move(sections), team, team.put_threads,
+        std::move(whole), std::move(sections), team, team.put_threads,
         [](auto& path, auto&&... arguments) { return path.Put(std::move(arguments)...); });
   }
 
@@ -215,6 +230,28 @@ class ParallelPath final : public DataPath {
       }
       done(std::move(result));
     };
+  }
+
+  // The watch runs from the put's start, so a rank that has waited long for its turn takes no more.
+  void DivideOnceBusy(DividedPut& whole, Parallelism::Watch watch) {
+    if (parallelism_.most_threads == 1) return;
+    const auto look = [this, &whole, watch = std::move(watch)] {
+      if (whole.in_one_piece() && watch() > kBusyShare) DivideRest(whole);
+      if (whole.in_one_piece()) DivideOnceBusy(whole, watch);
+    };
+    loop_.After(parallelism_.watch_period, whole.lifetime().Guard(look));
+  }
+
+  void DivideRest(DividedPut& whole) {
+    Team& team = OwnTeam();
+    const std::size_t threads = Muster(team, parallelism_.most_threads, whole.job().bytes());
+    if (threads == 1) return;
+    const auto rest = dynamic_cast<DivisiblePut&>(*whole.running.front()).HandOver(threads);
+    if (!rest) return;
+    const Done<StoredPut> done = std::bind_front(&DividedPut::OnSection, &whole);
+    for (std::size_t lane = 0; PutJob & section : whole.Adopt(*rest, threads - 1)) {
+      whole.running.push_back(team.lanes[lane++]->Put(std::move(section), done));
+    }
   }
 
   // The first section stays on this thread.

@@ -2,6 +2,7 @@
 //
 // Whether it is depends on the links and on what else wants the cores, so it is observed: each
 // large transfer tells how many threads the next one of its kind gets. The first gets one.
+// A put that has one takes more on its way, as soon as that one has been seen to be its limit.
 #pragma once
 
 #include <functional>
@@ -22,6 +23,7 @@ struct Parallelism {
   // the thread has been running, or nothing if another thread reads it.
   using Watch = std::function<std::optional<double>()>;
   std::function<Watch()> start_watch;
+  Duration watch_period = 10ms;  // For a put on one thread.
 };
 
 // `loop` is a real one.

@@ -7,6 +7,7 @@
 #include "transfer/encoder.h"
 #include "transfer/partial_put.h"
 #include "transfer/roll_call.h"
+#include "transfer/sections.h"
 
 namespace sluice::transfer {
 namespace {
@@ -26,7 +27,7 @@ std::uint64_t BytesToSend(const Context& context, const PutJob& job) {
   return bytes + bytes / policy.data * policy.parity;
 }
 
-class PutTransfer final : public Job {
+class PutTransfer final : public Job, public DivisiblePut {
  public:
   PutTransfer(Context& context, PutJob job, DataPath::Done<StoredPut> done)
       : Job(context.flow, Traffic::kPuts, job.generation, BytesToSend(context, job), job.errand),
@@ -43,6 +44,19 @@ class PutTransfer final : public Job {
       io::Survive([&] { kept = job_.on_cut_short(SoFar()); });
     }
     if (!kept) Abandon();
+  }
+
+  std::optional<PutJob::Section> HandOver(std::size_t count) override {
+    if (!try_ || job_.resumes || job_.section || failed_tries_ > 0) return std::nullopt;
+    const auto& [put, striping, nodes, lengths] = try_->placement;
+    const std::uint64_t begun = DivideUp(try_->next_fragment, striping.width());
+    if (striping.stripes() - begun < count) return std::nullopt;
+    const std::uint64_t end = begun + (striping.stripes() - begun) / count;
+    try_->end_fragment = end * striping.width();
+    job_.on_abandoned = nullptr;
+    job_.on_cut_short = nullptr;
+    job_.section = {put, striping, 0, end};
+    return PutJob::Section{put, striping, end, striping.stripes()};
   }
 
  private:

@@ -35,11 +35,11 @@ std::vector<GetJob> Divide(const GetJob& job, std::size_t count) {
 }
 
 std::vector<PutJob> Divide(const PutJob& job, PutId put, const Striping& striping,
-                           std::size_t count) {
+                           std::size_t count, std::uint64_t from) {
   const std::uint64_t stripes = striping.stripes();
-  const std::uint64_t each = DivideUp(stripes, count);
+  const std::uint64_t each = DivideUp(stripes - from, count);
   std::vector<PutJob> sections;
-  for (std::uint64_t first = 0; first < stripes; first += each) {
+  for (std::uint64_t first = from; first < stripes; first += each) {
     PutJob& section = sections.emplace_back(job);
     section.on_abandoned = nullptr;
     section.on_cut_short = nullptr;

@@ -53,7 +53,6 @@ std::set<std::filesystem::path> Threads() {
 class ParallelPathTest : public testing::Test {
  protected:
   ParallelPathTest() {
-    ClusterMap map{.policy = {.min_fragment_bytes = 8 * kKiB, .max_fragment_bytes = 16 * kKiB}};
     for (NodeId id = 0; id < kNodes; ++id) {
       const Address data = nodes.emplace_back(*loop, id).address();
       map.nodes.push_back({.control = data, .data = data, .domain = id, .state = NodeState::kUp});
@@ -102,6 +101,7 @@ class ParallelPathTest : public testing::Test {
 
   std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create().value();
   std::deque<Node> nodes;
+  ClusterMap map{.policy = {.min_fragment_bytes = 8 * kKiB, .max_fragment_bytes = 16 * kKiB}};
   double busy = 1;
   std::unique_ptr<DataPath> path = CreateParallelPath(
       *loop, Credentials(), {4, kSectionBytes, [this] { return [this] { return busy; }; }});
@@ -137,6 +137,23 @@ TEST_F(ParallelPathTest, APutHasTheSameBytesAndDigestOnAnyNumberOfThreads) {
     EXPECT_TRUE(Get(stored.placement) == bytes);
   }
   EXPECT_TRUE(abandoned.empty());
+}
+
+TEST_F(ParallelPathTest, AFirstPutTakesMoreThreadsOnItsWay) {
+  std::thread([] {}).join();
+  const auto before = Threads();
+  path = CreateParallelPath(*loop, Credentials(),
+                            {4, kSectionBytes, [] { return [] { return 1.0; }; }, 0ms});
+  path->SetMap(map);
+  const Bytes some = bytes;
+  for (int copy = 0; copy < 15; ++copy) bytes.insert(bytes.end(), some.begin(), some.end());
+  const StoredPut stored = Put().value();
+  EXPECT_FALSE(std::ranges::includes(before, Threads()));
+  EXPECT_EQ(stored.digest, Await<Digest>([&](auto done) {
+                             return path->DigestOnly(JobFor(bytes), done);
+                           }).value());
+  EXPECT_FALSE(abandoned.contains(stored.placement.put));
+  EXPECT_TRUE(Get(stored.placement) == bytes);
 }
 
 TEST_F(ParallelPathTest, DividesStridedPartsOfSeveralPuts) {
