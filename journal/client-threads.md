@@ -65,8 +65,8 @@ put starts again in one piece, so only one place knows how to narrow stripes.
 
 A fixed number of threads would multiply the connections of 4,096 ranks that are waiting for the network
 anyway. So the client looks at how much of a large transfer its thread spent running. Above 60%, the
-next one gets twice the threads, up to four; below 30%, half. The first always gets one, which is why
-a single command gains nothing.
+next one gets twice the threads, up to four; below 30%, half. The first begins with one. A put
+[takes more on its way](packing.md#the-other-goals), and a get does not.
 
 | Steps a second | One thread | **Up to four** |
 |---|---|---|

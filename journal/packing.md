@@ -105,3 +105,71 @@ On loopback, with `--values ramps`:
 | `tiny`, in steps a second | 157, 147, 193, 190, 208, 204 | 166, 168, 193, 194, 191, 188 |
 
 The host was busy during each first round. The medians differ by -3.2%, +4.4%, +2.1% and -1.1%, all well inside the spread, so a cost of 3% is neither shown nor ruled out.
+
+## The other goals
+
+These are three runs of [links.py](trials/packing/links.py) with a release build, on another machine of 32 EPYC cores that ran nothing else. Its host was busy in the first run. Times are milliseconds.
+It is slower than the machine of the first table: 16 uncapped ranks took 60 where they had taken 38. The variants are in [choice-switches.patch](alternatives/packing/choice-switches.patch).
+
+### The first step, with 4 ranks on 25 Gbit/s: missed
+
+| | First | Median of the rest |
+|---|---|---|
+| A first put has one thread | 303, 278, 291 | 133, 140, 161 |
+| **It takes more on its way** | 206, 203, 203 | 178, 127, 129 |
+| With [a buffer](early-puts.md), until the arrays are free | 90, 103, 99 | 86, 94, 93 |
+
+A put on one thread now looks every 10 ms at how much of its time so far it has been running. Above 60%, it hands the stripes that it has not begun to other threads. That takes 30% off the first step, which is still 1.6 times the rest. The aim was 1.3,
+and the link allows 115 ms. I infer that the rest goes to new connections, and to fragments that each thread sends raw before it has seen the queue. Four threads from the start were not tried, since ranks that only wait for their link would make four times the connections.
+
+### 16 ranks, uncapped: missed
+
+| | Stall | Stored smaller by |
+|---|---|---|
+| Never packing, which is the limit | 62, 57, 60 | 1 |
+| **As it is** | 69, 63, 64 | 1.4 |
+| Always | 79, 70, 72 | 2.43 |
+| Thresholds of 1.5 and 3 ms | 82, 59, 63 | 1.2 to 1.3 |
+| The queue, less three of the thread's mean waits for a core | 84, 57, 59 | 1.2 to 1.3 |
+
+The loss is 7 to 11% here, against an aim of 3. Both variants were better in two runs and worse in one, and neither cost anything on 12.5 Gbit/s. But on a machine with over 100 runnable processes, in one run at 5 Gbit/s,
+they stalled for 640 and 645 ms against 592. So neither was taken. The last is the one to measure again.
+
+### 12 bits: met, narrowly
+
+With land, 16 ranks stalled for 0.130, 0.128 and 0.131 s, which is 0.225 of noise against the aim of 0.24. Nothing was changed for it, and the earlier 0.25 came from runs that varied by a quarter.
+With `SLUICE_PACKING=on` links.py gave 121 ms against 135, and stored 5.27 times less against 4.65. The link allows 106. So the choice still sends some fragments raw, and each takes as long as five packed ones.
+
+### float64, with 16 ranks on 12.5 Gbit/s
+
+| | Stall | Over noise | First | Stored smaller by |
+|---|---|---|---|---|
+| With land | 287, 279, 278 | 0.48 | 301, 296, 306 | 2.07 |
+| Open sea | 391, 392, 390 | 0.68 | 410, 404, 403 | 1.50 |
+
+That is one field, the temperature. The link allows 269 and 371 ms.
+
+### One whole node: missed
+
+16 ranks put to one node of eight data threads, with its ledger and no parity, uncapped.
+
+| | Stall | GB/s of fields | Core-seconds for a GB: ranks; nodes |
+|---|---|---|---|
+| Raw | 95, 78, 92 | 8.4 | 0.75; 0.59 |
+| With land | 68, 63, 66 | 11.7 | 1.52; 0.37 |
+| With land, always packed | 73, 65, 69 | 11.2 | 1.72; 0.31 |
+| Open sea | 87, 61, 75 | 10.3 | 1.85; 0.40 |
+
+The aim was 15 GB/s. The ranks' figure is the slowest rank's. At 0.37 the node's eight threads would take 21 GB/s, but ranks and node share these 32 cores, which together allow 17. It needs separate machines to settle.
+
+### A node's cost for noise: missed
+
+Ten nodes, with their ledgers, took 1.01, 0.84 and 0.86 core-seconds for each GB that was put over veth, and those of 0.3.0 took 1.09, 0.79 and 0.88. The aim was a third less than 0.3.0, and nothing new was tried.
+A byte is copied out of the socket, checksummed, and streamed to the arena. Receiving straight into the arena [was no better](memory-traffic.md), and the check is what makes lending safe.
+One node that is kept busy takes 0.59, so I infer that waking threads is much of the rest.
+
+### 128 ranks, uncapped: unsettled
+
+With 4 MiB of noise each, they stalled for 70, 60 and 63 ms, which is 0.73 of the bare step, against an aim of 1.1. But the bare step is slow on this machine: 0.3.0, with its ramps, had 0.59, and stalled for 58, 45 and 52.
+**So this build was a fifth to a third slower there, in all three runs.** The cause was not found. The values differ, and a new rank tries to pack much of its first hundred fragments, which is all of so short a run.
+With 16 ranks of 48 MB and the same noise, the two took 70, 58, 74 and 79, 58, 61.

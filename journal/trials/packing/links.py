@@ -8,7 +8,8 @@ SLUICE_PACKING, or `stream`: the layout that lost, built on top of raw puts. It 
 arrays into one stream of blocks, with an index that a reader fetches first.
 
 Options may follow, such as ,bits=12 or ,type=f64. With ,buffer=0.55 a put's time ends when its arrays
-are free. Those in capitals go into the ranks' environment. $NODES sets the number of nodes.
+are free. Those in capitals go into the ranks' environment. With $ONE_NODE, the ranks can reach only one of three
+nodes, which has eight threads, and there is no parity.
 """
 
 import ctypes
@@ -29,7 +30,11 @@ import numpy as np
 
 import sluice
 
-NODES, HOST_BYTES, STEPS, BLOCK = int(os.environ.get("NODES", "10")), 772_000_000, 6, 16384
+ONE_NODE = bool(os.environ.get("ONE_NODE"))
+HOSTS = ["198.18.0.2", "198.18.1.2", "198.18.1.2"] if ONE_NODE else ["198.18.0.2"] * 10
+STRIPES = "--parity 0 --data-fragments 1" if ONE_NODE else ""
+NODE = "--memory 2GiB --threads 8" if ONE_NODE else "--memory 512MiB --threads 2"
+NODES, HOST_BYTES, STEPS, BLOCK = len(HOSTS), 772_000_000, 6, 16384
 SLUICE, CLUSTER = Path("build/bin/sluice").resolve(), "/dev/shm/conf/cluster.json"
 
 
@@ -166,7 +171,7 @@ def run_case(number: int, case: str, there: str) -> None:
         del os.environ[name]
     put, get, column, stored, saved, ran, nodes_ran = (statistics.median(each[1:]) for each in slowest.T)
     given = ranks * sum(field.nbytes for field in fields)
-    raw = given * (1.125 if NODES > 1 else 1)
+    raw = given * (1 if ONE_NODE else 1.125)
     print(
         f"{case} put {put * 1e3:.0f} first {slowest[0, 0] * 1e3:.0f} get {get * 1e3:.0f}",
         f"column {column * 1e3:.0f} packed {raw / stored:.2f} saved {saved * 1e3:.0f}",
@@ -183,10 +188,11 @@ shell(f"""
     ip link add ranks mtu 9000 type veth peer nodes mtu 9000 netns {staging.pid}
     ip address add 198.18.0.1/24 dev ranks; ip link set ranks up
     {THERE} sh -ec 'ip address add 198.18.0.2/24 dev nodes; ip link set nodes up; ip link set lo up'
-    {SLUICE} init --dir conf --parity {min(NODES - 1, 1)} $(seq -f 198.18.0.2:%g 7000 {6999 + NODES})
+    {THERE} ip address add 198.18.1.2/32 dev lo
+    {SLUICE} init --dir conf {STRIPES} {" ".join(f"{host}:{7000 + i}" for i, host in enumerate(HOSTS))}
     for i in $(seq 0 {NODES - 1}); do
       {THERE} setsid {SLUICE} node --cluster {CLUSTER} --id $i --host h$i --state-dir n$i \
-        --memory {5120 // NODES}MiB --threads {2 if NODES > 1 else 8} 2>/dev/null &
+        {NODE} 2>/dev/null &
     done
     {SLUICE} wait --cluster {CLUSTER}""")
 if any(case.startswith("stream") for case in sys.argv[2:]):
