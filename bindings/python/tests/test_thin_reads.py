@@ -174,7 +174,9 @@ def test_statistics_leave_out_holes_but_not_zeros(step: Step) -> None:
 
 
 @pytest.mark.parametrize("shared", [False, True])
-@pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8"])
+@pytest.mark.parametrize(
+    "dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8"]
+)
 def test_statistics_reach_the_ends_of_each_type(
     client: sluice.Client, stream: str, dtype: str, shared: bool
 ) -> None:
@@ -212,7 +214,7 @@ def test_statistics_are_of_the_stored_values_that_are_not_missing(
 
 
 def test_a_complex_array_has_no_statistics(client: sluice.Client, stream: str) -> None:
-    with hand_over(client, stream, {"c": np.ones(2, "c8"), "b": np.arange(4).clip(0, 1)}) as step:
+    with hand_over(client, stream, {"c": np.ones(2, "c8"), "b": np.arange(4) > 0}) as step:
         assert step.statistics() == {"b": Statistics(4, 0, 1, 0.75)}
         with pytest.raises(errors.InvalidArgumentError, match="is complex"):
             step["c"].statistics()

@@ -15,10 +15,10 @@ def test_adios_slow_transfer_throws(lab: Lab) -> None:
     with cluster.connect().writer("s") as writer:
         for step in range(2):
             writer.put(step, {"x": field}, sluice.Declaration([array], consumers={"adios2": 1}))
-    # The pass over a step for its Min and Max now takes over 3 s.
+    # A get of the array now takes over 3 s.
     limit = ["rate", "40mbit", "burst", "256k", "latency", "20ms"]
     run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", *limit).must()
-    calls = "read s; begin; end; close"
+    calls = "read s; begin; get-later x; end; close"
     assert adios(calls) == []
     said = adios(calls, OpenTimeoutSecs=1)
     assert cluster.status()["protected"]
