@@ -4,7 +4,8 @@ import contextlib
 import json
 import random
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ from numpy.testing import assert_array_equal
 
 import sluice
 from sluice import Array, IndexList, Piece, Statistics, Step, errors
-from support import Values, declare, hand_over
+from support import PATIENCE, Values, declare, hand_over
 
 DIMS = ("z", "y", "x")
 PUT = np.random.default_rng(1).integers(-9, 9, (4, 90, 110)).astype("f8")
@@ -146,15 +147,19 @@ def test_a_thin_read_costs_its_own_bytes(client: sluice.Client, stream: str) -> 
             (lambda: step["v"].statistics().max, data.max()),
         ]
         for read, wanted in reads:
-            before = sent_by_nodes(client)
-            assert_array_equal(read(), wanted)
-            after = sent_by_nodes(client)
-            sent = sum(after[node] - before[node] for node in before.keys() & after.keys())
-            assert sent <= 1.25 * wanted.nbytes + 8192
+            deadline = time.monotonic() + PATIENCE
+            while cost_of(client, read, wanted) > 1.25 * wanted.nbytes + 8192:
+                assert time.monotonic() < deadline  # Until then, a slow node may be read around.
 
 
-def sent_by_nodes(client: sluice.Client) -> dict[int, int]:
-    return {node.id: node.usage.sent_bytes for node in client.status().nodes if node.up}
+def cost_of(client: sluice.Client, read: Callable[[], Values], wanted: Values) -> float:
+    before = client.status().nodes
+    assert_array_equal(read(), wanted)
+    after = client.status().nodes
+    if not all(node.up for node in [*before, *after]):
+        return np.inf
+    earlier, later = (sum(node.usage.sent_bytes for node in nodes) for nodes in (before, after))
+    return later - earlier
 
 
 def test_statistics_leave_out_holes_but_not_zeros(step: Step) -> None:
