@@ -40,6 +40,9 @@ A list's bounds may cover all of a step's puts, whose placements the plan then c
 
 The first column is arithmetic from the kernel's measured rate: it was not built, since its log alone rules it out. Its one gain, a free answer, could be had by keeping answers on the nodes. That was not built either.
 
+The nodes' data threads do the work, so asking is not free for a producer that puts at the same moment. In four runs on loopback, on a busy machine, the median put of 16 MiB took 9.5 to 13.3 ms alone.
+It took 13.6 to 14.0 ms beside a client that asked for statistics without a pause, and 14.4 to 16.5 ms beside one that read the values. A thread of lower priority was not tried.
+
 A summary is a mode of the existing selection, so it shares the checks, joint requests, flash, stand-ins and retries. Three details were hard:
 
 - Arrays lie end to end in a put, so an element can span two nodes. Each sends its share of the bytes, and the client joins them.
