@@ -54,9 +54,11 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Finding a reader's cells](directory-of-lists.md) | The nodes keep a directory of a step's lists, which they can always make again |
 | [Puts that only wait](waiting-puts.md) | One asks for all of its client's |
 | [Groups that the model does not name](subscriptions.md) | A stream keeps its subscriptions, and a monitor skips steps without stalling it |
+| [Workers](workers.md) | A worker's pin is its claim on a step, and a reader can wait for many streams |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
 | [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
 | [A window and a cap for each stream](windows.md) | One rule for room. A program declares its window, or one function estimates it |
+| [An ensemble beside a greedy neighbour](ensembles.md) | 155 streams, and why backlogs do not give way on the links |
 | [Room for what nobody has declared](undeclared-needs.md) | Which needs admission can foresee, and why no rule covers every program |
 
 ## Moving bytes
@@ -65,6 +67,9 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 |---|---|
 | [The data path](data-path.md) | Fragments are made again instead of kept, and patience with a node follows its peers |
 | [Where packing sits](packing.md) | Each fragment is packed alone, and the client decides when that pays |
+| [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
+| [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
+| [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
 | [Less precision](precision.md) | Where values are rounded, and which stay |
 | [The worst puts](worst-puts.md) | Timeouts measure silence, small streams go first, and small puts get parity |
@@ -137,6 +142,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [An arena that outlives its node, but not its job](arena-and-job.md) | A process of its own holds it for the job |
 | [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
 | [Following a stream to disk](archive.md) | One Zarr store, whose steps are released only once they are synced |
+| [Saying why a step was slow](step-history.md) | Every node folds what it applies into a bounded history outside the ledger |
+| [16-bit floats, bools and tensors](element-types.md) | How each language sees them |
 | [Changing addresses, NFS and shared hosts](real-sites.md) | A node lists itself again when it has moved, and counts its neighbours by machine |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
