@@ -9,6 +9,7 @@ and a p99 that the neighbour at most doubles.
 |---|---|---|---|---|
 | 250 Mbit/s | 1.00 | 1.27 | 1.30 | 1.06 |
 | 1 Gbit/s | 1.08 | **1.79** | 1.80 | 1.01 |
+| 1 Gbit/s, at a load of up to 138 | 1.11 | **1.96** | **2.19** | |
 
 I expected admission to be the bottleneck, because a full cluster deals memory out over all 156 streams whenever room changes. It was not. The leader's control thread
 used 24% of a core at 1 Gbit/s, and 10% at 250 Mbit/s with 7,440 clients. A member loses its time on the nodes' links, where it is one host among fourteen.
