@@ -68,7 +68,14 @@ class Hosts:
         self.unmount(*hosts)
 
     def await_protected(self) -> Status:
-        return self.cluster.await_protected(len(self.all))
+        """Also until what is on its way to flash, or back there after a repair, has arrived."""
+        self.cluster.await_protected(len(self.all))
+        return self.cluster.await_status(
+            lambda now: (
+                now["protected"]
+                and all(step["durable"] or not step["flash_bytes"] for step in now["buffers"])
+            )
+        )
 
     def await_founding(self) -> Status:
         """Nodes that can keep no notes need the operator's word that their cluster is new."""
@@ -154,8 +161,5 @@ def with_backlog(
     # A step that is on its way to flash at a power cut is lost, and `status` is then not protected.
     # As a rule all but the oldest are sent there, but none is while much memory is free.
     hosts.cluster.reaches(lambda now: all(step["durable"] for step in now["buffers"][1:]), 15)
-    hosts.cluster.await_status(
-        lambda now: all(step["durable"] or not step["flash_bytes"] for step in now["buffers"])
-    )
     hosts.await_protected()
     return hosts, safe
