@@ -27,8 +27,7 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
         FormatSize(kFixedBytes + least_rest));
   }
   const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
-  const std::uint64_t heap = index + RebuildingBytesFor(rest) + HistoryBytesFor(rest) -
-                             kLeastHistoryBytes + rest / kArenaBytesPerCallByte +
+  const std::uint64_t heap = index + RebuildingBytesFor(rest) + rest / kArenaBytesPerCallByte +
                              DataThreadsFor(memory) * store::kLocalScratchBytes;
   return MemoryShares{ledger, (rest - heap) / kMiB * kMiB};
 }

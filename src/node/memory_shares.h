@@ -9,7 +9,7 @@
 namespace sluice::node {
 
 inline constexpr std::uint64_t kMinMemoryBytes = 64 * kMiB;
-// A node sets this share of its memory aside for more calls in progress.
+// A node sets this share of its memory aside for more history and more calls in progress.
 inline constexpr std::uint64_t kArenaBytesPerCallByte = 512;
 
 struct MemoryShares {
@@ -17,7 +17,8 @@ struct MemoryShares {
   std::uint64_t arena_bytes = 0;
 };
 // With no `ledger_bytes`, the ledger's share is enough for thousands of ranks, and grows with the
-// cluster, as their number does.
+// cluster, as their number does. The arena must keep the size that earlier releases gave it, or
+// their nodes could not be upgraded in place.
 [[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
                                                std::optional<std::uint64_t> ledger_bytes);
 
@@ -55,6 +56,11 @@ struct MemoryShares {
 inline constexpr std::uint64_t kLeastHistoryBytes = 256 * kKiB;
 [[nodiscard]] constexpr std::uint64_t HistoryBytesFor(std::uint64_t arena_bytes) {
   return kLeastHistoryBytes + std::min<std::uint64_t>(arena_bytes / kGiB, 16) * kMiB;
+}
+
+// Heap for calls in progress, beyond those that every node provides for.
+[[nodiscard]] constexpr std::uint64_t MoreCallBytesFor(std::uint64_t arena_bytes) {
+  return arena_bytes / kArenaBytesPerCallByte - (HistoryBytesFor(arena_bytes) - kLeastHistoryBytes);
 }
 
 // The index holds tiny puts in this until they are committed. From then on the ledger pays for

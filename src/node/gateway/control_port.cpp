@@ -24,7 +24,7 @@ constexpr std::size_t kLongMessageBytes = 2 * kKiB;
 
 // A call takes about 2 KiB. The first ones are part of a node's fixed share.
 std::size_t MostCalls(std::uint64_t arena_bytes) {
-  return 2048 + arena_bytes / kArenaBytesPerCallByte / (2 * kKiB);
+  return 2048 + MoreCallBytesFor(arena_bytes) / (2 * kKiB);
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+#include "node/memory_shares.h"
+
+#include <gtest/gtest.h>
+
+namespace sluice::node {
+namespace {
+
+// A node does not start on an arena of another size.
+TEST(MemoryShares, ArenasHaveTheSizesOfEarlierReleases) {
+  const auto arena_of = [](std::uint64_t memory, std::size_t founders) {
+    return ShareMemory(memory, founders, std::nullopt).value().arena_bytes;
+  };
+  EXPECT_EQ(arena_of(64 * kMiB, 3), 28 * kMiB);
+  EXPECT_EQ(arena_of(256 * kMiB, 3), 209 * kMiB);
+  EXPECT_EQ(arena_of(1200 * kMiB, 3), 1110 * kMiB);
+  EXPECT_EQ(arena_of(2 * kGiB, 3), 1923 * kMiB);
+  EXPECT_EQ(arena_of(16 * kGiB, 100), 15'624 * kMiB);
+  EXPECT_EQ(arena_of(256 * kGiB, 1000), 250'696 * kMiB);
+}
+
+}  // namespace
+}  // namespace sluice::node
