@@ -30,6 +30,20 @@ steps, the quick one had over 500, and the ended ones were gone.
 At first a node asked others only if its replica had announced a jump. The simulator's test wiped the node, and passed. On real processes, a leader that was killed and restarted then gave an
 empty history, in 4 of 20 calls: it had loaded its ledger from disk, which announces nothing. The history now sees for itself that an entry's index does not follow the last.
 
+## Whose memory it takes
+
+At first the history's 1 MiB for each GiB came out of the arena. But a node does not start on an arena of another size, so full nodes of 1,200 MiB from release 0.3.0 refused to be upgraded in place.
+The tests of upgrades missed that, since arenas under 1 GiB had kept their size. A test now fixes the sizes up to 256 GiB.
+
+| Taken from | Verdict |
+|---|---|
+| New arenas only (on paper) | An upgraded node would have no share for it, and a full node that rebooted would come back too small for its fragments |
+| The ledger's or the index's share (on paper) | What an earlier release kept in them must still fit |
+| **The share for calls in progress** | Nothing in it outlives a restart, and clients repeat the calls that do not fit. It loses at most half of what it gains with the arena |
+
+A scrape was first bounded by 1,024 histograms, with no bound on lags. With 300 streams of 16 groups, and names of 200 and 60 bytes, its text was 6.5 MB, and it took nodes of 64 MiB from 46 MiB to 75.
+Each line repeats the names, so the bound is now on bytes of text.
+
 ## Cost
 
 `perf record sluice bench`, in a build with -O1, gave these shares of all processes' CPU time to the history's own functions. What they spend in the allocator is not counted.

@@ -4,6 +4,7 @@
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <future>
@@ -13,6 +14,7 @@
 #include "base/text.h"
 #include "core/ledger.h"
 #include "node/history/step_history.h"
+#include "node/memory_shares.h"
 
 namespace sluice::node {
 namespace {
@@ -63,8 +65,15 @@ constexpr auto kStepMetrics = std::to_array<std::pair<Metric, TimeHistogram OfSt
 constexpr Metric kRawBytes{"step_raw_bytes_total", "What was put to complete steps"};
 constexpr Metric kPackedBytes{"step_packed_bytes_total", "The same as packed, without parity"};
 
-// A scrape takes some kilobytes of memory for each.
-constexpr std::size_t kMostHistograms = 1024;
+// A scrape takes about four times its text in memory, out of the node's slack. The histograms may
+// have this much text, and so may the lags.
+std::size_t MostTextBytes(const Node& node) {
+  return std::min(HistoryBytesFor(node.Usage().memory_capacity), kMiB);
+}
+
+std::size_t BytesOfLine(std::string_view stream, std::string_view group = {}) {
+  return 72 + Escaped(stream).size() + Escaped(group).size();
+}
 
 prometheus::ClientMetric::Histogram ForPrometheus(const TimeHistogram& times) {
   prometheus::ClientMetric::Histogram histogram;
@@ -131,21 +140,23 @@ void AddRecordSamples(const core::State& state, Samples& samples) {
   }
 }
 
-Labels LabelsOfGroup(const std::string& stream, const std::string& group) {
+Labels LabelsOfGroup(std::string_view stream, std::string_view group) {
   return {{"stream", Escaped(stream)}, {"group", Escaped(group)}};
 }
 
 // For the streams that declared a step last.
-void AddStepTimes(const StepHistory& history, Samples& samples) {
+void AddStepTimes(const StepHistory& history, std::size_t most_bytes, Samples& samples) {
+  constexpr std::size_t kLines = TimeHistogram::kBoundsInSeconds.size() + 3;
   std::vector<const StepHistory::Streams::value_type*> streams;
   for (const auto& named : history.streams()) streams.push_back(&named);
   std::ranges::sort(streams, std::greater(),
                     [](const auto* named) { return named->second.steps.back().declared_us; });
-  std::size_t histograms = 0;
+  std::size_t bytes = 0;
   for (const auto* named : streams) {
     const auto& [name, stream] = *named;
-    histograms += kStepMetrics.size() + stream.groups.size();
-    if (histograms > kMostHistograms) return;
+    bytes += kStepMetrics.size() * kLines * BytesOfLine(name);
+    for (const auto& [group, times] : stream.groups) bytes += kLines * BytesOfLine(name, group);
+    if (bytes > most_bytes && named != streams.front()) return;
     const Labels labels{{"stream", Escaped(name)}};
     for (const auto& [metric, times] : kStepMetrics) samples.Set(metric, stream.*times, labels);
     samples.Add(kRawBytes, stream.raw_bytes, labels);
@@ -156,13 +167,13 @@ void AddStepTimes(const StepHistory& history, Samples& samples) {
   }
 }
 
-void AddLags(const Node& node, const std::string& name, const core::Stream& stream,
-             Samples& samples) {
-  struct Lag {
-    std::uint64_t steps = 0;
-    std::uint64_t us = 0;
-  };
-  std::map<std::string, Lag> lags;
+struct GroupLag {
+  std::uint64_t steps = 0;
+  std::uint64_t us = 0;
+};
+
+std::map<std::string_view, GroupLag> LagsIn(const Node& node, const core::Stream& stream) {
+  std::map<std::string_view, GroupLag> lags;
   for (const auto& [group, noted] : stream.groups) {
     if (!stream.Finished()) lags.try_emplace(group);
   }
@@ -173,11 +184,31 @@ void AddLags(const Node& node, const std::string& name, const core::Stream& stre
     const std::uint64_t age_us = now_us - node.history().CompleteSince(buffer).value_or(now_us);
     for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
       if (buffer.groups[group].released.full()) continue;
-      Lag& lag = lags[buffer.GroupName(group)];
+      GroupLag& lag = lags[buffer.GroupName(group)];
       lag = {lag.steps + 1, std::max(lag.us, age_us)};
     }
   }
-  for (const auto& [group, lag] : lags) {
+  return lags;
+}
+
+// For the groups that lag most.
+void AddLags(const Node& node, std::size_t most_bytes, Samples& samples) {
+  struct Named {
+    std::string_view stream;
+    std::string_view group;
+    GroupLag lag;
+  };
+  std::vector<Named> lags;
+  for (const auto& [name, stream] : node.ledger().state().streams) {
+    for (const auto& [group, lag] : LagsIn(node, stream)) lags.push_back({name, group, lag});
+  }
+  std::ranges::stable_sort(lags, std::greater(), [](const Named& each) {
+    return std::pair(each.lag.steps, each.lag.us);
+  });
+  std::size_t bytes = 0;
+  for (const auto& [name, group, lag] : lags) {
+    bytes += 2 * BytesOfLine(name, group);
+    if (bytes > most_bytes) return;
     samples.Add(kLagSteps, lag.steps, LabelsOfGroup(name, group));
     samples.Add(kLagSeconds, static_cast<double>(lag.us) / 1e6, LabelsOfGroup(name, group));
   }
@@ -188,9 +219,8 @@ void AddLedgerSamples(const Node& node, Samples& samples) {
   samples.Add(kLeader, node.Leading() ? 1 : 0);
   samples.Add(kQuorum, view.has_quorum ? 1 : 0);
   AddRecordSamples(node.ledger().state(), samples);
-  AddStepTimes(node.history(), samples);
-  for (const auto& [name, stream] : node.ledger().state().streams)
-    AddLags(node, name, stream, samples);
+  AddStepTimes(node.history(), MostTextBytes(node), samples);
+  AddLags(node, MostTextBytes(node), samples);
   for (const NodeStatus& member : view.nodes) {
     samples.Add(kNodes, 1, {{"state", std::string(StateName(member.state))}});
     if (member.ailment == Ailment::kNone) continue;

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 import sluice
-from lab import Cluster, Lab, eventually
+from lab import MIB, Cluster, Lab, Nodes, eventually
 
 NAME = 'sea "1"\n'
 LAYOUT = sluice.Declaration(
@@ -23,6 +23,12 @@ LAYOUT = sluice.Declaration(
 
 def answer(cluster: Cluster, *words: object) -> Any:
     return json.loads(cluster.sluice(*words, "--json").must().out)
+
+
+def metrics_of(cluster: Nodes, node: int) -> str:
+    scrape = HTTPConnection(cluster.address(node), 9100)
+    scrape.request("GET", "/metrics")
+    return scrape.getresponse().read().decode()
 
 
 def put_steps(cluster: Cluster) -> None:
@@ -66,9 +72,7 @@ def test_history_and_metrics_tell_of_each_step(lab: Lab, monkeypatch: Any) -> No
     }
 
     def is_shown_by(node: int) -> bool:
-        scrape = HTTPConnection(cluster.address(node), 9100)
-        scrape.request("GET", "/metrics")
-        return wanted <= set(scrape.getresponse().read().decode().splitlines())
+        return wanted <= set(metrics_of(cluster, node).splitlines())
 
     assert eventually(lambda: any(map(is_shown_by, range(3))))
 
@@ -94,3 +98,18 @@ def test_ls_shows_streams_and_arrays(lab: Lab) -> None:
         refused = cluster.sluice(command, "typo")
         assert refused.code == 1
         assert "there is no stream 'typo'" in refused.err
+
+
+def test_a_scrape_of_many_groups_stays_small_and_has_the_one_that_lags_most(lab: Lab) -> None:
+    cluster = lab.nodes(3, "--metrics-port", 9100)
+    cluster.start_all()
+    client = cluster.connect()
+    groups = {f"{group:060}": 1 for group in range(16)}
+    layout = sluice.Declaration([sluice.Array("t", "float64")], consumers=groups)
+    for stream, steps in [*((f"{number:0200}", 1) for number in range(150)), ("late", 2)]:
+        with client.writer(stream) as writer:
+            for step in range(steps):
+                writer.put(step, {"t": 1.0}, layout)
+    line = f'sluice_group_lag_steps{{stream="late",group="{0:060}"}} 2'
+    assert eventually(lambda: line in metrics_of(cluster, 0).splitlines())
+    assert len(metrics_of(cluster, 0)) < MIB
