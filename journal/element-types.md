@@ -37,11 +37,15 @@ and the model's -9999 would be moved to -9992 and pass for data. So whatever rou
 
 The first test through xarray left such marks unmasked, since it compared -10000 with the attribute's -9999. With NumPy 1.24 that happened only for bfloat16, and with 2.4 for float16 too.
 Datasets, exports and archives now show `_FillValue` and `missing_value` as the array holds them.
+That goes for float32 too: under NumPy 2, xarray left its `1e20` unmasked if the attribute was a float64.
 
 ## DLPack
 
 `numpy.from_dlpack` refuses bfloat16, and in NumPy 1.24 gives a read-only array. Debian's `dlpack.h` is version 0.6, from before bool and the flag for read-only memory.
 So Python reads the two structures with ctypes. It never takes the capsule over, but keeps it as the array's base, and so calls no deleter itself.
+
+The capsule was taken to keep the memory, but PyTorch's keeps only the tensor. After `t.data = other`, `set_` or `resize_`, a put that was waiting for room sent freed memory, and readers got another tensor's values.
+So the array's base also holds a NumPy view of the storage. A detached alias would cover the first two, but not a resize.
 
 PyTorch can keep a negation pending, as in `z.conj().imag`, and DLPack has no field for that. `numpy.from_dlpack` gave 1 for such a -1, so Sluice refuses the tensor.
 

@@ -1,6 +1,7 @@
 #include "archive/storage.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <limits>
 
@@ -36,6 +37,13 @@ void SetElement(ByteSpan chunk, std::size_t index, T value) {
   std::memcpy(&chunk[index * sizeof value], &value, sizeof value);
 }
 
+// One beyond the range of float32 stays as it is, since zeros or infinities would pass for it.
+double MarkAsHeld(DType dtype, double mark) {
+  if (IsShortFloat(dtype)) return packing::ShortMark(dtype, mark);
+  const auto rounded = static_cast<float>(mark);
+  return rounded == 0 || std::isinf(rounded) ? mark : rounded;
+}
+
 }  // namespace
 
 std::uint64_t DrawMark(std::uint64_t fingerprint) {
@@ -51,17 +59,17 @@ bool IsMarkedUnsigned(const ArraySpec& spec) {
 
 std::vector<Attribute> StoredAttributes(const ArraySpec& spec) {
   std::vector<Attribute> attributes = spec.attributes;
-  if (!IsShortFloat(spec.dtype)) return attributes;
+  if (!IsShortFloat(spec.dtype) && spec.dtype != DType::kFloat32) return attributes;
   for (Attribute& each : attributes) {
     if (each.is_text || (each.name != "_FillValue" && each.name != "missing_value")) continue;
     WithType(each.dtype, [&]<class T>(T) {
       if constexpr (std::is_arithmetic_v<T>) {
-        Bytes marks(each.numbers.size() / sizeof(T) * sizeof(float));
-        for (std::size_t index = 0; index < marks.size() / sizeof(float); ++index) {
+        Bytes marks(each.numbers.size() / sizeof(T) * sizeof(double));
+        for (std::size_t index = 0; index < marks.size() / sizeof(double); ++index) {
           const auto given = static_cast<double>(ElementOf<T>(each.numbers, index));
-          SetElement(marks, index, packing::ShortMark(spec.dtype, given));
+          SetElement(marks, index, MarkAsHeld(spec.dtype, given));
         }
-        each.dtype = DType::kFloat32;
+        each.dtype = DType::kFloat64;
         each.numbers = std::move(marks);
       }
       return true;

@@ -20,7 +20,7 @@ namespace sluice::archive {
 // By netCDF's attribute, whatever its type says.
 [[nodiscard]] bool IsMarkedUnsigned(const ArraySpec& spec);
 
-// Its attributes, with the marks of missing data as an array of 16-bit floats holds them.
+// Its attributes, with the marks of missing data rounded as its elements are.
 [[nodiscard]] std::vector<Attribute> StoredAttributes(const ArraySpec& spec);
 
 // With zeros, if there is no element.

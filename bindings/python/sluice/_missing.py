@@ -31,16 +31,27 @@ def is_time(attrs: Mapping[str, Any]) -> bool:
 
 
 def marks_as_read(array: Array) -> dict[str, Any]:
-    """The attributes that mark missing data, where 16 bits have made other numbers of them."""
-    is_widened = array.element_type == "bfloat16" and not array.convertible
-    if array.element_type != "float16" and not is_widened:
-        return {}
-    as_read = np.vectorize(partial(_native.short_mark, array.element_type), [array.dtype])
-    return {
-        name: as_read(marks)[()]
-        for name, marks in array.attrs.items()
-        if name in ("_FillValue", "missing_value") and np.asarray(marks).dtype.kind in "iuf"
+    """The attributes that mark missing data, where rounding has made other numbers of them."""
+    marks = {
+        name: np.asarray(given)
+        for name, given in array.attrs.items()
+        if name in ("_FillValue", "missing_value") and np.asarray(given).dtype.kind in "iuf"
     }
+    is_widened = array.element_type == "bfloat16" and not array.convertible
+    if array.element_type == "float16" or is_widened:
+        as_read = np.vectorize(partial(_native.short_mark, array.element_type), [array.dtype])
+        return {name: as_read(given)[()] for name, given in marks.items()}
+    if array.dtype != np.float32:
+        return {}
+    return {name: _as_float32(given)[()] for name, given in marks.items()}
+
+
+def _as_float32(marks: NDArray[Any]) -> NDArray[Any]:
+    """Those beyond its range stay as they are, since zeros or infinities would pass for them."""
+    with np.errstate(all="ignore"):
+        rounded = marks.astype(np.float32)
+    fit = (np.isinf(rounded) == np.isinf(marks)) & ((rounded == 0) == (marks == 0))
+    return rounded if np.all(fit) else np.where(fit, rounded, marks)
 
 
 def take_coding(array: Array, attrs: dict[str, Any], decode_times: bool) -> Coding:

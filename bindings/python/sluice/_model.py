@@ -142,6 +142,8 @@ class Array:
             # NumPy would compare its own numbers with the limits after rounding both.
             whole = int(fill) if -math.inf < fill < math.inf else None
             return whole is not None and limits.min <= whole <= limits.max and bool(fill == whole)
+        if self.dtype.kind == "b":
+            return fill in (0, 1)
         if self.dtype.kind not in "fc":
             return True  # The declaration refuses the type.
         with np.errstate(all="ignore"):

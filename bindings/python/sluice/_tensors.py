@@ -62,8 +62,8 @@ _capsule_address = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.py_object, ctypes.c
 class _Loan:
     """An array's base. The capsule gives the memory back to its library when it is destroyed."""
 
-    def __init__(self, capsule: object, interface: dict[str, object]) -> None:
-        self._capsule = capsule
+    def __init__(self, capsule: object, pin: object, interface: dict[str, object]) -> None:
+        self._held = capsule, pin
         self.__array_interface__ = interface
 
 
@@ -71,11 +71,13 @@ def as_array(data: Any, name: str) -> NDArray[Any]:
     """A view of a tensor, or of any array. `name` is that of the step's array, for messages."""
     if isinstance(data, np.ndarray | np.generic):
         is_bfloat16 = data.dtype.type.__name__ == "bfloat16"  # That of ml_dtypes.
+        if is_bfloat16 and not data.dtype.isnative:
+            raise InvalidArgumentError(f"the memory for '{name}' must be in native byte order")
         return np.asarray(data).view(BFLOAT16_BITS) if is_bfloat16 else np.asanyarray(data)
     if not hasattr(data, "__dlpack__"):
         raise TypeError(f"the memory for '{name}' must be an array, not {type(data).__name__}")
     try:
-        return _viewed(_exported(data))
+        return _viewed(_exported(data), _pin(data))
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise InvalidArgumentError(f"the tensor for '{name}' cannot be used: {error}") from error
 
@@ -91,7 +93,17 @@ def _exported(tensor: Any) -> object:
         return tensor.__dlpack__()
 
 
-def _viewed(capsule: object) -> NDArray[Any]:
+def _pin(tensor: Any) -> object:
+    """Keeps the memory of a PyTorch tensor, which may drop or move it while its capsule lives.
+
+    A NumPy view holds the storage itself, and makes PyTorch refuse to resize that.
+    """
+    if not hasattr(tensor, "untyped_storage"):
+        return None
+    return tensor.new_empty(0, dtype=bool).set_(tensor.untyped_storage()).numpy()
+
+
+def _viewed(capsule: object, pin: object) -> NDArray[Any]:
     kind = _capsule_name(capsule)
     address = _capsule_address(capsule, kind)
     if kind == b"dltensor":
@@ -107,14 +119,15 @@ def _viewed(capsule: object) -> NDArray[Any]:
     if not tensor.data:
         raise BufferError("it has no memory")
     strides = tensor.strides[: tensor.axes] if tensor.strides else []
+    is_expanded = any(stride == 0 and shape[axis] > 1 for axis, stride in enumerate(strides))
     interface = {
         "version": 3,
-        "data": (tensor.data + tensor.offset, read_only),
+        "data": (tensor.data + tensor.offset, read_only or is_expanded),
         "typestr": f"|V{dtype.itemsize}",
         "shape": shape,
         "strides": tuple(stride * dtype.itemsize for stride in strides) or None,
     }
-    return np.asarray(_Loan(capsule, interface)).view(dtype)
+    return np.asarray(_Loan(capsule, pin, interface)).view(dtype)
 
 
 def _dtype_of(tensor: _Described) -> np.dtype[Any]:

@@ -115,7 +115,7 @@ class Variable:
     def read(self, index: Index = ..., *, out: _Out) -> _Out: ...
     def read(self, index: Index = ..., *, out: Any = None) -> Any:
         """Reads a selection into a new array, or in place into `out`: any view, or a CPU tensor."""
-        memory = None if out is None else as_array(out, self.name)
+        memory = out if out is None or isinstance(out, np.ndarray) else as_array(out, self.name)
         values = self._access.read([select(self._array, index, memory)])[0]
         return values if out is None else out
 

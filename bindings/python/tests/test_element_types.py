@@ -3,6 +3,7 @@
 import gc
 import subprocess
 import weakref
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -237,3 +238,54 @@ def test_ml_dtypes(client: sluice.Client, stream: str) -> None:
     np.testing.assert_array_equal(variable[:4], values.astype("f4"), strict=True)
     assert variable.read(out=np.empty((5, 3), bfloat16)).tolist() == [*values.tolist(), [7] * 3]
     assert opened(client, f"{stream}a", sluice.Array("t", bfloat16), bfloat16(2))[...] == 2
+    with pytest.raises(InvalidArgumentError, match="has a mask"):
+        variable.read(out=np.ma.masked_all((5, 3), bfloat16))  # type: ignore[no-untyped-call]
+    swapped = values.byteswap().view(values.dtype.newbyteorder())
+    with pytest.raises(InvalidArgumentError, match="native byte order"):
+        opened(client, f"{stream}b", array, swapped)
+
+
+@pytest.mark.parametrize("name", ["float32", "bfloat16"])
+def test_a_pending_put_keeps_the_memory_that_a_tensor_gives_up(
+    client: sluice.Client, stream: str, name: str
+) -> None:
+    torch = pytest.importorskip("torch")
+    tensor = torch.ones(1 << 20, dtype=getattr(torch, name))
+    layout = declare(sluice.Array("t", name, tensor.shape), queue_limit=1)
+    reader = client.reader(stream, "analysis")
+    with client.writer(stream) as writer:
+        writer.put(0, {"t": tensor}, layout)
+        writer.start_put(1, {"t": tensor}, layout)
+        with suppress(RuntimeError):
+            tensor.untyped_storage().resize_(0)
+        for _ in range(4):
+            tensor.data = torch.zeros_like(tensor)
+        reader.release(0)
+    assert (reader.next()["t"][...] == 1).all()
+
+
+def test_an_expanded_tensor_is_put_but_not_filled(client: sluice.Client, stream: str) -> None:
+    rows = Lent(np.lib.stride_tricks.as_strided(np.arange(3.0), (2, 3), (0, 8)))
+    variable = opened(client, stream, sluice.Array("t", "f8", (2, 3)), rows)
+    assert variable[...].tolist() == [[0, 1, 2]] * 2
+    with pytest.raises(InvalidArgumentError, match="read-only"):
+        variable.read(out=rows)
+
+
+@pytest.mark.parametrize("fill", [-1, 2, np.nan, "False"])
+def test_a_bool_array_refuses_a_fill_that_would_become_true(fill: Any) -> None:
+    with pytest.raises(InvalidArgumentError, match="bool cannot hold the fill value"):
+        sluice.Array("t", bool, fill=fill)
+
+
+@pytest.mark.parametrize("name", ["float32", "bfloat16"])
+def test_xarray_masks_a_mark_that_float32_rounds(
+    client: sluice.Client, stream: str, name: str
+) -> None:
+    array = sluice.Array("t", name, 2, convertible=True, attrs={"missing_value": 1e20})
+    with client.writer(stream) as writer:
+        writer.put(0, {"t": np.array([1, 1e20])}, declare(array))
+    values = client.reader(stream, "analysis").next().to_xarray()["t"]
+    np.testing.assert_array_equal(values, [1, np.nan])
+    # NumPy 2 compares them in float64.
+    assert float(values.encoding["missing_value"]) == float(np.float32(1e20))

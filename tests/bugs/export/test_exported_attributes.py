@@ -32,3 +32,14 @@ def test_export_turns_nan_into_text(lab: Lab) -> None:
     bare: list[str] = []
     json.loads(Path("saved/sea/0/sst/.zattrs").read_text(), parse_constant=bare.append)
     expect(not bare, "a mark that masks nothing keeps strict parsers out")
+
+
+def test_a_mark_is_exported_as_float32_holds_it(lab: Lab) -> None:
+    cluster = lab.up()
+    sst = sluice.Array("sst", "float32", 2, dims="x", attrs={"missing_value": 1e20})
+    values = np.array([4, 1e20], "float32")
+    with cluster.connect().writer("sea") as writer:
+        writer.put(0, {"sst": values}, sluice.Declaration([sst], consumers={"archive": 1}))
+    save(cluster).must()
+    mark = json.loads(Path("saved/sea/0/sst/.zattrs").read_text())["missing_value"]
+    expect(mark == float(values[1]), "under NumPy 2, xarray compares the mark in float64")
