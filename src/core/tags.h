@@ -164,6 +164,7 @@ struct Tags<core::Stream> {
     field(311, stream.subscriptions.left);
     field(312, stream.subscriptions.others_left_at);
     field(362, stream.in_use_since);
+    field(390, stream.early_pins);
   }
 };
 

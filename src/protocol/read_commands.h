@@ -17,6 +17,7 @@ struct Pin {
   SessionId session{};
   LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
   bool takes = false;             // A worker's open. See core/streams/workers.h.
+  bool early = false;             // Its step may be undeclared. See core/streams/early_pins.h.
 };
 struct Unpin {
   Pin pin;

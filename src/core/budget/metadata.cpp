@@ -210,6 +210,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += clash->ranks.notes() * kNote + NameCost(clash->first_run) + NameCost(clash->evidence);
   }
   bytes += stream.withdrawn.last.size() * kNote;
+  bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;

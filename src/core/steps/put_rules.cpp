@@ -19,6 +19,7 @@
 #include "core/steps/shared_values.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/early_pins.h"
 #include "core/streams/imports.h"
 #include "core/streams/roster.h"
 #include "core/streams/runs.h"
@@ -87,6 +88,7 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   if (!room) return room;
   NoteFirstStep(context.stream, declare.first_step);
   CreateBuffer(context.state, context.name, step, named.digest, declaration);
+  for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
   return {};
 }
 

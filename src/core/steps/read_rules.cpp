@@ -8,6 +8,7 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/early_pins.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
 #include "core/streams/skips.h"
@@ -72,9 +73,14 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (Lists(context.stream.withdrawn, pin.token)) {
     return Fail(Code::kCancelled, "an open of stream {} was withdrawn", Quoted(context.name));
   }
-  if (pin.as_of < context.stream.withdrawn.pins_from) return {};
+  if (pin.as_of < context.stream.withdrawn.pins_from || MayHaveEnded(context.stream, pin))
+    return {};
   const Result<const Buffer*> readable =
       BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
+  if (!readable && pin.early && readable.error().code == Code::kNotYet) {
+    KeepEarlyPin(context.state, context.stream, pin);
+    return {};
+  }
   if (!readable) return Fail(readable.error());
   if (pin.consumer.observes()) return Fail(Code::kInvalidArgument, "an observer pins nothing");
   Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
@@ -115,6 +121,7 @@ Status Apply(StreamContext& context, const Delivered& delivery) {
 }
 
 Status Apply(StreamContext& context, const Unpin& unpin) {
+  if (unpin.pin.early) EndEarlyPin(context.stream, unpin.pin, context.state.index);
   Buffer* buffer = context.state.FindLive(context.stream, unpin.pin.step);
   if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
   if (IsOvertaken(context.stream, unpin)) return {};

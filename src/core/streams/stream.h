@@ -87,6 +87,13 @@ struct WithdrawnOpens {
   LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
 };
 
+// See early_pins.h.
+struct EarlyPins {
+  std::map<Consumer, Pin> waiting;
+  Epoch epoch = 0;        // In which they came.
+  LogIndex ended_at = 0;  // When one last ended.
+};
+
 // What the step that was declared last says of the next ones.
 struct NewestStep {
   LogIndex declared_at = 0;
@@ -137,6 +144,7 @@ struct Stream {
   std::optional<Attempt> groups_lost_in;  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed;
   WithdrawnOpens withdrawn;
+  EarlyPins early_pins;
   std::set<Retiree> retired;
   Subscriptions subscriptions;
 

@@ -7,6 +7,7 @@
 #include "core/membership/withheld_steps.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/skips.h"
+#include "node/gateway/enclosures.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
 
@@ -61,10 +62,8 @@ class Gateway::TentativePin {
   TentativePin& operator=(const TentativePin&) = delete;
   ~TentativePin() { End(); }
 
-  core::Command Take(const wire::Open& open) {
-    if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != open.pin.step) End();
-    core::Pin pin = ForLedger(open.pin);
-    pin.takes = open.role != wire::ReaderRole::kRank;
+  core::Command Take(const wire::Open& open, core::Pin pin) {
+    if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != pin.step) End();
     unpin_ = {open.stream, open.epoch, core::Unpin{pin, /*unseen=*/true}};
     return core::StreamCommand{open.stream, open.epoch, std::move(pin), open.life};
   }
@@ -276,7 +275,7 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
   std::uint32_t races_lost = 0;
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
-  for (bool current = false;;) {
+  for (bool current = false, pinned_early = false;;) {
     const Result<const core::Buffer*> found = lookups_.BufferFor(open, races_lost);
     Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
     if (found) {
@@ -315,7 +314,10 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
         (found.error().code == Code::kNotYet || found.error().code == Code::kProducerLost)) {
       NoteAwaited(open.stream);
     }
-    if (self_.loop.Now() < give_up_at) {
+    if (!found && found.error().code == Code::kNotYet && self_.loop.Now() < give_up_at &&
+        !std::exchange(pinned_early, true)) {
+      if (std::optional<Submitted> pinned = PinEarly(open, pin)) co_await *pinned;
+    } else if (self_.loop.Now() < give_up_at) {
       auto changed = AwaitStep(open, give_up_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {
@@ -329,9 +331,25 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
   }
 }
 
-Gateway::Submitted Gateway::SubmitPin(wire::Open& open, TentativePin& pin) {
-  open.pin.as_of = state_.index;
-  return Submit(pin.Take(open));
+Gateway::Submitted Gateway::SubmitPin(const wire::Open& open, TentativePin& pin) {
+  return Submit(pin.Take(open, PinFor(open)));
+}
+
+core::Pin Gateway::PinFor(const wire::Open& open) const {
+  core::Pin pin = ForLedger(open.pin);
+  pin.as_of = state_.index;
+  pin.takes = open.role != wire::ReaderRole::kRank;
+  return pin;
+}
+
+std::optional<Gateway::Submitted> Gateway::PinEarly(const wire::Open& open, TentativePin& pin) {
+  if (!ExpectsLittle(open) || InOutage()) return std::nullopt;
+  const std::optional<Step> step = lookups_.StepToPinEarly(open);
+  if (!step) return std::nullopt;
+  core::Pin early = PinFor(open);
+  early.step = *step;
+  early.early = true;
+  return Submit(pin.Take(open, std::move(early)));
 }
 
 io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(

@@ -92,7 +92,10 @@ class Gateway {
   [[nodiscard]] bool InOutage() const;
   void ReviewOutage();
   Submitted Submit(core::Command command);
-  Submitted SubmitPin(wire::Open& open, TentativePin& pin);
+  [[nodiscard]] core::Pin PinFor(const wire::Open& open) const;
+  Submitted SubmitPin(const wire::Open& open, TentativePin& pin);
+  // For a step that nobody has declared, if that may save time.
+  std::optional<Submitted> PinEarly(const wire::Open& open, TentativePin& pin);
   // Ends once the replica has all that was committed before.
   Submitted CatchUp();
   // Many ranks declare the same step at once; the log gets one command for them all.

@@ -9,6 +9,7 @@
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/early_pins.h"
 #include "core/streams/imports.h"
 #include "core/streams/order.h"
 #include "core/streams/roster.h"
@@ -132,6 +133,12 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
 std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::Buffer& buffer) const {
   if (open.role == wire::ReaderRole::kRank) return 1;
   return core::DeliveriesOf(state_, buffer, open.pin.consumer.group);
+}
+
+std::optional<Step> Lookups::StepToPinEarly(const wire::Open& open) const {
+  const core::Stream* stream = state_.FindStream(open.stream);
+  if (stream == nullptr || !core::MayPinEarly(state_, *stream, open.pin.consumer)) return {};
+  return open.next_after ? core::LikelyNextStep(*stream) : open.pin.step;
 }
 
 Status Lookups::CheckLoss(Generation generation) const {

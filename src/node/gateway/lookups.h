@@ -36,6 +36,7 @@ class Lookups {
 
   // Fails if the put's writer is fenced, or of another run than its step.
   [[nodiscard]] Status CheckAuthor(const wire::Begin& begin) const;
+  [[nodiscard]] std::optional<Step> StepToPinEarly(const wire::Open& open) const;
   // The answer to a Begin, if the buffer allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,
                                                           const wire::Begin& begin) const;
