@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "client/converted_get.h"
+#include "client/enclosed_get.h"
 #include "client/every.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
@@ -91,6 +92,7 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
   auto preparing = sideline_.Run([&] { return PrepareGet(*step.schema, targets, *plan, matches); });
   Result<transfer::GetJob> job = co_await preparing;
   if (job) past_plans.Keep(*step.schema, targets.layout, std::move(*plan), job->bytes());
+  if (job && GetEnclosed(*job, step.enclosed)) job->parts.clear();
   co_return job;
 }
 
@@ -152,6 +154,7 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     auto prepared = prepare();
     Result<transfer::GetJob> job = co_await prepared;
     if (!job) co_return Fail(job.error());
+    if (job->parts.empty()) co_return Status();
     std::pair sought(Encode(job->puts), gateway_.map_version());
     if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
 

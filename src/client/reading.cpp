@@ -368,6 +368,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.released = std::move(opened.released);
   step.skipped = std::move(opened.skipped);
   step.delivery = opened.delivery;
+  step.enclosed = std::move(opened.enclosed);
   step.fingerprint = FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
   if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
   return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))

@@ -150,6 +150,7 @@ struct StepState {
   core::Life life = 0;
   Instant opened_at{};
   std::vector<StepRange> skipped{};
+  std::vector<wire::EnclosedPut> enclosed{};
   std::uint32_t delivery = 1;
 };
 

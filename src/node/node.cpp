@@ -87,7 +87,7 @@ class StagingNode final : public Node {
                 [this] { return !replica_checker_.differs(); }),
         page_keeper_(self_, state(), proposer_,
                      {*io_.log, config.disk_is_absent ? nullptr : io_.disk, *io_.disk_loop}),
-        gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
+        gateway_(self_, state(), proposer_, feed_, *store_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         log_clock_(config.clock_offset),
         history_(state(), HistoryBytesFor(io_.arena.size())),

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/striping.h"
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -18,6 +19,7 @@ struct Pin {
   LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
   bool takes = false;             // A worker's open. See core/streams/workers.h.
   bool early = false;             // Its step may be undeclared. See core/streams/early_pins.h.
+  NodeId gateway = kNoNode;       // Where the reader waits, if it expects few bytes.
 };
 struct Unpin {
   Pin pin;

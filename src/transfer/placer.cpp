@@ -203,7 +203,9 @@ std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) 
 Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   if (ring_.empty()) return {};
   if (striping.data == 1 && striping.stripes() == 1) {
-    return TinyRoute(job.generation, PlaceOf(job.home, ring_.size()), striping.bytes);
+    Route route = TinyRoute(job.generation, PlaceOf(job.home, ring_.size()), striping.bytes);
+    route.first_choice = job.first_choice;
+    return route;
   }
   Route route = ArcFor(job, striping);
   // Stripes follow one another around the arc, in steps that bring parity to every node in turn.
@@ -240,6 +242,10 @@ bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
 }
 
 std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
+  if (const NodeId first = route.first_choice;
+      first < links_.map().nodes.size() && CanJoin(first, stripe) && !Shunned(first)) {
+    return first;
+  }
   const std::size_t arc_size = std::min(route.arc_size, ring_.size());
   std::optional<NodeId> best;
   std::optional<NodeId> last_resort;

@@ -24,6 +24,7 @@ class Placer {
     std::size_t arc_size = 1;
     std::size_t start = 0;  // within the arc
     bool shuffled = false;
+    NodeId first_choice = kNoNode;
   };
 
   Placer(io::Loop& loop, const Links& links, const Flow& flow);

@@ -88,6 +88,8 @@ struct PutJob {
   std::function<bool(PartialPut)> on_cut_short{};
   // Such a try, to go on with. It is abandoned if the bytes have changed.
   std::shared_ptr<const PartialPut> resumes{};
+  // Gets one copy of a mirrored put, if it is well.
+  NodeId first_choice = kNoNode;
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

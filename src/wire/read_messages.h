@@ -36,6 +36,10 @@ struct Open {
   ReaderRole role = ReaderRole::kRank;
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
 };
+struct EnclosedPut {
+  PutId put{};
+  Bytes body;  // Its bytes, and then their checksums.
+};
 struct Opened {
   Step step = 0;
   LogIndex index = 0;
@@ -53,6 +57,8 @@ struct Opened {
   core::Life life = 0;
   std::vector<StepRange> skipped{};
   std::uint32_t delivery = 1;
+  std::vector<EnclosedPut>
+      enclosed{};  // Those of `plan`, if they are small and the gateway has them.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

@@ -62,6 +62,7 @@ struct GroupProgress {
 struct PinHolder {
   SessionId session{};
   std::uint32_t serial = 0;  // The Pin's.
+  NodeId gateway = kNoNode;  // Likewise.
 };
 
 // In the ledger's own memory.

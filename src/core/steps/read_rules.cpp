@@ -98,7 +98,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
-  holder = {pin.session, std::max(holder.serial, pin.serial)};
+  holder = {pin.session, std::max(holder.serial, pin.serial), pin.gateway};
   if (buffer.complete()) NoteHanded(context.stream, buffer, GroupOf(buffer, pin.consumer).value());
   NoteReached(context.stream, pin.consumer, buffer);
   NoteOpenSteps(context.state, context.stream, pin.consumer, buffer.step);

@@ -1,6 +1,7 @@
 #include "node/gateway/courier.h"
 
 #include "core/membership/membership.h"
+#include "node/gateway/enclosures.h"
 #include "node/gateway/translation.h"
 #include "transfer/commit.h"
 
@@ -10,6 +11,13 @@ namespace {
 constexpr std::size_t kMaxHeldBytes = kMiB;
 
 }  // namespace
+
+Destination DestinationIn(const core::Stream& stream, const core::Buffer& buffer,
+                          Rank participant) {
+  return {buffer.generation, buffer.declared.low,
+          transfer::HomeOf(participant, buffer.declaration().participants),
+          GatewayOfReader(stream, &buffer, buffer.declaration(), participant)};
+}
 
 Courier::Courier(const Self& self, const core::Overview& state, Proposer& proposer,
                  const Feed& feed)
@@ -26,15 +34,15 @@ Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
   return {this, [this, bytes](const void* /*self*/) { held_bytes_ -= bytes; }};
 }
 
-io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffer& buffer) {
+io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, Destination to) {
   const wire::Parcel& parcel = *begin.parcel;
   const Instant began = self_.loop.Now();
-  wire::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
+  wire::Commit commit{begin.declare.step, begin.participant, parcel.seal, to.generation};
   commit.as_of = state_.index;
-  commit.declared = buffer.declared.low;
+  commit.declared = to.declared;
   commit.shared = parcel.shared;
   commit.author = begin.author;
-  const auto fence = [this, generation = buffer.generation](PutId put) {
+  const auto fence = [this, generation = to.generation](PutId put) {
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };
   const std::pair versions(state_.map_version, feed_.shunning().version);
@@ -43,10 +51,9 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
     feed_.shunning().Mark(map);
     path_->SetMap(map);
   }
-  transfer::PutJob job{buffer.generation,
-                       {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}},
-                       transfer::HomeOf(begin.participant, buffer.declaration().participants),
-                       fence};
+  transfer::PutJob job{
+      to.generation, {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}}, to.home, fence};
+  job.first_choice = to.first_choice;
   auto storing = transfer::StoreFor(commit, *path_, std::move(job));
   const Status stored = co_await storing;
   if (!stored) co_return false;

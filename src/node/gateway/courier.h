@@ -12,6 +12,15 @@
 
 namespace sluice::node {
 
+struct Destination {
+  Generation generation{};
+  std::uint64_t declared = 0;  // As in core::Commit.
+  double home = 0;             // These two are as in transfer::PutJob.
+  NodeId first_choice = kNoNode;
+};
+[[nodiscard]] Destination DestinationIn(const core::Stream& stream, const core::Buffer& buffer,
+                                        Rank participant);
+
 class Courier {
  public:
   // Room for one parcel, until it is destroyed.
@@ -22,9 +31,9 @@ class Courier {
   // Null if parcels take too much of this node's memory already.
   [[nodiscard]] Room MakeRoom(const wire::Parcel& parcel);
 
-  // True once the parcel of `begin` is committed to `buffer`, which need last only until this first
-  // waits. Any trouble gives false: the client then stores the put itself, and meets the cause.
-  io::Coroutine<bool> Deliver(const wire::Begin& begin, const core::Buffer& buffer);
+  // True once the parcel of `begin` is committed. Any trouble gives false: the client then stores
+  // the put itself, and meets the cause.
+  io::Coroutine<bool> Deliver(const wire::Begin& begin, Destination to);
 
  private:
   const Self& self_;

@@ -1,6 +1,9 @@
-// Small reads, which cost what their messages cost.
+// Small reads, which cost what their messages cost. A gateway that holds the puts which a reader
+// usually gets encloses them with the step. Parcels are stored so that it does.
 #pragma once
 
+#include "core/state.h"
+#include "store/store.h"
 #include "wire/read_messages.h"
 
 namespace sluice::node {
@@ -10,5 +13,14 @@ inline constexpr std::uint64_t kMostEnclosedBytes = 32 * kKiB;
 [[nodiscard]] inline bool ExpectsLittle(const wire::Open& open) {
   return !open.expected.empty() && core::BytesOf(open.expected) <= kMostEnclosedBytes;
 }
+
+// The gateway of the reader that probably wants this participant's put, or kNoNode. `buffer` is
+// null if the step is yet to be declared.
+[[nodiscard]] NodeId GatewayOfReader(const core::Stream& stream, const core::Buffer* buffer,
+                                     const Declaration& declaration, Rank participant);
+
+// All of the plan's puts, or none: a get that lacks one takes its round trip anyway.
+[[nodiscard]] std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store,
+                                                     const core::Plan& plan);
 
 }  // namespace sluice::node

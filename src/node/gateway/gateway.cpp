@@ -81,12 +81,13 @@ class Gateway::TentativePin {
 };
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
-                 std::function<std::size_t()> unsent_bytes)
+                 store::Store& store, std::function<std::size_t()> unsent_bytes)
     : self_(self),
       state_(state),
       lookups_(state),
       proposer_(proposer),
       feed_(feed),
+      store_(store),
       courier_(self, state, proposer, feed),
       catalogs_(state, proposer),
       unsent_bytes_(std::move(unsent_bytes)) {}
@@ -152,7 +153,10 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
       !grant->repeat_only && !InOutage()) {
     begin.parcel->spent_ms += (self_.loop.Now() - arrived) / 1ms;
-    grant->committed = co_await courier_.Deliver(begin, *lookups_.FindLive(grant->generation));
+    const core::Buffer& buffer = *lookups_.FindLive(grant->generation);
+    auto delivering = courier_.Deliver(
+        begin, DestinationIn(lookups_.StreamOf(buffer), buffer, begin.participant));
+    grant->committed = co_await delivering;
   }
   co_return answer;
 }
@@ -339,6 +343,7 @@ core::Pin Gateway::PinFor(const wire::Open& open) const {
   core::Pin pin = ForLedger(open.pin);
   pin.as_of = state_.index;
   pin.takes = open.role != wire::ReaderRole::kRank;
+  if (ExpectsLittle(open)) pin.gateway = self_.id();
   return pin;
 }
 
@@ -367,7 +372,12 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     wire::Reply::What answer = co_await telling;
     auto describing = Describe(answer, open.known_declaration);
     co_await describing;
-    if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
+    auto* told = std::get_if<wire::Opened>(&answer);
+    if (told == nullptr) co_return answer;
+    pin.Keep();
+    if (told->plan && PageSizeWith(unsent_bytes_()) > kLeastPage) {
+      told->enclosed = Enclose(self_.id(), store_, *told->plan);
+    }
     co_return answer;
   }
   Error why = found ? lookups_.WhyUnfinished(**found) : found.error();

@@ -11,6 +11,7 @@
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
 #include "node/replication/proposer.h"
+#include "store/store.h"
 
 namespace sluice::node {
 
@@ -20,7 +21,7 @@ class Gateway {
 
   // `unsent_bytes` gives those of the replies that clients have yet to take.
   Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
-          std::function<std::size_t()> unsent_bytes);
+          store::Store& store, std::function<std::size_t()> unsent_bytes);
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
@@ -110,6 +111,7 @@ class Gateway {
   Lookups lookups_;
   Proposer& proposer_;
   const Feed& feed_;
+  store::Store& store_;
   Courier courier_;
   CatalogRequests catalogs_;
   std::function<std::size_t()> unsent_bytes_;

@@ -79,7 +79,7 @@ struct Coupling {
   }
 
   // From the put until `to` has the values.
-  User::StepPtr HandOver(CoupledRank& from, CoupledRank& to, Step step) {
+  static User::StepPtr HandOver(CoupledRank& from, CoupledRank& to, Step step) {
     const auto open = to.StartOpen(step);
     test::Must(from.user().Wait(from.StartPut(step)));
     User::StepPtr opened = test::Must(to.user().Wait(open));

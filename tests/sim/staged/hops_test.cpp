@@ -83,14 +83,14 @@ double HopsOf(const Exchange& exchange) {
 }
 
 TEST(Hops, OfAParcel) {
-  EXPECT_EQ(HopsOf({.nodes = 10}), 20);
-  EXPECT_EQ(HopsOf({.nodes = 3}), 14);
+  EXPECT_EQ(HopsOf({.nodes = 10}), 18);
+  EXPECT_EQ(HopsOf({.nodes = 3}), 12);
 }
 
 TEST(Hops, OfAParcelWhoseReleaseIsNotAwaited) {
-  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false}), 14);
-  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false, .uses_next = true}), 14);
-  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 10);
+  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false}), 12);
+  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false, .uses_next = true}), 12);
+  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 8);
 }
 
 TEST(Hops, OfALargerPut) {

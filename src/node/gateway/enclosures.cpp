@@ -1,0 +1,60 @@
+#include "node/gateway/enclosures.h"
+
+#include <algorithm>
+
+#include "protocol/declaration.h"
+#include "store/served.h"
+
+namespace sluice::node {
+namespace {
+
+// With one data fragment, each parity fragment is a copy of it.
+bool IsMirrored(const Placement& put) {
+  return put.striping.data == 1 && put.striping.stripes() == 1 && put.lengths.empty();
+}
+
+}  // namespace
+
+NodeId GatewayOfReader(const core::Stream& stream, const core::Buffer* buffer,
+                       const Declaration& declaration, Rank participant) {
+  if (declaration.consumers.empty()) return kNoNode;
+  const ConsumerGroup& group = declaration.consumers.front();
+  const core::Consumer reader{
+      group.name,
+      static_cast<Rank>(std::uint64_t{participant} * group.ranks / declaration.participants)};
+  NodeId gateway = kNoNode;
+  if (buffer == nullptr) {
+    const auto pin = stream.early_pins.waiting.find(reader);
+    if (pin != stream.early_pins.waiting.end()) gateway = pin->second.gateway;
+  } else {
+    const auto pin = buffer->pins.lower_bound({reader, Token{}});
+    if (pin != buffer->pins.end() && pin->first.first == reader) gateway = pin->second.gateway;
+  }
+  // A reader of one corner of a large step must not draw all of that to its node.
+  if (gateway == kNoNode || core::ExpectedBytes(declaration) > group.ranks * kMostEnclosedBytes)
+    return kNoNode;
+  return gateway;
+}
+
+std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store, const core::Plan& plan) {
+  std::uint64_t bytes = 0;
+  for (const Placement& put : plan.puts) {
+    bytes += put.striping.bytes;
+    if (bytes > kMostEnclosedBytes || !IsMirrored(put) || std::ranges::count(put.nodes, self) == 0)
+      return {};
+  }
+  std::vector<wire::EnclosedPut> enclosed;
+  for (const Placement& put : plan.puts) {
+    const auto copy =
+        static_cast<std::uint32_t>(std::ranges::find(put.nodes, self) - put.nodes.begin());
+    const auto found = store.served().index.Find({plan.generation, put.put, copy});
+    if (!found.pin) return {};
+    Bytes body;
+    for (const ByteSpan part : found.pin->Body()) body.insert(body.end(), part.begin(), part.end());
+    enclosed.push_back({put.put, std::move(body)});
+  }
+  store.served().sent_bytes += bytes;
+  return enclosed;
+}
+
+}  // namespace sluice::node
