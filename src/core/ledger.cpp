@@ -258,6 +258,11 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
         } else if constexpr (std::is_same_v<Kind, AddEarlierEntry>) {
           return OutcomeOf(Apply(state_, kind, migration_));
         } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
+          // A put was stored under a guess. Its nodes may drop it once no step can have that name.
+          if (kind.generation == state_.next_generation() &&
+              std::holds_alternative<Fence>(kind.action)) {
+            state_.last_generation = kind.generation;
+          }
           const auto found = state_.buffers.find(kind.generation);
           if (found == state_.buffers.end()) return {};
           auto& [name, stream] = *state_.streams.find(found->second.stream);

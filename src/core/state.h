@@ -96,6 +96,9 @@ struct Records {
 };
 
 struct State : Overview, Records {
+  [[nodiscard]] Generation next_generation() const {
+    return Generation{static_cast<std::uint64_t>(last_generation) + 1};
+  }
   [[nodiscard]] const Stream* FindStream(std::string_view name) const;
   [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
   [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;

@@ -125,9 +125,7 @@ Holdings Holdings::Of(const core::State& state) {
   const auto oldest = std::ranges::find_if(state.buffers, [](const auto& entry) {
     return !entry.second.complete() || !core::AllReleased(entry.second);
   });
-  holdings.oldest_live = oldest == state.buffers.end()
-                             ? Generation{static_cast<std::uint64_t>(state.last_generation) + 1}
-                             : oldest->first;
+  holdings.oldest_live = oldest == state.buffers.end() ? state.next_generation() : oldest->first;
   return holdings;
 }
 

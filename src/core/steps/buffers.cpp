@@ -108,7 +108,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
                      const Digest& declared, std::shared_ptr<const Declaration> declaration) {
   const Interned<Declaration>& interned = HoldDeclaration(state, declared, std::move(declaration));
   Stream& stream = state.streams[stream_name];
-  state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
+  state.last_generation = state.next_generation();
 
   Buffer& buffer = state.buffers[state.last_generation];
   buffer.generation = state.last_generation;

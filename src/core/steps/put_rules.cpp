@@ -9,6 +9,7 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/catalog_rules.h"
+#include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
@@ -127,6 +128,12 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
   return std::nullopt;
 }
 
+// For a put that was stored before its step was declared: what a gateway checks before a grant.
+bool WouldBeGranted(const State& state, const Buffer& buffer, const Commit& commit) {
+  return commit.declared == buffer.declared.low &&
+         MayAcknowledge(state, EntryAwaited(state, buffer.stream, Awaits::kUse));
+}
+
 // The ledger takes no client's word that a put is protected.
 Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& commit,
                       const PackedPlacement& placement, std::uint64_t bytes) {
@@ -139,6 +146,9 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
   if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
       commit.as_of < buffer.all_fenced_at) {
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
+  }
+  if (commit.as_of < buffer.declared_at && !WouldBeGranted(state, buffer, commit)) {
+    return Fail(Code::kUnavailable, "{}: the put was stored before it was granted", buffer.Name());
   }
   const std::optional<NodeId> unsound =
       FindUnsound(state, PlacementView::Of(placement), commit.receipts);

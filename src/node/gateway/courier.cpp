@@ -19,8 +19,7 @@ Destination DestinationIn(const core::Stream& stream, const core::Buffer& buffer
           GatewayOfReader(stream, &buffer, buffer.declaration(), participant)};
 }
 
-Courier::Courier(const Self& self, const core::Overview& state, Proposer& proposer,
-                 const Feed& feed)
+Courier::Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
     : self_(self),
       state_(state),
       proposer_(proposer),
@@ -42,7 +41,10 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, Destination to) {
   commit.declared = to.declared;
   commit.shared = parcel.shared;
   commit.author = begin.author;
-  const auto fence = [this, generation = to.generation](PutId put) {
+  const auto fence = [this, generation = to.generation, stream = begin.stream](PutId put) {
+    // After a wrong guess. Many fences would make that step's own puts begin again.
+    const core::Buffer* buffer = state_.FindBuffer(generation);
+    if (buffer != nullptr && buffer->stream != stream) return;
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };
   const std::pair versions(state_.map_version, feed_.shunning().version);

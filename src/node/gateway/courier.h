@@ -26,7 +26,7 @@ class Courier {
   // Room for one parcel, until it is destroyed.
   using Room = std::shared_ptr<const void>;
 
-  Courier(const Self& self, const core::Overview& state, Proposer& proposer, const Feed& feed);
+  Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
 
   // Null if parcels take too much of this node's memory already.
   [[nodiscard]] Room MakeRoom(const wire::Parcel& parcel);
@@ -37,7 +37,7 @@ class Courier {
 
  private:
   const Self& self_;
-  const core::Overview& state_;
+  const core::State& state_;
   Proposer& proposer_;
   const Feed& feed_;
   std::unique_ptr<transfer::DataPath> path_;

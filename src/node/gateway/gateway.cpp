@@ -89,6 +89,7 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
       feed_(feed),
       store_(store),
       courier_(self, state, proposer, feed),
+      forerunner_(self, state, proposer, store),
       catalogs_(state, proposer),
       unsent_bytes_(std::move(unsent_bytes)) {}
 
@@ -147,6 +148,13 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   const Instant arrived = self_.loop.Now();
   const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
   if (!parcel_room) begin.parcel.reset();
+  if (const std::optional<Destination> guess = GuessDestination(begin)) {
+    Declare(begin);  // The commit follows it, and fails if that does.
+    auto delivering = courier_.Deliver(begin, *guess);
+    const bool committed = co_await delivering;
+    forerunner_.NoteOutcome(committed);
+    if (committed) co_return wire::Grant{.generation = guess->generation, .committed = true};
+  }
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room, on_held);
   room.reset();
   auto* grant = std::get_if<wire::Grant>(&answer);
@@ -159,6 +167,12 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
     grant->committed = co_await delivering;
   }
   co_return answer;
+}
+
+std::optional<Destination> Gateway::GuessDestination(const wire::Begin& begin) {
+  if (!begin.parcel || InOutage()) return std::nullopt;
+  const std::optional<Destination> guess = forerunner_.Guess(begin);
+  return guess && lookups_.CheckAuthor(begin) ? guess : std::nullopt;
 }
 
 Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room,
@@ -579,6 +593,7 @@ void Gateway::Tick() {
     return sleeper.until <= now;
   };
   ReviewOutage();
+  if (!InOutage()) forerunner_.Tick();
   std::vector<std::string> streams;
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);

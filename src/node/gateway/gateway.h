@@ -8,6 +8,7 @@
 #include "io/coroutine.h"
 #include "node/gateway/catalog_requests.h"
 #include "node/gateway/courier.h"
+#include "node/gateway/forerunner.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
 #include "node/replication/proposer.h"
@@ -78,6 +79,7 @@ class Gateway {
   io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
                                                            const Result<const core::Buffer*>& found,
                                                            TentativePin& pin, Instant deadline);
+  [[nodiscard]] std::optional<Destination> GuessDestination(const wire::Begin& begin);
   Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room, OnHeld& on_held);
   // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
   // fails if the call is to give up. `buffer` need last only until this first waits.
@@ -113,6 +115,7 @@ class Gateway {
   const Feed& feed_;
   store::Store& store_;
   Courier courier_;
+  Forerunner forerunner_;
   CatalogRequests catalogs_;
   std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
