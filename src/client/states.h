@@ -58,6 +58,7 @@ struct WriterState {
   std::vector<Digest> known_layouts;
   PastPut past_put{};
   CutShortPut cut_short{};
+  NodeId reader_at = kNoNode;  // See wire::Grant.
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
 

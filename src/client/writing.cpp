@@ -223,6 +223,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
     parcel->spent_ms = tries.Spent().count();
+    parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
   }
   auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
@@ -239,6 +240,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     auto reattached = TellBriefly(tries, SetWriter(writer, core::Attachment::kAttached));
     co_await reattached;
   }
+  writer.reader_at = grant->reader_at.value_or(writer.reader_at);
   if (grant->committed) co_return Status();
   checked = co_await SetContents(sideline_, means, writer, call);
   if (!checked) co_return checked;

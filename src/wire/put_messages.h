@@ -17,6 +17,7 @@ struct Parcel {
   Bytes bytes;
   core::SharedValues shared{};
   std::uint32_t spent_ms = 0;  // By the put so far.
+  NodeId reader_at = kNoNode;  // As an earlier Grant said.
 };
 
 // Enough of a put to tell whether it needs room.
@@ -49,6 +50,9 @@ struct Grant {
   // There is no room, and the put is not to wait for it any longer.
   std::optional<Error> refusal{};
   bool backlogged = false;  // The stream's steps pile up, so packing pays on any link.
+  // The gateway of the parcel's likely reader, or kNoNode if that does not matter. Empty if
+  // unknown.
+  std::optional<NodeId> reader_at{};
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -1,7 +1,6 @@
 #include "node/gateway/courier.h"
 
 #include "core/membership/membership.h"
-#include "node/gateway/enclosures.h"
 #include "node/gateway/translation.h"
 #include "transfer/commit.h"
 
@@ -12,11 +11,9 @@ constexpr std::size_t kMaxHeldBytes = kMiB;
 
 }  // namespace
 
-Destination DestinationIn(const core::Stream& stream, const core::Buffer& buffer,
-                          Rank participant) {
+Destination DestinationIn(const core::Buffer& buffer, Rank participant) {
   return {buffer.generation, buffer.declared.low,
-          transfer::HomeOf(participant, buffer.declaration().participants),
-          GatewayOfReader(stream, &buffer, buffer.declaration(), participant)};
+          transfer::HomeOf(participant, buffer.declaration().participants)};
 }
 
 Courier::Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
@@ -55,7 +52,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, Destination to) {
   }
   transfer::PutJob job{
       to.generation, {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}}, to.home, fence};
-  job.first_choice = to.first_choice;
+  job.first_choice = parcel.reader_at;
   auto storing = transfer::StoreFor(commit, *path_, std::move(job));
   const Status stored = co_await storing;
   if (!stored) co_return false;

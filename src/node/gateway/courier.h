@@ -15,11 +15,9 @@ namespace sluice::node {
 struct Destination {
   Generation generation{};
   std::uint64_t declared = 0;  // As in core::Commit.
-  double home = 0;             // These two are as in transfer::PutJob.
-  NodeId first_choice = kNoNode;
+  double home = 0;             // As in transfer::PutJob.
 };
-[[nodiscard]] Destination DestinationIn(const core::Stream& stream, const core::Buffer& buffer,
-                                        Rank participant);
+[[nodiscard]] Destination DestinationIn(const core::Buffer& buffer, Rank participant);
 
 class Courier {
  public:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/declaration.h"
 #include "store/served.h"
 
 namespace sluice::node {
@@ -15,25 +14,18 @@ bool IsMirrored(const Placement& put) {
 
 }  // namespace
 
-NodeId GatewayOfReader(const core::Stream& stream, const core::Buffer* buffer,
-                       const Declaration& declaration, Rank participant) {
+std::optional<NodeId> GatewayOfReader(const core::Buffer& buffer, Rank participant) {
+  const Declaration& declaration = buffer.declaration();
   if (declaration.consumers.empty()) return kNoNode;
   const ConsumerGroup& group = declaration.consumers.front();
+  // A reader of one corner of a large step must not draw all of that to its node.
+  if (buffer.expected_bytes > group.ranks * kMostEnclosedBytes) return kNoNode;
   const core::Consumer reader{
       group.name,
       static_cast<Rank>(std::uint64_t{participant} * group.ranks / declaration.participants)};
-  NodeId gateway = kNoNode;
-  if (buffer == nullptr) {
-    const auto pin = stream.early_pins.waiting.find(reader);
-    if (pin != stream.early_pins.waiting.end()) gateway = pin->second.gateway;
-  } else {
-    const auto pin = buffer->pins.lower_bound({reader, Token{}});
-    if (pin != buffer->pins.end() && pin->first.first == reader) gateway = pin->second.gateway;
-  }
-  // A reader of one corner of a large step must not draw all of that to its node.
-  if (gateway == kNoNode || core::ExpectedBytes(declaration) > group.ranks * kMostEnclosedBytes)
-    return kNoNode;
-  return gateway;
+  const auto pin = buffer.pins.lower_bound({reader, Token{}});
+  if (pin == buffer.pins.end() || pin->first.first != reader) return std::nullopt;
+  return pin->second.gateway;
 }
 
 std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store, const core::Plan& plan) {

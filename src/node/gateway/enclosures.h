@@ -14,10 +14,8 @@ inline constexpr std::uint64_t kMostEnclosedBytes = 32 * kKiB;
   return !open.expected.empty() && core::BytesOf(open.expected) <= kMostEnclosedBytes;
 }
 
-// The gateway of the reader that probably wants this participant's put, or kNoNode. `buffer` is
-// null if the step is yet to be declared.
-[[nodiscard]] NodeId GatewayOfReader(const core::Stream& stream, const core::Buffer* buffer,
-                                     const Declaration& declaration, Rank participant);
+// The gateway of the reader that probably wants this participant's put, as in wire::Grant.
+[[nodiscard]] std::optional<NodeId> GatewayOfReader(const core::Buffer& buffer, Rank participant);
 
 // All of the plan's puts, or none: a get that lacks one takes its round trip anyway.
 [[nodiscard]] std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store,

@@ -4,7 +4,6 @@
 
 #include "core/admission/room.h"
 #include "core/streams/roster.h"
-#include "node/gateway/enclosures.h"
 
 namespace sluice::node {
 namespace {
@@ -48,9 +47,9 @@ std::optional<Destination> Forerunner::Guess(const wire::Begin& begin) {
     --pause_left_;
     return std::nullopt;
   }
-  return Destination{state_.next_generation(), last->declared.low,
-                     transfer::HomeOf(begin.participant, last->declaration().participants),
-                     GatewayOfReader(*stream, nullptr, last->declaration(), begin.participant)};
+  Destination guess = DestinationIn(*last, begin.participant);
+  guess.generation = state_.next_generation();
+  return guess;
 }
 
 void Forerunner::NoteOutcome(bool committed) {

@@ -153,7 +153,7 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
     auto delivering = courier_.Deliver(begin, *guess);
     const bool committed = co_await delivering;
     forerunner_.NoteOutcome(committed);
-    if (committed) co_return wire::Grant{.generation = guess->generation, .committed = true};
+    if (committed) co_return Committed({.generation = guess->generation}, begin.participant);
   }
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room, on_held);
   room.reset();
@@ -161,12 +161,21 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
       !grant->repeat_only && !InOutage()) {
     begin.parcel->spent_ms += (self_.loop.Now() - arrived) / 1ms;
-    const core::Buffer& buffer = *lookups_.FindLive(grant->generation);
-    auto delivering = courier_.Deliver(
-        begin, DestinationIn(lookups_.StreamOf(buffer), buffer, begin.participant));
-    grant->committed = co_await delivering;
+    const Destination granted =
+        DestinationIn(*lookups_.FindLive(grant->generation), begin.participant);
+    auto delivering = courier_.Deliver(begin, granted);
+    const bool committed = co_await delivering;
+    if (committed) co_return Committed(std::move(*grant), begin.participant);
   }
   co_return answer;
+}
+
+wire::Grant Gateway::Committed(wire::Grant grant, Rank participant) const {
+  grant.committed = true;
+  if (const core::Buffer* buffer = lookups_.FindLive(grant.generation)) {
+    grant.reader_at = GatewayOfReader(*buffer, participant);
+  }
+  return grant;
 }
 
 std::optional<Destination> Gateway::GuessDestination(const wire::Begin& begin) {

@@ -80,6 +80,7 @@ class Gateway {
                                                            const Result<const core::Buffer*>& found,
                                                            TentativePin& pin, Instant deadline);
   [[nodiscard]] std::optional<Destination> GuessDestination(const wire::Begin& begin);
+  [[nodiscard]] wire::Grant Committed(wire::Grant grant, Rank participant) const;
   Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room, OnHeld& on_held);
   // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
   // fails if the call is to give up. `buffer` need last only until this first waits.

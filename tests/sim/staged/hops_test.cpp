@@ -83,14 +83,14 @@ double HopsOf(const Exchange& exchange) {
 }
 
 TEST(Hops, OfAParcel) {
-  EXPECT_EQ(HopsOf({.nodes = 10}), 15);
+  EXPECT_EQ(HopsOf({.nodes = 10}), 14);
   EXPECT_EQ(HopsOf({.nodes = 3}), 10);
 }
 
 TEST(Hops, OfAParcelWhoseReleaseIsNotAwaited) {
-  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false}), 10);
-  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false, .uses_next = true}), 10);
-  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 7);
+  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false}), 8);
+  EXPECT_EQ(HopsOf({.nodes = 10, .awaits_release = false, .uses_next = true}), 8);
+  EXPECT_EQ(HopsOf({.nodes = 3, .awaits_release = false}), 6);
 }
 
 TEST(Hops, OfALargerPut) {

@@ -65,8 +65,7 @@ class CourierTest : public testing::Test {
     const transfer::PutJob::Part whole{payload.data(), {.run_bytes = kPutBytes}};
     auto [bytes, contents] = transfer::Pack({&whole, 1});
     const wire::Begin begin{"sst", 0, {step}, 1, {{true, layout, contents, std::move(bytes)}}};
-    auto delivery =
-        courier_.Deliver(begin, DestinationIn(rig_.StreamOf("sst"), *rig_.Find("sst", step), 1));
+    auto delivery = courier_.Deliver(begin, DestinationIn(*rig_.Find("sst", step), 1));
     delivery.Start([](bool /*committed*/) {});
     Check(world_.RunUntil([&] { return !proposed_.empty(); }), "the courier proposes");
     return Decode<core::Batch>(proposed_.front().batch).value().commands;
