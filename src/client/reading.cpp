@@ -132,7 +132,7 @@ Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& 
       return news.stream == reader.stream && news.consumer == reader.consumer;
     });
     if (found == unconfirmed_.end()) co_return Status();
-    const TakenNews news = *found;
+    const TakenNews news = *found;  // NOLINT(performance-*): the list may change meanwhile.
     auto confirming = Submit(tries, ConfirmationOf(news, news.life));
     const Result<wire::Outcome> confirmed = co_await confirming;
     // News of a stream that has been forgotten says nothing of a later one of that name.
