@@ -1,5 +1,6 @@
 // The short cuts of a small step: early pins, guessed generations and enclosed puts.
 #include "sim/staged/coupling.h"
+#include "store/store.h"
 
 namespace sluice::sim {
 namespace {
