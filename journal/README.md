@@ -69,6 +69,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Where packing sits](packing.md) | Each fragment is packed alone, and the client decides when that pays |
 | [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
+| [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |
 | [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
 | [Less precision](precision.md) | Where values are rounded, and which stay |
