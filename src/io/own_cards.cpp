@@ -27,10 +27,12 @@ Octets OctetsOf(const sockaddr* address) {
 }
 
 // A bridge claims the speed of its fastest port, and a container's virtual one claims 10 Gbit/s.
+// So does a VPN's tunnel, whatever carries it.
 std::uint32_t SpeedOf(const std::string& name) {
   const std::string folder = "/sys/class/net/" + name.substr(0, name.find(':'));
+  if (std::ifstream(folder + "/bridge/bridge_id") || std::ifstream(folder + "/tun_flags")) return 0;
   std::int32_t mbit = 0;
-  if (!std::ifstream(folder + "/bridge/bridge_id")) std::ifstream(folder + "/speed") >> mbit;
+  std::ifstream(folder + "/speed") >> mbit;
   return std::max(mbit, 0);
 }
 

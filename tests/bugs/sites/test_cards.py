@@ -7,18 +7,22 @@ from lab import MIB, Cluster, Lab, declaration, expect, noise, shell, wait_until
 from lab.site import Host, add_switch
 
 
-def start_site(lab: Lab, speeds: dict[int, int], *options: object) -> tuple[Cluster, list[Host]]:
+def plug_hosts(lab: Lab, speeds: dict[int, int]) -> list[Host]:
     hosts = [Host(lab, number) for number in range(3)]
     for network, mbit in speeds.items():
         add_switch(network)
         for host in hosts:
             host.plug(network, mbit)
+    return hosts
+
+
+def start_nodes(lab: Lab, hosts: list[Host], *options: object) -> Cluster:
     for host in hosts:
         host.start_node(*options)
     cluster = lab.use(Cluster(lab.folder / "shared"))
     cluster.sluice("wait", "--dir", cluster.folder).must()
     cluster.await_protected(len(hosts))
-    return cluster, hosts
+    return cluster
 
 
 def received(hosts: list[Host], network: int) -> int:
@@ -26,7 +30,8 @@ def received(hosts: list[Host], network: int) -> int:
 
 
 def test_default_takes_slow_network(lab: Lab) -> None:
-    cluster, hosts = start_site(lab, {1: 1000, 2: 100_000})
+    hosts = plug_hosts(lab, {1: 1000, 2: 100_000})
+    cluster = start_nodes(lab, hosts)
     first = cluster.status()["nodes"][0]
     assert first["address"].startswith("10.1.0.1:")
     assert first["cards"] == ["10.2.0.1", "10.1.0.1"]
@@ -37,6 +42,16 @@ def test_default_takes_slow_network(lab: Lab) -> None:
     expect(received(hosts, 2) > received(hosts, 1), "the data took the slow network")
     shell("tc qdisc del dev sw1 root; ip addr flush dev sw2")
     expect(cluster.gives(0, data), "a client that lacks the fast network is shut out")
+
+
+def test_bridges_and_tunnels_are_not_believed(lab: Lab) -> None:
+    hosts = plug_hosts(lab, {1: 1000, 2: 2500, 3: 10_000, 4: 10_000})
+    for host in hosts:
+        host.shell(
+            "cd /sys/class/net; mkdir eth3/bridge; touch eth3/bridge/bridge_id eth4/tun_flags"
+        )
+    cards = start_nodes(lab, hosts).await_protected(len(hosts))["nodes"][0]["cards"]
+    expect(cards == ["10.2.0.1", "10.1.0.1"], cards)
 
 
 @pytest.mark.parametrize(
@@ -52,7 +67,8 @@ def test_default_takes_slow_network(lab: Lab) -> None:
 )
 def test_a_put_outlasts_a_card(lab: Lab, fail: str, mend: str) -> None:
     size = 16 * MIB
-    cluster, hosts = start_site(lab, {1: 1000, 2: 1000}, "--interface", "eth1,10.2.0.0/24")
+    hosts = plug_hosts(lab, {1: 1000, 2: 1000})
+    cluster = start_nodes(lab, hosts, "--interface", "eth1,10.2.0.0/24")
     for switch in ("sw1", "sw2"):
         shell(f"tc qdisc add dev {switch} root tbf rate 100mbit burst 128kb limit 16mb")
     data = noise(size)
