@@ -134,8 +134,16 @@ class Wait {
   }
 
   Status Run() {
+    Instant due = std::chrono::steady_clock::now() + kReportPeriod;
+    std::string said;
+    const launch::OnUnready report = [&](const Error& why) {
+      const Instant now = std::chrono::steady_clock::now();
+      if (now < due || std::exchange(said, why.message) == why.message) return;
+      due = now + kReportPeriod;
+      Say("sluice: not ready yet: " + Escaped(said));
+    };
     if (!folder_.empty() && !launch::IsLocalCluster(folder_)) {
-      return launch::Meeting(folder_, run_).AwaitReady(wait_);
+      return launch::Meeting(folder_, run_).AwaitReady(wait_, report);
     }
     const std::string path = folder_.empty() ? FindClusterFile(cluster_file_) : folder_;
     const auto listed = [&] {
@@ -146,10 +154,12 @@ class Wait {
             return awaited;
           });
     };
-    return launch::AwaitCluster(path, listed, wait_);
+    return launch::AwaitCluster(path, listed, wait_, report);
   }
 
  private:
+  static constexpr Duration kReportPeriod = 10s;
+
   std::string folder_;
   std::string run_;
   std::string cluster_file_;

@@ -35,7 +35,7 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
   return Founded();
 }
 
-Status Meeting::AwaitReady(Timeout timeout) const {
+Status Meeting::AwaitReady(Timeout timeout, const OnUnready& on_unready) const {
   const auto listed = [&]() -> Result<Awaited> {
     const auto cluster = Founded();
     if (!cluster) return Fail(WhyNotFounded(cluster.error()));
@@ -45,15 +45,17 @@ Status Meeting::AwaitReady(Timeout timeout) const {
     }
     return awaited;
   };
-  return AwaitCluster(folder_ / kClusterFileName, listed, timeout).map_error([&](Error error) {
-    const auto cluster = Founded();
-    if (!cluster || !IsRetryable(error.code)) return error;
-    error.message += fmt::format(
-        ". Every founder has started, at addresses such as {} and {}. If the hosts cannot reach "
-        "each other there, give the nodes --interface",
-        FormatAddress(cluster->founders.front()), FormatAddress(cluster->founders.back()));
-    return error;
-  });
+  return AwaitCluster(folder_ / kClusterFileName, listed, timeout, on_unready)
+      .map_error([&](Error error) {
+        const auto cluster = Founded();
+        if (!cluster || !IsRetryable(error.code)) return error;
+        error.message += fmt::format(
+            ". Every founder has started, at addresses such as {} and {}. If the hosts cannot "
+            "reach "
+            "each other there, give the nodes --interface",
+            FormatAddress(cluster->founders.front()), FormatAddress(cluster->founders.back()));
+        return error;
+      });
 }
 
 std::string Meeting::IdPrefix() const {

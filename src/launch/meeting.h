@@ -29,7 +29,7 @@ class Meeting {
   [[nodiscard]] Result<wire::ClusterFile> Founded() const;
   // For a job script. Waits until the nodes in the cluster file take puts, unless they were
   // removed.
-  [[nodiscard]] Status AwaitReady(Timeout timeout) const;
+  [[nodiscard]] Status AwaitReady(Timeout timeout, const OnUnready& on_unready = {}) const;
 
  private:
   [[nodiscard]] std::string IdPrefix() const;

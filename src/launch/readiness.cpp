@@ -47,7 +47,8 @@ Status Retry(Timeout timeout, const std::function<Status()>& attempt, Duration l
 }
 
 Status AwaitCluster(const std::filesystem::path& cluster_file,
-                    const std::function<Result<Awaited>()>& awaited, Timeout timeout) {
+                    const std::function<Result<Awaited>()>& awaited, Timeout timeout,
+                    const OnUnready& on_unready) {
   const Timeout patience = std::clamp<Timeout>(timeout, 1s, 3s);
   std::optional<Client> client;
   const auto look = [&]() -> Status {
@@ -61,7 +62,12 @@ Status AwaitCluster(const std::filesystem::path& cluster_file,
     return client->GetStatus(patience).and_then(
         [&](const ClusterStatus& status) { return CheckReady(status, *nodes); });
   };
-  return Retry(timeout, look, patience + 2s);
+  const auto look_and_tell = [&] {
+    Status ready = look();
+    if (!ready && on_unready) on_unready(ready.error());
+    return ready;
+  };
+  return Retry(timeout, look_and_tell, patience + 2s);
 }
 
 std::string NameNodes(std::span<const NodeId> nodes) {

@@ -23,10 +23,14 @@ namespace sluice::launch {
 // The nodes to wait for, each with its process if that is known.
 using Awaited = std::map<NodeId, std::optional<pid_t>>;
 
+// Told after each look that finds the cluster not ready.
+using OnUnready = std::function<void(const Error&)>;
+
 // Waits until there is a quorum and the awaited nodes take puts. `awaited` is asked before each
 // look at the cluster: a retryable error puts that off, and any other ends the wait.
 [[nodiscard]] Status AwaitCluster(const std::filesystem::path& cluster_file,
-                                  const std::function<Result<Awaited>()>& awaited, Timeout timeout);
+                                  const std::function<Result<Awaited>()>& awaited, Timeout timeout,
+                                  const OnUnready& on_unready = {});
 
 // "node 3", or "nodes 3, 4, 9"; a long list is cut short.
 [[nodiscard]] std::string NameNodes(std::span<const NodeId> nodes);

@@ -1,6 +1,6 @@
 """Nodes and clients that NAT or a firewall keeps apart."""
 
-from lab import MIB, Cluster, Lab, eventually, expect, noise, shell
+from lab import MIB, SLUICE, Cluster, Lab, eventually, expect, noise, shell
 from lab.site import Host, add_switch
 
 PORTS = ["--control-port", 7000, "--data-port", 7001]
@@ -54,6 +54,10 @@ def test_a_node_that_cannot_be_called_back_says_so(lab: Lab) -> None:
     cause = "cannot call it back at 10.1.0.1:7000"
     expect(says(hosts[0], cause), "the node does not know why nothing happens")
     cluster.await_status(lambda now: any(cause in words for words in now["network_troubles"]))
+    said = lab.folder / "wait.log"
+    with said.open("w") as log:
+        lab.spawn(SLUICE, "wait", "--dir", cluster.folder, "--wait", "1h", stderr=log)
+    expect(eventually(lambda: cause in said.read_text()), "`sluice wait` keeps the cause to itself")
     shell("nft delete table ip site")
     cluster.await_status(lambda now: now["protected"] and not now["network_troubles"])
 
