@@ -24,6 +24,7 @@ In the simulator, a card of an eighth of its neighbour's speed gets between 5 an
 
 The founders could have agreed on one fast subnet, and listed themselves there. That would shut out every client that lacks it, such as one on a login node, and would do nothing for `sluice init`. So a node stays listed where it was, and offers the
 cards that are no slower. Each caller ranks them by the slower end of the pair. Only cards in a subnet of the caller's count, and bridges are left out, since a container's overlay claims 10 Gbit/s whatever carries it.
+So does a VPN's `tun0` or `tap0`, which would outrank the card of 1 Gbit/s beneath it. Those are left out too.
 
 ## Failure
 
@@ -40,6 +41,16 @@ My first version of that never moved the leader's connections in the simulator, 
 The next fault was the other way round. All of the simulator's tests passed, but when I took the first of four switches down under a real benchmark, the step stalled for 2.5 to 3.3 s, and healthy nodes were declared dead.
 A file from `sluice init` lists no cards, and a connection looked only once, when it was made, at whether its node had any. The simulator's file had always listed them.
 In three runs since, the step that lost the switch took 1,127, 972 and 994 ms. Those before took about 700, and those after it 940, which is four thirds of that.
+
+### A card's address may be another node's
+
+Two of three nodes came back with each other's address on the fast network, and with the same ports. The cluster did not recover, and a stored step could not be read. Racks that reuse a subnet cut one node off after a pause of 0.7 s.
+The wrong node proved the cluster's key and won the race. It hung up when it was introduced, and the next race began with the same card.
+Now a rival counts only if its answer names the node, and each failure has the next race begin with another card. Data was safe, since every reply names its node.
+
+### Short messages on one card
+
+The 3 s check of a connection also took a shrinking queue of short messages for life. In the simulator, nodes still wrote to a connection after 4.5 s of silence. It now counts only a backlog too.
 
 ## Measured
 

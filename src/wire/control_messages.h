@@ -32,6 +32,7 @@ struct LinkCheck {};
 struct LinkAnswer {
   Origin origin;
   std::string obstacle{};  // Why the node cannot call the one that asked, if so.
+  NodeId from = kNoNode;
 };
 inline constexpr std::size_t kMaxLinkAnswerBytes = 4 * kKiB;
 // From a client whose gateway fails it, to a voter. Answered on the same connection, with a Pong.

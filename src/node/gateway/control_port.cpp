@@ -143,8 +143,8 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(wire::LinkCheck /*check*/) {
-    channel_->Send(
-        {Encode(wire::LinkAnswer{parts_.peers.origin(), parts_.peers.obstacles().Before(peer_)})});
+    channel_->Send({Encode(wire::LinkAnswer{
+        parts_.peers.origin(), parts_.peers.obstacles().Before(peer_), parts_.self.id()})});
     return true;
   }
 

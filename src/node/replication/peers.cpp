@@ -24,6 +24,7 @@ constexpr int kChecksUntilAlone = 8;
 // For a node with several cards.
 constexpr Duration kCardCheckPeriod = 2 * kTickPeriod;
 constexpr Duration kLeastCardPatience = 2 * kCardCheckPeriod;
+// Short messages leave the queue even if they go nowhere.
 constexpr std::size_t kLeastBacklogBytes = 256 * kKiB;
 
 void SendLinkCheck(io::Channel& channel) {
@@ -39,9 +40,7 @@ class Peers::Link {
   void Dial(const Address& address) {
     dialled = address;
     channel = Connect(*ear_);
-    silence = card_silence_ = {};
-    introduced_as.reset();
-    checking_ = false;
+    NoteNewChannel();
   }
 
   void Check() {
@@ -70,7 +69,6 @@ class Peers::Link {
     const Instant now = peers_.self_.loop.Now();
     if (!checking_) card_silence_.End();
     if (!std::exchange(checking_, true)) SendLinkCheck(*channel);
-    // Short messages leave the queue even if they go nowhere.
     const bool has_backlog = channel->UnsentBytes() >= kLeastBacklogBytes;
     const Duration silent =
         card_silence_.Listen(has_backlog ? channel.get() : nullptr, kCardCheckPeriod);
@@ -85,9 +83,7 @@ class Peers::Link {
     replaced_after_.Note(std::min(silent, kCheckPeriod), now);
     channel = std::move(rival_);
     std::swap(ear_, rivals_ear_);
-    silence = card_silence_ = {};
-    introduced_as.reset();
-    checking_ = false;
+    NoteNewChannel();
   }
 
   std::unique_ptr<io::Channel> channel;
@@ -123,14 +119,22 @@ class Peers::Link {
     return made;
   }
 
+  void NoteNewChannel() {
+    silence = io::Silence(kLeastBacklogBytes);
+    card_silence_ = {};
+    introduced_as.reset();
+    checking_ = false;
+  }
+
   void OnAnswer(const Ear& ear, ByteView head) {
+    wire::LinkAnswer answer = Decode<wire::LinkAnswer>(head).value_or(wire::LinkAnswer());
+    if (&ear != ear_ && answer.from != node_) return rival_.reset();
     if (&ear == ear_) {
       checking_ = false;
     } else {
       rival_answered_at_ = peers_.self_.loop.Now();
     }
     failed_at.reset();
-    wire::LinkAnswer answer = Decode<wire::LinkAnswer>(head).value_or(wire::LinkAnswer());
     if (peers_.Vet(node_, answer.origin)) peers_.obstacles_.NoteOwn(std::move(answer.obstacle));
   }
 
@@ -144,6 +148,7 @@ class Peers::Link {
     rival_.reset();
     failed_at = peers_.self_.loop.Now();
     ++failures;
+    ++turn_;  // Someone else may have a card's address, and would win every race that it led.
     last_failure = why.message.empty() ? "no answer" : why.message;
   }
 

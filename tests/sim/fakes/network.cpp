@@ -67,6 +67,14 @@ void Network::PlugAllIn() {
   RetryHeldUp();
 }
 
+void Network::SwapNumbers(const std::string& card, const std::string& other) {
+  std::swap(HostNamed(card).number, HostNamed(other).number);
+  for (const Host* each : {&HostNamed(card), &HostNamed(other)}) {
+    by_number_[each->number] = each;
+    HostNamed(each->machine().name).own_cards[each->card].host = each->number;
+  }
+}
+
 void Network::Number(Host& host) {
   host.number =
       fmt::format("10.{}.{}.{}", host.card, by_number_.size() / 256, by_number_.size() % 256);

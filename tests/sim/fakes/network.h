@@ -72,6 +72,8 @@ class Network {
   // That card of this share of all hosts.
   void UnplugSome(std::size_t card, std::uint64_t percent);
   void PlugAllIn();
+  // Each takes the other's address.
+  void SwapNumbers(const std::string& card, const std::string& other);
 
   void SetLink(const std::string& host, const Link& link) { HostNamed(host).link = link; }
   // Holds up what `from` sends to `to`, and new connections either way. Call it twice for both

@@ -10,7 +10,7 @@ class CardsTest : public Backlog {
   static constexpr std::uint64_t kStepBytes = 16 * kMiB;
 
   void StartWithCards(std::size_t cards, bool in_cluster_file = true) {
-    Plan plan = PlanFor(4, 0);
+    Plan plan = PlanFor(nodes_, 0);
     plan.policy = {.max_fragment_bytes = 64 * kKiB};
     plan.arena_bytes = 4 * kStepBytes;
     plan.ledger_bytes = 16 * kMiB;
@@ -63,6 +63,7 @@ class CardsTest : public Backlog {
     }
   }
 
+  std::uint32_t nodes_ = 4;
   Step next_ = 0;
 };
 
@@ -141,6 +142,53 @@ TEST_P(CardsTest, ConnectionsFromBeforeTheLedgerMoveToo) {
   EXPECT_LT(HandOff(), 2 * usual + 1s);
   world().RunFor(8s);
   ExpectNobodyBlamed();
+}
+
+TEST_P(CardsTest, NodesReturnWithEachOthersSecondAddress) {
+  nodes_ = 3;
+  for (NodeId one = 0; one < nodes_; ++one) {
+    SCOPED_TRACE(one);
+    const NodeId other = (one + 1) % nodes_;
+    StartWithCards(2);
+    Must(Put(0));
+    // Each silence has the third node try another way first.
+    for (int silence = 0; silence < 2; ++silence) {
+      network().Heal();
+      world().RunFor(3s);
+      for (const NodeId node : {one, other}) network().Isolate(machine(node).address);
+      world().RunFor(2500ms);
+    }
+    for (const NodeId node : {one, other}) cluster().Kill(machine(node));
+    network().SwapNumbers(fmt::format("n{}/1", one), fmt::format("n{}/1", other));
+    network().Heal();
+    PowerUp({one, other});
+    world().RunFor(10s);
+    const ClusterStatus status = user().GetStatus();
+    EXPECT_THAT(status.network_troubles, testing::IsEmpty());
+    EXPECT_TRUE(status.is_protected);
+    EXPECT_TRUE(Ok(Read(0)));
+  }
+}
+
+// Messages for a connection that is still being made stay in their node.
+TEST_P(CardsTest, ShortMessagesDoNotKeepASilentConnectionOpen) {
+  for (const std::string silent : {"n0", "n1", "n2"}) {
+    StartWithCards(1);
+    const auto sent = [&] {
+      std::uint64_t sum = 0;
+      for (const NodeId node : All()) {
+        const Address& own = StateOf(0).nodes[node].info.control;
+        if (own.host != silent) sum += network().Messages(own.host, silent, own.port);
+      }
+      return sum;
+    };
+    network().Isolate(silent);
+    world().RunFor(4500ms);
+    const std::uint64_t before = sent();
+    ASSERT_GT(before, 0);
+    world().RunFor(2s);
+    EXPECT_LE(sent() - before, All().size()) << silent;
+  }
 }
 
 TEST_P(CardsTest, ANodeWithNoCardLeftIsGoneAround) {
