@@ -24,6 +24,8 @@ constexpr Duration kFirstPatience = 1s;
 constexpr int kFirstAnswerMargin = 16;
 // A gateway may be silent this many times as long as one lately was before it answered.
 constexpr int kLullMargin = 3;
+// While no other node answers either, the cause is more likely this host's own queue.
+constexpr Duration kPatienceWithoutWitness = 1s;
 constexpr Duration kLeastStay = 250ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
@@ -144,6 +146,19 @@ void GatewayLink::Heed(wire::Shunning shunning) {
   if (shunning.version > shunning_.version) Adopt(std::move(shunning));
 }
 
+void GatewayLink::NoteWitness(Instant asked_at) {
+  if (!awaiting_pong_ || asked_at < pinged_at_ || witnessed_at_) return;
+  witnessed_at_ = loop_.Now();
+  if (tick_at_ - *witnessed_at_ > kShortestTick) Arm(kShortestTick);
+}
+
+// Two answers that stood in one queue may come in either order.
+bool GatewayLink::AwaitsWitness() const {
+  const Instant now = loop_.Now();
+  return node_ && failures_ == 0 && silence_.length() < kPatienceWithoutWitness &&
+         now - witnessed_at_.value_or(now) < kShortestTick / 2;
+}
+
 // The gateway's own word is taken whatever its version, so no list can outstay a cluster's restart.
 // It leaves only at the news, so a client that can reach no other node may come back and stay.
 void GatewayLink::Adopt(wire::Shunning shunning) {
@@ -169,7 +184,7 @@ Status GatewayLink::Dial() {
   address_ = Choose();
   Identify();
   const std::span<const Card> cards = node_ ? map_.nodes[*node_].cards : cluster_.CardsAt(address_);
-  channel_ = wire::DialAnyCard(loop_, address_, cards, silences_, credentials());
+  channel_ = wire::DialAnyCard(loop_, address_, cards, failures_, credentials());
   channel_->Limit(wire::kMaxReplyBytes, 0);
   channel_->Start(*this);
   dialled_at_ = loop_.Now();
@@ -234,6 +249,7 @@ void GatewayLink::SendPing() {
   (void)Send(kUnasked, {}, std::move(ping));
   pinged_at_ = loop_.Now();
   awaiting_pong_ = true;
+  witnessed_at_.reset();
   silence_.End();
 }
 
@@ -282,7 +298,8 @@ void GatewayLink::Watch(Duration period) {
   const bool written_off = node_ && shunning_.Silent(*node_);
   const Duration patience =
       std::clamp(kLullMargin * lull_.At(now), patience_, kMostGatewayPatience);
-  if (silence < (written_off ? std::min(patience, kLongestLeaseGap) : patience) + slack_) {
+  if (silence < (written_off ? std::min(patience, kLongestLeaseGap) : patience) + slack_ ||
+      (!written_off && AwaitsWitness())) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
     return;
   }

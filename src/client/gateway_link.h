@@ -66,6 +66,8 @@ class GatewayLink final : private io::Receiver {
   void ConnectWithin(Timeout left);
   // Takes news of which nodes are shunned, from another node.
   void Heed(wire::Shunning shunning);
+  // Another node has just answered what it was asked then.
+  void NoteWitness(Instant asked_at);
 
   // Fixed once a node has answered.
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
@@ -102,6 +104,7 @@ class GatewayLink final : private io::Receiver {
   void Arm(Duration period);
   void Tick(Duration period);
   void Watch(Duration period);
+  [[nodiscard]] bool AwaitsWitness() const;
 
   io::Loop& loop_;
   ClusterSource source_;
@@ -129,8 +132,9 @@ class GatewayLink final : private io::Receiver {
   Instant scouted_at_;
   Instant heard_at_ = loop_.Now();
   bool awaiting_pong_ = false;
-  std::string awaited_;  // Why the cluster has no leader, as a node last said.
-  io::Silence silence_;  // Since the ping.
+  std::string awaited_;                  // Why the cluster has no leader, as a node last said.
+  io::Silence silence_;                  // Since the ping.
+  std::optional<Instant> witnessed_at_;  // When another node first answered in that silence.
   Duration patience_;
   RecentPeak lull_;  // Silences that ended well, such as those behind this host's own bytes.
   Duration slack_{};

@@ -310,10 +310,13 @@ void Session::OnMap(const ClusterMap& map) {
 // Its peers know sooner than this client could whether it is silent or only busy.
 void Session::AskAbout(NodeId gateway) {
   if (second_opinion_) return;
-  second_opinion_ = data_->AskWhoIsShunned(gateway, [this](wire::Shunning shunning) {
+  const auto done = [this, asked_at = loop_.Now()](std::optional<wire::Shunning> shunning) {
     second_opinion_.reset();
-    gateway_.Heed(std::move(shunning));
-  });
+    if (!shunning) return;
+    gateway_.NoteWitness(asked_at);
+    gateway_.Heed(std::move(*shunning));
+  };
+  second_opinion_ = data_->AskWhoIsShunned(gateway, done);
 }
 
 void Session::OnTick(Duration late) {

@@ -16,6 +16,7 @@ class SecondOpinion final : public Transfer, public Call {
     return {notice_};
   }
   void OnAnswer(const Answer& answer) override {
+    if (!answer) return std::exchange(done_, nullptr)(std::nullopt);
     if (!Succeeded(answer)) notice_.clear();
     std::exchange(done_, nullptr)(Decode<wire::Shunning>(notice_).value_or(wire::Shunning{}));
   }

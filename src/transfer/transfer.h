@@ -168,8 +168,8 @@ class DataPath {
   virtual void Suspect(NodeId node) = 0;
   [[nodiscard]] virtual bool Suspected(NodeId node) const = 0;
   // Asks a node outside the failure domain of `doubted`, over a connection that is already open if
-  // there is one. A failure gives the oldest version. Null if there is nobody to ask.
-  using OnShunning = std::function<void(wire::Shunning)>;
+  // there is one. `done` gets nothing if it did not answer. Null if there is nobody to ask.
+  using OnShunning = std::function<void(std::optional<wire::Shunning>)>;
   [[nodiscard]] virtual std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted,
                                                                   OnShunning done) = 0;
 

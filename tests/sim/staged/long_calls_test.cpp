@@ -241,5 +241,17 @@ TEST_P(LongCallsTest, BackpressureEndsAPutWhileItsHostsOthersMove) {
   EXPECT_TRUE(FailsWith(ended, Code::kBackpressure));
 }
 
+// As when another process fills the host's queue. A new connection would take too long.
+TEST_P(LongCallsTest, BackpressureEndsAShortPutWhoseLinkHasJustFilled) {
+  StartWithStepsOf(1s);
+  queue_limit_ = 1;
+  Must(Finish(StartPut(user(), writer_, 0)));
+  world().RunFor(10s);
+  Link queued = users_->plan.link;
+  queued.latency = 350ms;
+  world().network().SetLink("user", queued);
+  EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1, 1s)), Code::kBackpressure));
+}
+
 }  // namespace
 }  // namespace sluice::sim
