@@ -109,6 +109,12 @@ On 12 real nodes of 160 MiB, 155 streams of 48 ranks put 4 KiB a rank with no re
 
 The price is that the replicated ledger grows with such a backlog, and the nodes' timeouts with it. I took a slower failover over a stalled model.
 
+At first the loan was admitted as a part of whichever step asked for room next. So a healthy stream's oldest step paid for another's backlog, out of its own window and the reserve for a lost host.
+With flash nothing stopped that: on 5 nodes of 96 MiB, a stream that had declared six open steps was refused its sixth. The loan now has a rule of its own, and takes only what all windows leave.
+
+Quotas saw only the loan's next rise, and a cap of 16 MiB let 60 MiB be borrowed. They now count their streams' part of it. Counting it as memory that steps hold was not tried, since a backlog that goes on through flash
+would then fill the windows of other streams under the same prefix. It is charged only to a step that lies beyond its stream's window.
+
 ## Repair, several catalogs at a time
 
 A catalog's repair is a chain of waits: its pages return, an audit notices, fragments are rebuilt and adopted, the leader cuts it, the disks sync, and the leader puts it away. On small nodes two limits made that chain run for one or two catalogs at a time.

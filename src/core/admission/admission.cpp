@@ -97,7 +97,7 @@ class Admission {
       return false;
     }
     const std::int64_t need = RoomToAdmit(state_, buffer);
-    LendForBacklogs(buffer, need);
+    LendForBacklogs();
     if (TryAdmit(buffer, need)) return true;
     // A step that readers need does without its margin for a host's loss, if that is all it lacks.
     if (due || FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
@@ -113,16 +113,23 @@ class Admission {
     return false;
   }
 
-  // What is left of a backlog's records grows with its bytes, so it gets memory as they do.
-  void LendForBacklogs(const Buffer& buffer, std::int64_t need) {
+  // What is left of a backlog's records grows with its bytes, so it gets memory as they do. They
+  // may be any stream's, and no spill frees them, so they have no part of any window.
+  void LendForBacklogs() {
     const std::uint64_t before = state_.backlog_loan_bytes;
     const std::uint64_t wanted = BacklogLoanWanted(state_);
-    if (wanted <= before) return;
+    if (wanted <= before || due_waits_) return;
     const auto more = static_cast<std::int64_t>((wanted - before) * Members(state_));
-    Stream& stream = state_.streams.at(buffer.stream);
-    const auto granted = stream.room.granted_bytes;
-    if (!FindRoom(buffer, need + more, /*due=*/false)) return;
-    stream.room.granted_bytes = granted;
+    const auto fits = [&] {
+      const Room free = FreeRoom(state_);
+      return more <= free.safe - MostKeptForWindows(state_) || more <= grants().BeyondWindows(free);
+    };
+    // What leaves memory may have filled a window, which only a new deal shows.
+    for (; !fits(); grants_.reset()) {
+      if (!offered_.EvictOne()) return;
+      while (!fits() && offered_.EvictOne()) {
+      }
+    }
     SetBacklogLoan(state_, wanted);
     if (!LoanIsCovered(state_)) SetBacklogLoan(state_, before);
     grants_.reset();

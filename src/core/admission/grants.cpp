@@ -9,6 +9,18 @@
 #include "core/streams/order.h"
 
 namespace sluice::core {
+namespace {
+
+// Its readers can do without it for now, since a window's worth of steps comes before it.
+bool ExtendsBacklog(const State& state, const Buffer& buffer) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  const auto beyond =
+      std::ranges::next(stream.live.begin(), WindowSteps(stream), stream.live.end());
+  return beyond != stream.live.end() && beyond->first <= buffer.step && !IsDue(state, buffer) &&
+         !FollowsOpenSteps(state, stream, buffer.step);
+}
+
+}  // namespace
 
 Grants::Grants(const State& state)
     : state_(state),
@@ -33,6 +45,7 @@ void Grants::FindCaps() {
   for (const auto& [pattern, quota] : state_.quotas) {
     if (!quota.memory_bytes) continue;
     Cap& cap = caps_.emplace_back(Cap{&pattern, static_cast<std::int64_t>(*quota.memory_bytes)});
+    cap.borrowed = static_cast<std::int64_t>(BorrowedForRecords(state_, pattern));
     for (Holder& holder : std::views::drop(holders_, PlaceOf(StemOf(pattern)))) {
       if (!Matches(pattern, holder.name)) break;
       holder.caps.push_back(caps_.size() - 1);
@@ -240,9 +253,14 @@ std::int64_t Grants::BeyondWindow(const Buffer& buffer, std::int64_t need, const
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
 }
 
+std::int64_t Grants::BeyondWindows(const Room& free) const {
+  return std::min(free.safe - (FirstsNeedReserve() ? 0 : all_.owed), free.all - all_.owed);
+}
+
 const std::string* Grants::QuotaThatHolds(const Buffer& buffer, std::int64_t need) const {
   for (const std::size_t cap : HolderOf(buffer).caps) {
-    if (need > LeftUnder(caps_[cap], buffer)) return caps_[cap].pattern;
+    const std::int64_t borrowed = ExtendsBacklog(state_, buffer) ? caps_[cap].borrowed : 0;
+    if (need + borrowed > LeftUnder(caps_[cap], buffer)) return caps_[cap].pattern;
   }
   return nullptr;
 }

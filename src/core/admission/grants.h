@@ -23,7 +23,9 @@ class Grants {
   // and beyond it, in what the other windows leave.
   [[nodiscard]] std::int64_t BeyondWindow(const Buffer& buffer, std::int64_t need,
                                           const Room& free) const;
-  // The quota under which it cannot have `need`, if there is one.
+  // What all windows and the reserve for a lost host leave.
+  [[nodiscard]] std::int64_t BeyondWindows(const Room& free) const;
+  // The quota under which a waiting step cannot have `need`, if there is one.
   [[nodiscard]] const std::string* QuotaThatHolds(const Buffer& buffer, std::int64_t need) const;
   // Whether its stream has declared a window, and cannot start until all of that is granted.
   [[nodiscard]] bool AwaitsDeclaredWindow(const Buffer& buffer) const;
@@ -52,6 +54,7 @@ class Grants {
     const std::string* pattern = nullptr;
     std::int64_t bytes = 0;
     std::int64_t held = 0;
+    std::int64_t borrowed = 0;  // For records. That holds up only backlogs.
     Sums sums{};
   };
   struct Holder {

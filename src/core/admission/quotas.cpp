@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/room.h"
 #include "core/admission/window.h"
 #include "core/budget/loan.h"
 #include "protocol/declaration.h"
@@ -29,6 +30,18 @@ std::uint64_t SumOver(const State& state, std::string_view pattern, const auto& 
 // It counts from when the step is sent there.
 std::uint64_t FlashTakenBy(const Buffer& buffer) {
   return buffer.flash.sent() ? buffer.stored_bytes : 0;
+}
+
+// On each node, with its part of what it shares with other steps.
+std::uint64_t SettledRecordsOf(const State& state, const Buffer& buffer) {
+  if (!buffer.settled()) return 0;
+  const auto part_of = [](const auto& shared) {
+    return shared.metadata_bytes / shared.settled_references;
+  };
+  const CatalogRecord* catalog = state.catalogs.Find(buffer.generation);
+  return buffer.settled_metadata + part_of(state.declarations.at(buffer.pooled_as())) +
+         (buffer.tiling != kNoTiling ? part_of(state.tilings.at(buffer.tiling)) : 0) +
+         (catalog != nullptr ? catalog->settled_metadata : 0);
 }
 
 }  // namespace
@@ -83,12 +96,20 @@ std::optional<std::pair<std::string_view, std::int64_t>> MemoryCapOf(const State
   return lowest;
 }
 
+std::uint64_t BorrowedForRecords(const State& state, std::string_view pattern) {
+  if (state.backlog_loan_bytes == 0) return 0;
+  const std::uint64_t settled = SumOver(
+      state, pattern, [&](const Buffer& buffer) { return SettledRecordsOf(state, buffer); });
+  return std::min(settled, state.backlog_loan_bytes) * Members(state);
+}
+
 std::vector<QuotaStatus> StatusOfQuotas(const State& state) {
   std::vector<QuotaStatus> quotas;
   for (const auto& [pattern, quota] : state.quotas) {
     quotas.push_back(
         {pattern, quota,
-         SumOver(state, pattern, [&](const Buffer& buffer) { return HeldBy(state, buffer); }),
+         SumOver(state, pattern, [&](const Buffer& buffer) { return HeldBy(state, buffer); }) +
+             BorrowedForRecords(state, pattern),
          SumOver(state, pattern, FlashTakenBy)});
   }
   return quotas;

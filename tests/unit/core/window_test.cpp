@@ -220,6 +220,54 @@ TEST(Window, OfEachMemberOfAnEnsembleIsThereBesideAGreedyNeighbour) {
   EXPECT_GE(core::FreeRoom(rig.state()).safe, 0);
 }
 
+constexpr RigOptions kLendingWithFlash{
+    .nodes = 5, .flash_bytes = kGiB, .ledger_bytes = 2 * kMiB, .lends = true};
+
+// Each step's records, which never go to flash, take far more than its data.
+void PileUpRecords(Program& backlog, const std::function<void()>& meanwhile) {
+  for (int refusals = 0; refusals < 5 && !testing::Test::HasFailure();) {
+    backlog.declaration.arrays.resize(1);
+    for (int array = 0; array < 8; ++array) {
+      auto empty = backlog.declaration.arrays[0];
+      empty.name = fmt::format("{}-{:0>200}", array, backlog.put);
+      empty.shape = {0};
+      backlog.declaration.arrays.push_back(empty);
+    }
+    refusals = backlog.TryPut() ? 0 : refusals + 1;
+    if (refusals == 0 && backlog.put % 20 != 0) continue;
+    backlog.rig.Advance(1s);
+    meanwhile();
+  }
+  EXPECT_GT(backlog.rig.state().backlog_loan_bytes, 0);
+}
+
+TEST(Window, IsNotLentForTheRecordsOfAnotherStreamsBacklog) {
+  Rig rig(kLendingWithFlash);
+  Program ice{rig, "ice", WindowOf(4 * kMiB, 6)};
+  Program ocean{rig, "ocean", WindowOf(64)};
+  ASSERT_TRUE(ice.GoesOn(1, 1));
+  PileUpRecords(ocean, [&] { EXPECT_TRUE(ice.GoesOn(1, 1)) << ice.Wait().words; });
+  EXPECT_GE(core::FreeRoom(rig.state()).safe, core::Grants(rig.state()).OwedTo("ice"));
+  EXPECT_TRUE(ice.GoesOn(12, 6)) << ice.Wait().words;
+}
+
+TEST(Quota, CountsWhatABacklogsRecordsBorrowAndStillLeavesEachItsWindow) {
+  constexpr std::uint64_t kCap = 16 * kMiB;
+  Rig rig(kLendingWithFlash);
+  SetQuota(rig, "m*", {.memory_bytes = kCap});
+  Program read{rig, "m1", WindowOf(kMiB, 3)};
+  Program unread{rig, "m2", WindowOf(64)};
+  ASSERT_TRUE(read.GoesOn(1, 1));
+  PileUpRecords(unread, [] {});
+  EXPECT_TRUE(read.GoesOn(6, 3)) << read.Wait().words;
+
+  const std::uint64_t lent = rig.state().backlog_loan_bytes * kLendingWithFlash.nodes;
+  EXPECT_LE(lent + read.Held() + unread.Held(), kCap);
+  EXPECT_GE(core::StatusOfQuotas(rig.state()).at(0).memory_used, lent / 10 * 9);
+  Program newcomer{rig, "land", WindowOf(24 * kMiB)};
+  EXPECT_TRUE(newcomer.TryPut()) << newcomer.Wait().words;
+}
+
 TEST(Quota, CapsAStreamUntilItIsRemoved) {
   Rig rig({.nodes = 10});
   SetQuota(rig, "ocean", {.memory_bytes = 20 * kMiB});
