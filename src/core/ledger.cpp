@@ -132,19 +132,6 @@ std::uint64_t FoldSums(const State& state) {
                 state.buffers.size(), state.last_generation, state.lent_bytes(), state.map_version);
 }
 
-// Reads an encoded state only as far as that field, which comes before the records.
-std::uint64_t LoanIn(ByteView encoded) {
-  codec::Reader reader(encoded);
-  State head;
-  auto next = reader.Next<unsigned>();
-  codec::Tags<State>::Visit(head, [&](unsigned tag, auto& field) {
-    if (tag != next) return;
-    reader.Read(field);
-    next = static_cast<void*>(&field) == &head.loan_bytes ? 0 : reader.Next<unsigned>();
-  });
-  return reader.ok() ? head.loan_bytes : 0;
-}
-
 }  // namespace
 
 Bytes EntryOf(std::vector<Bytes> batches, std::uint64_t time_us) {
@@ -344,6 +331,7 @@ Bytes Ledger::Snapshot() const {
   // Growing would copy it, and touch twice the memory.
   snapshot.reserve(state_.replicated_bytes() / kSnapshotCopies);
   codec::Writer(snapshot).Write(state_.index);
+  codec::Writer(snapshot).Write(state_.lent_bytes());
   codec::Writer(snapshot).Write(state_);
   return snapshot;
 }
@@ -367,7 +355,8 @@ Status Ledger::Replace(ByteView snapshot) {
   const Bytes old = Encode(std::exchange(state_, {}));
   codec::Reader head(snapshot);
   std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
-  if (on_loan_) on_loan_(LoanIn(head.rest()));
+  const auto lent = head.Next<std::uint64_t>();
+  if (on_loan_ && head.ok()) on_loan_(lent);
   Result<State> state = Decode<State>(head.rest());
   state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);

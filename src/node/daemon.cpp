@@ -68,8 +68,7 @@ bool BypassesPageCache(const std::filesystem::path& folder) {
 }
 
 Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed,
-                       const Daemon::RunOptions& options) {
-  Slack slack(options.memory);
+                       const Daemon::RunOptions& options, Slack slack) {
   while (true) {
     const timespec pause{.tv_sec = 0,
                          .tv_nsec = slack.Keep(std::chrono::steady_clock::now()) / 1ns};
@@ -241,7 +240,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
   const LoopThreads threads(loops_, names);
   std::future<Exit> exit = std::async(std::launch::async, [&] {
-    const Exit why = AwaitExit(signals, removed, options);
+    const Exit why =
+        AwaitExit(signals, removed, options, Slack(options.memory, arena_->descriptor()));
     control.Stop();
     return why;
   });

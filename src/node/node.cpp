@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/budget/loan.h"
 #include "core/ledger.h"
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
@@ -106,6 +107,7 @@ class StagingNode final : public Node {
   Status Open(const NodeConfig& config) {
     if (config.some_flash_is_missing)
       missing_flash_.emplace(self_, state(), *store_, proposer_, keeper_);
+    MakeRoomToReadDiskCopy();
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     if (Status loaded = replica_checker_.Load(); !loaded) return loaded;
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
@@ -246,12 +248,23 @@ class StagingNode final : public Node {
         if (!message.leaving && MayHaveAnotherHistory()) return;
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
         if (message.term < state().LossAcceptedAt()) return;  // That leader was given up.
+        keeper_.ExpectLoan(message.lent_bytes);
         replica_checker_.Hear(message);
         replica_checker_.Compare(message.index, message.outcomes_hash);
       }
       feed_.Receive(from, message);
       FollowFeed();
     }
+  }
+
+  // The copy says what the ledger borrows, but only once it is in memory. If its folder cannot be
+  // listed, loading it reports that.
+  void MakeRoomToReadDiskCopy() {
+    const auto files = io_.disk->List();
+    if (!files) return;
+    const auto copy = std::ranges::find(*files, DiskCopy::kName, &io::Directory::File::name);
+    if (copy == files->end()) return;
+    keeper_.ExpectLoan(core::Excess(copy->bytes, self_.info.ledger_bytes / 2));
   }
 
   // Its folder may be ahead of a cluster that was put back, and nodes that followed its last

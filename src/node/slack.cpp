@@ -3,8 +3,10 @@
 #include <link.h>
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <span>
 
@@ -29,11 +31,20 @@ int UnmapReadOnlyPages(dl_phdr_info* object, std::size_t /*size*/, void* /*data*
 
 }  // namespace
 
-std::uint64_t ResidentBytes() {
+std::uint64_t ResidentBytes(std::uint64_t allocated_in_arena) {
   std::uint64_t mapped_pages = 0;
   std::uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * ::getpagesize();
+  std::uint64_t pages_of_files = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> pages_of_files;
+  const std::uint64_t page = ::getpagesize();
+  return (resident_pages - pages_of_files) * page +
+         std::max(pages_of_files * page, allocated_in_arena);
+}
+
+bool Slack::Lacks(std::uint64_t bytes) const {
+  struct stat arena {};
+  ::fstat(arena_descriptor_, &arena);
+  return ResidentBytes(arena.st_blocks * S_BLKSIZE) + bytes > memory_;
 }
 
 Duration Slack::Keep(Instant now) {

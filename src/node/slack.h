@@ -10,19 +10,23 @@ namespace sluice::node {
 
 inline constexpr std::uint64_t kSlackBytes = 8 * kMiB;
 
-[[nodiscard]] std::uint64_t ResidentBytes();
+// What an arena takes back from the ledger is allocated at once, but the kernel counts it as the
+// process's only once it is used.
+[[nodiscard]] std::uint64_t ResidentBytes(std::uint64_t allocated_in_arena = 0);
 
 class Slack {
  public:
-  explicit Slack(std::uint64_t memory) : memory_(memory) {}
+  explicit Slack(std::uint64_t memory, int arena_descriptor = -1)
+      : memory_(memory), arena_descriptor_(arena_descriptor) {}
 
   // Gives such pages back, if less than kSlackBytes is left. Returns how soon to call it again.
   Duration Keep(Instant now);
 
  private:
-  [[nodiscard]] bool Lacks(std::uint64_t bytes) const { return ResidentBytes() + bytes > memory_; }
+  [[nodiscard]] bool Lacks(std::uint64_t bytes) const;
 
   std::uint64_t memory_;
+  int arena_descriptor_;
   Instant unmapped_at_ = Instant::min();
 };
 

@@ -31,6 +31,7 @@ struct Pulse {
   Era salvaged_into = 0;
   Lifeline lifeline{};
   std::vector<NodeId> unheard{};  // By the leader, though it has summoned them. In order.
+  std::uint64_t lent_bytes = 0;   // So that a node can make room before a snapshot arrives.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

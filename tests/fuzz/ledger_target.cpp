@@ -297,6 +297,7 @@ bool AcceptsSnapshot(ByteView snapshot) {
   const Bytes before = ledger.Snapshot();
   codec::Reader head(snapshot);
   const auto format = head.Next<std::pair<std::byte, LogIndex>>().first;
+  std::ignore = head.Next<std::uint64_t>();  // Its loan.
   if (const auto state = Decode<State>(head.rest()); state && format == before.front()) {
     const Bytes encoded = Encode(*state);
     Check(Decode<State>(encoded).map(Encode<State>) == encoded, "decoding undoes encoding");

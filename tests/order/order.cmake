@@ -24,6 +24,8 @@ set_tests_properties(
   bugs.mounts.late_state_mount_overwrites_flash
   bugs.mounts.steps_that_a_first_mount_has_covered_are_not_called_lost
   bugs.mounts.unmounted_devices_are_awaited
+  bugs.room.lagging_node_outgrows_memory
+  bugs.room.returning_node_outgrows_memory
   install.packages
   PROPERTIES COST 60)
 

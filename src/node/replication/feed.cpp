@@ -74,7 +74,8 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning, wire::Lifel
                        .era = state_.era,
                        .salvaged_into = state_.salvaged_into,
                        .lifeline = std::move(lifeline),
-                       .unheard = std::move(unheard)});
+                       .unheard = std::move(unheard),
+                       .lent_bytes = state_.lent_bytes()});
 }
 
 void Feed::Greet(NodeId node) {

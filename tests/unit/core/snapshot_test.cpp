@@ -38,6 +38,19 @@ TEST(Snapshot, TellsItsLoanBeforeItIsUnpacked) {
   EXPECT_EQ(told, (decltype(told){{loan, 0}}));
 }
 
+TEST(Snapshot, TellsABacklogsLoanToo) {
+  Rig rig({.ledger_bytes = 256 * kKiB, .lends = true});
+  for (Step step = 0; step < 200; ++step) {
+    ASSERT_FALSE(rig.Apply("sst", DeclareOf(step, StepOf(8))).error);
+    ASSERT_FALSE(rig.Apply("sst", rig.Store("sst", {step, 0, 0, 8})).error);
+  }
+  ASSERT_GT(rig.state().backlog_loan_bytes, 0);
+  std::uint64_t told = 0;
+  core::Ledger replica(core::NoMigration, [&](std::uint64_t bytes) { told = bytes; });
+  ASSERT_TRUE(replica.Restore(rig.ledger().Snapshot()));
+  EXPECT_EQ(told, rig.state().lent_bytes());
+}
+
 // From every index one replica is restored, and follows the log for a while.
 TEST(Snapshot, AtAnyIndexContinuesIdentically) {
   constexpr std::size_t kFollowers = 12;
