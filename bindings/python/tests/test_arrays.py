@@ -42,7 +42,9 @@ def test_views_are_put_and_filled_in_place(
     assert_array_equal(target, expected)
 
 
-def test_a_view_is_sent_once_with_no_temporary(client: Client, stream: str) -> None:
+def test_a_view_is_sent_once_with_no_temporary(one_thread_client: Client, stream: str) -> None:
+    client = one_thread_client
+
     def received() -> int:
         return sum(node.usage.received_bytes for node in client.status().nodes)
 

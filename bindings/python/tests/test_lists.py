@@ -90,7 +90,8 @@ def test_a_list_of_integers_reads_nothing_between_them(client: sluice.Client, st
     assert_array_equal(sparse[[-1, 0], ::2], [[3, 5], [0, 2]])
 
 
-def test_a_put_makes_no_copy_of_its_array(client: sluice.Client, stream: str) -> None:
+def test_a_put_makes_no_copy_of_its_array(one_thread_client: sluice.Client, stream: str) -> None:
+    client = one_thread_client
     values = np.ones((65_536, 128))
     cells = IndexList(np.random.default_rng(2).permutation(len(values)))
     layout = declaration_of({"t": values})
