@@ -44,11 +44,27 @@ A caller that has overwritten its arrays cannot repeat a put that timed out, so 
 The first form of that lost data. A seal is refused once if an earlier put of its step has failed, and the caller is then taken to know. But a retry hid that refusal, and sealed the step with a hole.
 The simulator, whose ranks spoil their arrays the moment they are free, failed 15 of 1,000 seeds. A seal with a buffer is now refused until the earlier put has succeeded, and none fails.
 
+A close had a like gap in C, C++ and Fortran. A model that has its arrays back has no other cause to wait for its last put. The close queued behind that, the put timed out for want of room, and the close succeeded.
+The stream then ended a step early, and the closed writer could not retry. A writer now refuses to end while a buffer has the only copy of a put whose end nobody has seen. Python's `close` already reported such a put.
+
 ## ADIOS2
 
 A block's place in the put, and its precision, are known only in `EndStep`. So each block is packed by itself in `Put`, with its extremes taken then, and `EndStep` unpacks it fragment by fragment. Where the link is the limit, it is packed a second time.
-By the codec's speeds that adds about 0.7 core-seconds for each GB, to save about half of a rank's copy. **It was not timed,** and where the link is not the limit it probably lengthens the stall. `SLUICE_PACKING=off` or `DeferredPuts=Borrow` avoids it.
 Reusing the packed blocks would save only the second packing, because a put's digest is of raw bytes at their offsets in it.
+
+At first every large block was packed, on any link. On loopback that more than doubled a rank's work. [adios_cpu.cpp](trials/packing/adios_cpu.cpp) puts 32 arrays of 1 MiB a step to four nodes, through a release build of the engine.
+These are the rank's core-seconds for a GB, as medians of three runs of eight steps, on a busy machine.
+
+| On loopback | Packed copy | Plain copy | First step, packed | First step, plain |
+|---|---|---|---|---|
+| An ocean temperature | 2.2 (1.8 to 2.5) | 0.8 (0.7 to 1.3) | 2.0 | 1.4 |
+| Noise | 1.6 (1.5 to 1.6) | 0.7 (0.6 to 0.7) | 1.5 | 1.3 |
+
+To keep the same fragments unpacked still cost 1.2, probably for their fresh pages and checksums. So the plain copy is one on the heap.
+
+The copy is now packed only if over three quarters of the writer's last put went packed for its link's sake. That reuses the choice of [packing.md](packing.md), and covers loopback, noise and fast links alike.
+The first step has nothing to go by. A plain copy there would set the rank's peak memory, and leave later packing nothing to save. So it is packed if any node is on another host, which costs noise and fast links one slower step.
+On 1 Gbit/s the temperature stayed packed in all eight steps, with a peak of 48 to 53 MiB against 64, and noise was plain from the second.
 
 ## Fortran
 

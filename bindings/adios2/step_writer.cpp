@@ -99,7 +99,8 @@ void StepWriter::Keep(const Variable& variable, Held& block) {
   if (!block.copy.empty() || block.packed || ElementsIn(block.box.count) == 0) return;
   const DType dtype = DTypeFor(variable.type);
   const geometry::Strided pattern = PatternOf(variable, block);
-  if (variable.IsArray() && pattern.bytes() >= kLeastPackedBytes) {
+  if (variable.IsArray() && pattern.bytes() >= kLeastPackedBytes &&
+      client::PackedPieces::Suit(writer_)) {
     const void* name = Must(packed_.Add({{}, block.box, dtype, block.data, block.strides}));
     block.packed = settings_.extremes ? RangeOf(variable.type, block.data, pattern) : Range();
     block.data = static_cast<const std::byte*>(name);

@@ -106,8 +106,7 @@ class Call {
 
   bool Done() { return driver_->Done(*slot_); }
   Result<T> Wait() {
-    if (hooks_.buffer) hooks_.buffer->NoteAwaited();
-    const bool interrupted = !driver_->Wait(slot_);
+    const bool interrupted = !AwaitEnd();
     if constexpr (std::is_void_v<T>) {
       return retried_ ? Status() : slot_->result;
     } else {
@@ -126,7 +125,7 @@ class Call {
     return driver_->Wait(slot_, copied) && copied ? Status() : slot_->result;
   }
   Status Retry(Timeout timeout) requires std::is_void_v<T> {
-    const bool interrupted = !driver_->Wait(slot_);
+    const bool interrupted = !AwaitEnd();
     if (interrupted || slot_->result) return slot_->result;
     if (!hooks_.buffer || !hooks_.buffer->copied()) {
       return Fail(Code::kInvalidArgument,
@@ -137,6 +136,13 @@ class Call {
   }
 
  private:
+  // False if interrupted.
+  bool AwaitEnd() {
+    if (hooks_.buffer) hooks_.buffer->NoteAwaited();
+    const bool ended = driver_->Wait(slot_);
+    if (hooks_.buffer) hooks_.buffer->NoteEndSeen();
+    return ended;
+  }
   Result<T> Publish(bool interrupted) requires(!std::is_void_v<T>) {
     if (interrupted) {
       Retract();

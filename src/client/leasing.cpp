@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/periods.h"
+#include "client/put_buffer.h"
 #include "client/session.h"
 #include "client/turn.h"
 
@@ -70,6 +71,7 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
   }
   withdrawal.command.reset();
   writer->tenure = opened->tenure;
+  writer->packing_pays = has_remote_nodes_;
   writer->life = look.life;
   attendance_.Add(writer->token, stream);
   writers_[writer->token] = writer;
@@ -114,6 +116,16 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer);
   co_await turn.reached;
+  // A caller that has its arrays back has no other cause to wait, and would lose the step unawares.
+  for (const auto& held : writer->buffers) {
+    const std::shared_ptr<const PutBuffer> buffer = held.lock();
+    if (const std::optional<Step> step = buffer ? buffer->UnseenStep() : std::nullopt) {
+      co_return Fail(Code::kCancelled,
+                     "rank {} is still open, because its put of step {} is not saved: wait for "
+                     "that put, or retry it",
+                     writer->participant, *step);
+    }
+  }
   auto submitted = Submit(tries, SetWriter(*writer, state));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome && outcome.error().code != Code::kFenced) co_return Fail(outcome.error());

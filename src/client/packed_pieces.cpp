@@ -1,17 +1,23 @@
 #include "client/packed_pieces.h"
 
+#include "client/handles.h"
 #include "client/packing_setting.h"
 #include "transfer/packed_copy.h"
 #include "transfer/parallel_path.h"
 
 namespace sluice::client {
 
+bool PackedPieces::Suit(const Writer& writer) {
+  const Result<transfer::Packing> packing = PackingFromEnvironment();
+  return packing == transfer::Packing::kAlways ||
+         (packing == transfer::Packing::kForSpeed && writer.handle_->state->packing_pays);
+}
+
 Result<const void*> PackedPieces::Add(const Source& piece) {
   constexpr std::uint64_t kBytesWorthAThread = 8 * kMiB;
   const transfer::PutJob::Part part = StoredPart(piece, {piece.array, piece.dtype, {}});
   const auto copy = std::make_shared<transfer::PackedCopy>(
-      std::vector{part}, StripePolicy().max_fragment_bytes, part.pattern.bytes(),
-      PackingFromEnvironment() != transfer::Packing::kNever);
+      std::vector{part}, StripePolicy().max_fragment_bytes, part.pattern.bytes(), true);
   const std::size_t threads = transfer::Parallelism::OfThisProcess().most_threads;
   while (copy->CopyMore(kBytesWorthAThread, threads)) {
   }

@@ -9,6 +9,10 @@ namespace sluice::client {
 
 class PackedPieces {
  public:
+  // They take longer than plain copies, so they are for writers whose link is the limit. No call of
+  // the writer may be running.
+  [[nodiscard]] static bool Suit(const Writer& writer);
+
   // Copies the values of a piece that has no index list, and returns the copy's name. In Put, a
   // piece with that as its `data`, as many elements and no strides has those values.
   [[nodiscard]] Result<const void*> Add(const Source& piece);

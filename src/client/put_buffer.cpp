@@ -1,5 +1,8 @@
 #include "client/put_buffer.h"
 
+#include <algorithm>
+
+#include "protocol/listing.h"
 #include "transfer/packed_copy.h"
 #include "transfer/parallel_path.h"
 
@@ -33,8 +36,10 @@ io::Coroutine<Status> PutBuffer::Fill(Means means, transfer::Errand& errand, Put
   const StripePolicy usual;
   const Striping likely =
       means.path.StripingFor(bytes).value_or(Striping::For(bytes, usual.data, usual));
+  // The caller cannot know what its index lists take, so its bound is for the values alone.
+  const std::uint64_t room = std::min(bytes_, bytes) + core::TableBytesOf(call.contents->layout);
   const auto copy =
-      std::make_shared<transfer::PackedCopy>(call.contents->parts, likely.fragment_bytes, bytes_,
+      std::make_shared<transfer::PackedCopy>(call.contents->parts, likely.fragment_bytes, room,
                                              means.packing != transfer::Packing::kNever);
   while (copy->CopyMore(threads_ > 1 ? kSharedSpellBytes : kLoneSpellBytes, threads_)) {
     errand.NoteMoved(means.loop.Now());
@@ -58,6 +63,11 @@ void PutBuffer::StandIn(PutCall& call) const {
   call.pieces = filled.pieces;
   call.shared = filled.shared;
   call.contents = filled.contents;
+}
+
+std::optional<Step> PutBuffer::UnseenStep() const {
+  if (!copied_ || !filled_ || end_seen_) return std::nullopt;
+  return filled_->step;
 }
 
 Status PutBuffer::TakeFlaws() const { return uncopied_ ? uncopied_->TakeFlaws() : Status(); }

@@ -24,10 +24,11 @@ class PutBuffer {
   explicit PutBuffer(std::uint64_t bytes, std::function<void()> on_copied = {})
       : bytes_(bytes), on_copied_(std::move(on_copied)) {}
 
-  // Whether the arrays are free before the put ends. These two are for any thread.
+  // Whether the arrays are free before the put ends. These three are for any thread.
   [[nodiscard]] const std::atomic<bool>& copied() const { return copied_; }
   // The caller has nothing else to do, so the copying may take its cores.
   void NoteAwaited();
+  void NoteEndSeen() { end_seen_ = true; }
 
   [[nodiscard]] bool filled() const { return filled_.has_value(); }
   // Copies the contents of `call`, which have been checked, as far as they fit.
@@ -39,11 +40,14 @@ class PutBuffer {
   // Frees the memory, once the put has succeeded.
   void Empty() { filled_.reset(); }
   [[nodiscard]] bool emptied() const { return copied_ && !filled_; }
+  // The put's step, if this has its only copy and the caller has not been told how the put ended.
+  [[nodiscard]] std::optional<Step> UnseenStep() const;
 
  private:
   std::uint64_t bytes_;
   std::function<void()> on_copied_;
   std::atomic<bool> copied_ = false;
+  std::atomic<bool> end_seen_ = false;
   std::atomic<std::size_t> threads_ = 1;
   std::optional<PutCall> filled_;
   PastPut::Contents uncopied_;  // The caller's, if some did not fit.

@@ -5,6 +5,7 @@
 
 #include "base/periods.h"
 #include "base/text.h"
+#include "io/own_cards.h"
 #include "protocol/subscription_commands.h"
 
 namespace sluice::client {
@@ -302,6 +303,10 @@ Session::Steps<wire::Outcome> Session::Sync(Tries& tries, const std::string& str
 void Session::OnMap(const ClusterMap& map) {
   if (!data_) data_ = make_path_(loop_, gateway_.credentials());
   data_->SetMap(map);
+  has_remote_nodes_ = std::ranges::any_of(map.nodes, [this](const ClusterMap::Node& node) {
+    return TakesPuts(node.state) && !node.data.host.starts_with("127.") &&
+           std::ranges::count(loop_.Cards(), node.data.host, &io::OwnCard::host) == 0;
+  });
   nodes_ = map.nodes.size() -
            std::ranges::count(map.nodes, NodeState::kRemoved, &ClusterMap::Node::state);
   max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);

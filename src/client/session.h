@@ -341,6 +341,7 @@ class Session {
   std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;
   std::uint32_t nodes_ = 0;  // That are not removed.
+  bool has_remote_nodes_ = false;
   bool always_asks_directory_ = false;
   std::uint64_t tables_read_ = 0;
   KnownCuts known_cuts_;

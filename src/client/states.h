@@ -58,7 +58,10 @@ struct WriterState {
   std::vector<Digest> known_layouts;
   PastPut past_put{};
   CutShortPut cut_short{};
-  NodeId reader_at = kNoNode;  // See wire::Grant.
+  NodeId reader_at = kNoNode;                             // See wire::Grant.
+  std::vector<std::weak_ptr<const PutBuffer>> buffers{};  // Of puts that may not have succeeded.
+  // Whether packing saves time, going by the last put. Before any, whether there is a link at all.
+  bool packing_pays = false;
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
 

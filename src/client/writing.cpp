@@ -119,6 +119,21 @@ Session::Steps<void> SetContents(Sideline& sideline, PutBuffer::Means means,
   co_return filled;
 }
 
+void NoteBuffer(WriterState& writer, const std::shared_ptr<PutBuffer>& buffer) {
+  std::erase_if(writer.buffers, [](const std::weak_ptr<const PutBuffer>& held) {
+    const std::shared_ptr<const PutBuffer> earlier = held.lock();
+    return !earlier || earlier->emptied();
+  });
+  writer.buffers.push_back(buffer);
+}
+
+// If a quarter of it went raw, the rank was the limit, or its values do not pack.
+bool WentPacked(const wire::Commit& commit) {
+  if (!commit.placement) return false;
+  const Bytes& lengths = commit.placement->lengths;
+  return 4 * std::ranges::count(lengths, std::byte{0}) < std::ssize(lengths);
+}
+
 // In place of StoreFor, for a put that can only be a repeat.
 Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
                                transfer::PutJob job) {
@@ -137,6 +152,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
   if (call.buffer && !call.buffer->copied()) {
+    NoteBuffer(*writer, call.buffer);
     const PutBuffer::Means means{loop_, *data_, packing_};
     const Status filled = co_await FillBuffer(sideline_, means, *writer, call);
     if (!filled) co_return filled;
@@ -271,6 +287,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
     const Status sent = co_await sending;
     if (!sent) co_return sent;
+    if (!for_room) writer.packing_pays = WentPacked(commit);
   }
   if (Status fits = TakeFlaws(call); !fits) {
     if (commit.placement) disown(commit.placement->put);

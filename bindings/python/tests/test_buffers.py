@@ -59,6 +59,23 @@ def test_the_arrays_are_free_while_the_put_waits_for_room(
         assert np.array_equal(step[name].read(), values)
 
 
+@pytest.mark.parametrize("count", [3, 100_000])
+def test_the_arrays_own_size_is_enough_with_an_index_list(
+    client: sluice.Client, stream: str, count: int
+) -> None:
+    random = np.random.default_rng(3)
+    cells = sluice.IndexList(random.permutation(3 * count)[:count])
+    noise = random.integers(0, 1 << 32, count, "u4")
+    writer, declaration = held_up(client, stream, sluice.Array("t", "u4", 3 * count))
+    given = noise.copy()
+    put = writer.start_put(1, {"t": given}, declaration, start=(cells,), buffer=given.nbytes)
+    put.wait_copied()
+    given.fill(0)
+    reader = make_room(client, stream)
+    put.wait()
+    assert np.array_equal(reader.next()["t"][cells], noise)
+
+
 def test_a_put_is_copied_while_an_earlier_one_waits(client: sluice.Client, stream: str) -> None:
     writer, declaration = held_up(client, stream, sluice.Array("t", "f4", 100_000))
     values = smooth((100_000,))
@@ -134,7 +151,8 @@ def test_a_buffer_is_a_size(client: sluice.Client, stream: str, buffer: Any) -> 
         client.writer(stream).start_put(0, {}, buffer=buffer)
 
 
-def test_the_copy_keeps_to_its_bound(client: sluice.Client, stream: str) -> None:
+def test_the_copy_keeps_to_its_bound(one_thread_client: sluice.Client, stream: str) -> None:
+    client = one_thread_client
     noise = np.random.default_rng(2).integers(0, 256, 48 << 20, "u1")
     declaration = sluice.Declaration([sluice.Array("t", "u1", noise.shape)], consumers={"g": 1})
     writer = client.writer(stream)
