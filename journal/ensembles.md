@@ -17,6 +17,7 @@ used 24% of a core at 1 Gbit/s, and 10% at 250 Mbit/s with 7,440 clients. A memb
 ## Letting a backlog give way on the links
 
 Repair gives way by taking every queue to be six times as long as it is. I gave the same to puts of a step beyond its stream's window, whenever another stream had a window. The gateway said so in its grant.
+The code is in [backlogs-give-way.patch](alternatives/flow/backlogs-give-way.patch), where `Deference::kOfBacklog` is the factor.
 
 | Factor | 250 Mbit/s: median, ms | p99 | The neighbour, MB/s | 1 Gbit/s: median, ms | p99 | The neighbour, MB/s |
 |---|---|---|---|---|---|---|
