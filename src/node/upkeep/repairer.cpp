@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kIdleAfter = 150ms;
 // A smaller fragment counts as this much, which bounds their number.
 constexpr std::uint64_t kLeastHelpBytes = 32 * kKiB;
-// Fragments. That is a few milliseconds' work.
-constexpr std::size_t kFreedAtOnce = 16384;
+// So many fragments are freed in the time that an audit takes for one.
+constexpr std::size_t kFreedPerHeld = 2;
 
 // Counts a fragment that is rebuilt for another node, until the reply has been sent.
 class HelpUnderWay {
@@ -114,7 +114,8 @@ void Repairer::Trim(Generation generation, std::uint64_t resident_bytes) {
 }
 
 void Repairer::RunAsideIfLarge(Generation generation, io::Task task) {
-  store_.Count(generation) > kFreedAtOnce ? NextWorker().loop.Post(std::move(task)) : task();
+  const bool large = store_.Count(generation) > kFreedPerHeld * self_.upkeep.fragments_a_turn;
+  large ? NextWorker().loop.Post(std::move(task)) : task();
 }
 
 void Repairer::Cancel(Generation generation) {
