@@ -20,3 +20,7 @@ those surely can move. Shedding was there already for failed flash, so the ledge
 **Test:** `FullNodesMakeWayForWhatOnlyTheyCanAdopt` in `tests/sim/staged/repair_first_test.cpp`.
 
 **Cost:** Some fragments move twice. A node looks one move ahead, so room that only a longer chain of moves could reach stays unused.
+
+**Second look:** Another model drew 963 simulated clusters, filled each, and killed or drained a node. They had uneven nodes, catalogs away, as few as one step,
+and readers, restarts or the dead node's return amid the shedding. Nodes shed in 60 of them. Of those, 58 became protected and read back right after a further loss. The other two used up all memory.
+Repair still waited where flash was full, and in four clusters of uneven nodes with one or two steps, where no single move could have made room.
