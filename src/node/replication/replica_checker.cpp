@@ -89,7 +89,12 @@ void ReplicaChecker::OnApplied(const core::Applied& applied) {
   Judge(true);
   round_ = {ledger_.state().index, *applied.hash};
   unchecked_ = false;
-  if (voters_ == 0) return;
+  Vote();
+}
+
+// A node may get its vote only after a round has begun. Without it, one witness and its copy win.
+void ReplicaChecker::Vote() {
+  if (voters_ == 0 || !round_ || std::exchange(round_->has_voted, true)) return;
   proposer_.Propose(VoteIn(*round_));
 }
 
@@ -210,6 +215,7 @@ void ReplicaChecker::OnReread(const Result<std::shared_ptr<const core::Ledger>>&
 
 void ReplicaChecker::Tick(bool leads, std::size_t voters) {
   voters_ = voters;
+  Vote();
   note_.Keep(standing_);
   const Instant now = self_.loop.Now();
   const core::Overview& state = ledger_.state();

@@ -78,6 +78,7 @@ class ReplicaChecker {
     LogIndex index = 0;
     std::uint64_t own_hash = 0;
     std::vector<core::StateHash> votes{};
+    bool has_voted = false;
   };
 
   struct Tie {
@@ -91,6 +92,7 @@ class ReplicaChecker {
   [[nodiscard]] bool reloading() const { return !sources_.empty(); }
   [[nodiscard]] bool disputed() const { return tie_ || ledger_.state().disputed_since != 0; }
   void CallRound();
+  void Vote();
   void EndReload(bool gone_back);
   void Count(const core::StateHash& vote);
   void Judge(bool over);
