@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "client/porter.h"
 #include "connection.h"
 #include "launch/interrupt.h"
 
@@ -81,13 +82,14 @@ class Work {
   }
 
   Status Run() {
-    const Result<Reader> worker = connection_.Connect().and_then([&](const Client& client) {
-      return client.OpenWorker(stream_, group_, {}, connection_.Rest());
-    });
+    const Result<Client> client = connection_.Connect();
+    if (!client) return Fail(client.error());
+    const Result<Reader> worker = client->OpenWorker(stream_, group_, {}, connection_.Rest());
     if (!worker) return Fail(worker.error());
     for (;;) {
       const Result<OpenStep> step = worker->Next(connection_.Patience());
-      const Status done = step.and_then([&](const OpenStep& open) { return WorkOn(open); });
+      const Status done =
+          step.and_then([&](const OpenStep& open) { return WorkOn(*client, open); });
       if (done || done.error().code == Code::kNotYet) continue;
       if (done.error().code == Code::kEndOfStream) {
         return worker->Skipped(connection_.Patience()).map(SaySkipped);
@@ -97,7 +99,7 @@ class Work {
   }
 
  private:
-  Status WorkOn(const OpenStep& step) {
+  Status WorkOn(const Client& client, const OpenStep& step) {
     SaySkipped(step.skipped());
     const Status ran = RunToItsEnd(
         command_, EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
@@ -107,6 +109,12 @@ class Work {
                                    {"SLUICE_DELIVERY", std::to_string(step.delivery())}}));
     if (!ran) {
       std::ignore = step.Unpin(connection_.Rest());
+      if (!launch::Interrupted() &&
+          client::Porter(client).RewoundSince(step, connection_.Patience()).value_or(false)) {
+        // That may be why it failed, and the next call tells of it.
+        Say("sluice: " + ran.error().message);
+        return {};
+      }
       return Fail(ran.error().code, "{}, so step {} of {} is left for another worker",
                   ran.error().message, step.step(), Quoted(stream_));
     }

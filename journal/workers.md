@@ -36,6 +36,9 @@ PyTorch 2.13 with four processes yielded each of 203 steps once, as delivery 1, 
 | A wait for any of many streams ended, after it had lost the race for one stream's last step | Reading the code; a test then showed it | Only the peeks say that all streams have ended |
 | `sluice work -- sh -c '[ ... ]'` ran another command. CLI11 takes a word in brackets for a list | The first test of the command | The words pass as typed |
 | A put would be told to declare more `open_steps` once workers had filled its window | Reading the code | Workers' pins are not one program's, so the put waits |
+| A worker's refused release, repeated by number, freed the step | Reading the code; a test then showed it | The reader remembers a refused open |
+| A worker whose get was refused was never given that step again, and its stream ended without it | The same | A refused open does not count as its own |
+| `sluice work` said that a step was left for another worker, when a rewind had discarded it | Rewinding under a running command | It reports the rewind |
 
 ## What it costs
 

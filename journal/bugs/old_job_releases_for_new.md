@@ -14,4 +14,8 @@ A library's release by number had the same fault, since it was dated by the call
 | Refuse only the first release | A script that repeats a failed command gets through |
 | Always ask for `--ranks` after a change | It breaks scripts whose old job had nothing open |
 
-An old job that is left running, and opens further steps, is still a second process of the same consumer. Only `--ranks` exposes it.
+That left the commoner case, a program that is still in its loop when the ranks change. Its `Next` gave it the next step, of which it read its old part, and its release freed that. A repeat of a refused release by number got through too.
+So a reader now belongs to the number of ranks that it first finds, by its first call or else its first step, and is refused under any other. The number is compared, and no log index, so the rule holds through dormancy and a salvage with no new record.
+A process that changes its own group's size must open a new reader.
+
+[A job that keeps no reader](old_script_runs_on.md) is exposed only by `--ranks`.

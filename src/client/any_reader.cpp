@@ -50,7 +50,7 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
     io::Signal<Result<std::size_t>> first;
     std::size_t not_ended = readers.size();
     const bool has_a_step = std::ranges::any_of(
-        readers, [](const ReaderPtr& one) { return one->is_worker() && !one->opened.empty(); });
+        readers, [](const ReaderPtr& one) { return one->is_worker() && !one->OwnSteps().empty(); });
     std::deque<Peek> peeks;
     for (const std::size_t place : LongestWaitingFirst(readers)) {
       const auto on_reply = [&not_ended, place, end = first.Setter()](wire::Reply::What reply) {

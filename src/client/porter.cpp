@@ -13,6 +13,12 @@ Writer NeverEnded(std::shared_ptr<Driver> driver, Session::WriterPtr state) {
   return Writer(std::move(handle));
 }
 
+Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout timeout) {
+  return driver.Run<wire::Outcome>(timeout, [&](Session& session, Tries& tries) {
+    return session.Import(tries, {stream, 0, wire::Sync{}});
+  });
+}
+
 }  // namespace
 
 Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
@@ -53,6 +59,13 @@ Result<std::vector<Covering>> Porter::CoveringsFrom(const OpenStep& step, std::u
       });
 }
 
+Result<bool> Porter::RewoundSince(const OpenStep& step, Timeout timeout) const {
+  const StepState& opened = *step.handle_->state;
+  return LookAt(*driver_, opened.reader->stream, timeout).map([&](const wire::Outcome& now) {
+    return core::AttemptOf(now.epoch) > core::AttemptOf(opened.epoch);
+  });
+}
+
 Result<wire::StreamHistory> Porter::History(wire::ReadHistory request, Timeout timeout) const {
   return driver_->Run<wire::StreamHistory>(timeout, [&](Session& session, Tries& tries) {
     return session.ReadHistory(tries, std::move(request));
@@ -66,10 +79,7 @@ Result<wire::StreamListing> Porter::List(wire::ListStreams request, Timeout time
 }
 
 Result<core::Life> Porter::LifeOf(const std::string& stream, Timeout timeout) const {
-  const auto look = [&](Session& session, Tries& tries) {
-    return session.Import(tries, {stream, 0, wire::Sync{}});
-  };
-  return driver_->Run<wire::Outcome>(timeout, look).map([](const wire::Outcome& outcome) {
+  return LookAt(*driver_, stream, timeout).map([](const wire::Outcome& outcome) {
     return outcome.life;
   });
 }

@@ -27,6 +27,8 @@ class Porter {
                                                     Timeout timeout) const;
   [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
+  // Whether its stream has been rewound since the step was opened.
+  [[nodiscard]] Result<bool> RewoundSince(const OpenStep& step, Timeout timeout) const;
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            wire::Import::Action action, Timeout timeout) const;

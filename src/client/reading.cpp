@@ -65,6 +65,17 @@ void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
     reader.opened.erase(found);
 }
 
+// The open is remembered, so that a release by number is refused too, however often it is tried.
+void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
+  const auto found = reader.opened.find(step);
+  if (found != reader.opened.end() && found->second.index == opened_at)
+    found->second.refused = true;
+}
+
+void NoteRanks(ReaderState& reader, std::uint32_t subscribed) {
+  if (reader.subscribed_ranks == 0) reader.subscribed_ranks = subscribed;
+}
+
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
 void RestartOpens(const ReaderState& reader) {
   for (const Opening& opening : std::list(reader.opening)) opening.restart();
@@ -116,9 +127,17 @@ class Place {
 
 }  // namespace
 
+std::set<Step> ReaderState::OwnSteps() const {
+  std::set<Step> own;
+  for (const auto& [step, at] : opened) {
+    if (!at.refused) own.insert(own.end(), step);
+  }
+  return own;
+}
+
 void ReaderState::Inform(wire::Open& open, bool next) const {
-  const auto skipped = std::views::keys(opened);
-  if (next) open.next_after.emplace(skipped.begin(), skipped.end());
+  if (next) open.next_after = OwnSteps();
+  open.subscribed_ranks = subscribed_ranks;
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
   open.resumes = next && !resumed;
@@ -152,6 +171,7 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
+  if (outcome) NoteRanks(reader, outcome->subscribed_ranks);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
@@ -300,8 +320,11 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     }
     reader->incomplete.erase(answer->step);
     reader->resumed = reader->resumed || !step;
-    opened->first_open = reader->opened.try_emplace(answer->step, OpenedAt{epoch}).second;
-    if (opened->first_open || step) reader->opened.at(answer->step).index = answer->index;
+    NoteRanks(*reader, answer->subscribed_ranks);
+    const auto [own, is_new] = reader->opened.try_emplace(answer->step);
+    opened->first_open = is_new || own->second.refused;
+    if (opened->first_open) own->second = {epoch};
+    if (opened->first_open || step) own->second.index = answer->index;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
@@ -387,6 +410,9 @@ Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
   auto asked = Insist<core::Plan>(tries, nothing);
   const Result<core::Plan> plan = co_await asked;
   step.pinned = true;
+  if (!plan && plan.error().code == Code::kConflict) {
+    NoteRefused(*step.reader, step.pin.step, step.index);
+  }
   // What the handle has of a released step is still what was put.
   if (plan || plan.error().code == Code::kAlreadyFreed) co_return Status();
   co_return Fail(plan.error());
@@ -410,6 +436,9 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
                      std::exchange(past_layouts, {}), pages.bookmark(), step.life});
     Result<core::Plan> page = co_await asked;
     step.pinned = true;  // Also if an Unpin has been answered meanwhile.
+    if (!page && page.error().code == Code::kConflict) {
+      NoteRefused(*step.reader, step.pin.step, step.index);
+    }
     if (!page) co_return page;
     if (Status added = pages.Add(*std::move(page)); !added) co_return Fail(added.error());
   }
@@ -422,6 +451,9 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
   const Result<wire::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
+  const Status same =
+      core::CheckSameRanks(reader->consumer.group, reader->subscribed_ranks, now->subscribed_ranks);
+  if (!same) co_return same;
   const bool was_open = reader->opened.contains(step);
   const wire::Release release{.step = step,
                               .as_of = now->index,
@@ -461,8 +493,9 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   if (!confirmed) co_return confirmed;
   auto submitted = Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
   const Result<wire::Outcome> outcome = co_await submitted;
-  // It is told to open the step again.
-  if (!outcome && outcome.error().code == Code::kConflict) ForgetOpened(reader, step, epoch);
+  if (!outcome && outcome.error().code == Code::kConflict) {
+    NoteRefused(reader, step, release.opened_at);
+  }
   co_return outcome.map([&](const auto&) {
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);

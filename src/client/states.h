@@ -95,6 +95,7 @@ struct TakenNews {
 struct OpenedAt {
   core::Epoch epoch = 0;
   LogIndex index = 0;
+  bool refused = false;  // That open counts no more, so Next may give the step again.
 };
 
 struct ReaderState {
@@ -116,11 +117,14 @@ struct ReaderState {
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
-  std::uint32_t ranks = 0;  // Of its job, if that is known.
+  std::uint32_t ranks = 0;             // Of its job, if that is known.
+  std::uint32_t subscribed_ranks = 0;  // Of its group, when it first found that subscribed.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};  // When a wait for any of many readers last chose it.
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
+  // The steps that it has opened, and may still release.
+  [[nodiscard]] std::set<Step> OwnSteps() const;
   // Adds what decides which step the gateway gives.
   void Inform(wire::Open& open, bool next) const;
 };

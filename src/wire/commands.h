@@ -231,6 +231,7 @@ struct Outcome {
   bool closed = false;
   core::Tenure tenure = 0;
   Step first_step = 0;
+  std::uint32_t subscribed_ranks = 0;
 };
 
 }  // namespace sluice::wire

@@ -35,6 +35,7 @@ struct Open {
   std::optional<core::Life> life{};
   ReaderRole role = ReaderRole::kRank;
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
+  std::uint32_t subscribed_ranks = 0;  // As the reader first found them.
 };
 struct EnclosedPut {
   PutId put{};
@@ -59,6 +60,7 @@ struct Opened {
   std::uint32_t delivery = 1;
   std::vector<EnclosedPut>
       enclosed{};  // Those of `plan`, if they are small and the gateway has them.
+  std::uint32_t subscribed_ranks = 0;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

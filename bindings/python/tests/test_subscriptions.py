@@ -57,7 +57,36 @@ def test_a_rank_reads_a_step_again_once_its_group_is_cut_anew(
     assert client.subscribe(stream, "g", ranks=1) == 0
     with pytest.raises(errors.ConflictError, match="open it again"):
         step.release()
-    assert read_all(reader) == [0, 1]
+    for call in (lambda: reader.release(0), lambda: reader.release(1), reader.next):
+        with pytest.raises(errors.ConflictError, match="from 2 to 1 ranks"):
+            call()
+    assert read_all(client.reader(stream, "g")) == [0, 1]
+
+
+@pytest.mark.parametrize("begins_first", [False, True])
+def test_an_old_job_that_runs_on_takes_no_step_from_the_new(
+    client: sluice.Client, stream: str, begins_first: bool
+) -> None:
+    if not begins_first:
+        client.subscribe(stream, "g", ranks=2)
+    old = client.reader(stream, "g", timeout=0.2)
+    answered = False
+    while not answered:
+        with pytest.raises(errors.RetryableError) as waited:
+            old.next()
+        answered = isinstance(waited.value, errors.NotYetError)
+    old.timeout = 120
+    with client.writer(stream) as writer:
+        if begins_first:
+            client.subscribe(stream, "g", ranks=2)
+        put_steps(writer, range(2), consumers={})
+    if begins_first:
+        old.next().release()
+    client.subscribe(stream, "g", ranks=1)
+    for call in (old.next, lambda: old.open(1), client.any_of([old]).next):
+        with pytest.raises(errors.ConflictError, match="from 2 to 1 ranks"):
+            call()
+    assert read_all(client.reader(stream, "g")) == [0, 1]
 
 
 def test_a_stopped_monitor_never_stalls_the_model(client: sluice.Client, stream: str) -> None:

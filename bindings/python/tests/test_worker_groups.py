@@ -10,6 +10,7 @@ import pytest
 
 import sluice
 from sluice import errors
+from sluice._holds import Hold
 from support import held_steps, put_steps
 
 WAIT = 120
@@ -32,6 +33,28 @@ def test_a_dropped_step_goes_to_another_worker(client: sluice.Client, stream: st
     assert held_steps(client, stream) == []
     (shown,) = next(s for s in client.status().streams if s.name == stream).subscriptions
     assert shown.workers
+
+
+@pytest.mark.parametrize("learns_by", ["get", "release"])
+def test_a_worker_that_lost_its_step_must_take_it_again_to_release_it(
+    client: sluice.Client, stream: str, learns_by: str
+) -> None:
+    first, second = (client.worker(stream, "analysis") for _ in range(2))
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    lost = first.next()
+    assert isinstance(lost._access, Hold)
+    lost._access._handle.get().unpin(WAIT)  # As when its lease lapses, the handle stays.
+    second.next().unpin()
+    with pytest.raises(errors.ConflictError, match="another worker"):
+        lost["n"][...] if learns_by == "get" else lost.release()
+    if learns_by == "release":
+        with pytest.raises(errors.ConflictError, match="another worker"):
+            first.release(0)
+    again = first.next()
+    assert (again.number, again.delivery) == (0, 3)
+    first.release(0)
+    assert held_steps(client, stream) == []
 
 
 def test_mistakes_with_workers_are_named(client: sluice.Client, stream: str) -> None:
@@ -149,3 +172,15 @@ def test_the_command_releases_only_what_its_script_has_done(
     get = 'sluice get "$SLUICE_STREAM" "$SLUICE_STEP" --observe --array n -o /dev/null'
     assert work(f'{get} && echo "$SLUICE_STEP,$SLUICE_DELIVERY"') == (0, "1,2\n2,1\n")
     assert held_steps(client, stream) == []
+
+
+def test_the_command_tells_of_the_rewind_that_made_its_script_fail(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    words = ["sluice", "work", stream, "analysis", "--cluster", str(cluster), "--", "sh", "-c"]
+    script = 'sluice rewind "$SLUICE_STREAM" 0; exit 1'
+    done = subprocess.run([*words, script], capture_output=True, text=True, check=False)
+    assert done.returncode == 5, done.stderr
+    assert "left for another worker" not in done.stderr

@@ -381,6 +381,11 @@ Status CheckNotLeft(const std::string& name, const Stream& stream, const std::st
               Quoted(name));
 }
 
+std::uint32_t SubscribedRanks(const Stream& stream, const std::string& group) {
+  const auto found = stream.subscriptions.groups.find(group);
+  return found != stream.subscriptions.groups.end() ? found->second.terms.ranks : 0;
+}
+
 Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer, const GroupProgress& group,
                            const Release& release) {
   const auto& [name, rank] = release.consumer;
@@ -402,7 +407,7 @@ Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer, const Gro
               Quoted(name), ranks, rank, buffer.Name(),
               in_doubt ? "release it through the reader that opens it, or say how many ranks this "
                          "job has, with `sluice release --ranks`"
-                       : "open it again");
+                       : "open it again, with a new reader");
 }
 
 Status NoteRetirement(StreamContext& context, const Retire& retire) {

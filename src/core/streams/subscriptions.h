@@ -20,6 +20,8 @@ void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::
 [[nodiscard]] Status CheckNotLeft(const std::string& name, const Stream& stream,
                                   const std::string& group);
 
+// 0 if the group has no subscription.
+[[nodiscard]] std::uint32_t SubscribedRanks(const Stream& stream, const std::string& group);
 // Refuses a release that may be for another part of the step than the rank has now.
 [[nodiscard]] Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer,
                                          const GroupProgress& group, const Release& release);

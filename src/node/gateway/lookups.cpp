@@ -16,6 +16,7 @@
 #include "core/streams/runs.h"
 #include "core/streams/skips.h"
 #include "core/streams/streams.h"
+#include "core/streams/subscriptions.h"
 #include "core/streams/workers.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
@@ -96,6 +97,10 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open,
         core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
     const bool is_worker = open.role != wire::ReaderRole::kRank && open.next_after;
     if (told) told = core::CheckRole(open.stream, stream, consumer.group, is_worker);
+    if (told) {
+      told = core::CheckSameRanks(consumer.group, open.subscribed_ranks,
+                                  core::SubscribedRanks(stream, consumer.group));
+    }
     return told.and_then([&] {
       if (is_worker) {
         return core::NextToTake(

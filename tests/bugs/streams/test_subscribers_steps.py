@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 
-from lab import MIB, Lab, expect, noise
+from lab import MIB, Lab, expect, noise, open_bug
 from sluice import Array, Declaration, errors
 
 
@@ -24,6 +24,20 @@ def test_old_job_releases_for_new(lab: Lab) -> None:
     expect(cluster.steps() == [0], "the new job's `next` let the old job's release through")
     cluster.sluice("release", "s", 0, *rank, "--ranks", 1).must()
     assert cluster.steps() == []
+
+
+@open_bug("old_script_runs_on")
+def test_old_script_runs_on(lab: Lab) -> None:
+    cluster = lab.up()
+    rank = ("--group", "plots", "--consumer", 0)
+    for step, ranks in enumerate((2, 1)):
+        cluster.sluice("subscribe", "s", "plots", "--ranks", ranks).must()
+        cluster.put(step, b"two halves")
+        cluster.release(step).must()
+        # Both times, this is rank 0 of the job of two.
+        cluster.sluice("get", "s", step, *rank, "-o", "-")
+        cluster.sluice("release", "s", step, *rank)
+    expect(cluster.steps() == [0, 1], "a rank of the old job freed a step of the new")
 
 
 def test_import_drops_begun_step(lab: Lab) -> None:
