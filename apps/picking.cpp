@@ -1,7 +1,10 @@
 #include "picking.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <cmath>
+#include <iterator>
 #include <optional>
 #include <span>
 #include <sstream>
@@ -22,10 +25,18 @@ std::vector<std::string> FieldsOf(const std::string& text, char separator) {
   return fields;
 }
 
-std::optional<std::int64_t> IntegerIn(std::string_view text) {
-  std::int64_t number = 0;
+template <class Number>
+std::optional<Number> SpelledBy(std::string_view text) {
+  Number number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+// NumPy's savetxt writes 14 as 1.400000000000000000e+01.
+std::optional<std::int64_t> IntegerIn(std::string_view text) {
+  const std::optional<double> real = SpelledBy<double>(text);
+  const bool is_exact = real && *real == std::trunc(*real) && std::abs(*real) < 0x1p53;
+  return is_exact ? static_cast<std::int64_t>(*real) : SpelledBy<std::int64_t>(text);
 }
 
 Result<std::int64_t> IndexIn(std::string_view text, std::int64_t length) {
@@ -62,7 +73,13 @@ Status PickAlong(std::size_t axis, const std::string& term, Picked& picked) {
 
 Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::string& slices) {
   Picked picked{geometry::Whole(shape), std::vector<std::uint64_t>(shape.size(), 1)};
-  const std::string bare = boost::trim_copy_if(slices, boost::is_any_of("[] "));
+  std::string bare = boost::trim_copy(slices);
+  // Only one pair: to NumPy, a second makes a list of indices.
+  if (bare.starts_with('[') && bare.ends_with(']')) bare = bare.substr(1, bare.size() - 2);
+  if (bare.find_first_of("[]") != std::string::npos) {
+    return Fail(Code::kInvalidArgument, "--select takes no list of indices: use get --points");
+  }
+  boost::trim_right_if(bare, boost::is_any_of(", "));
   if (bare.empty()) return picked;
   std::vector<std::string> terms = FieldsOf(bare, ',');
   if (const auto dots = std::ranges::find(terms, "..."); dots != terms.end()) {
@@ -79,10 +96,21 @@ Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::strin
   return picked;
 }
 
-Status AddPoint(std::span<const std::uint64_t> shape, std::string line, Picked& picked) {
-  std::ranges::replace(line, ',', ' ');
-  std::istringstream words(line.substr(0, line.find('#')));
-  const std::vector<std::string> indices(std::istream_iterator<std::string>(words), {});
+// Without its comment. A spreadsheet's #N/A or #REF! begins none, or a point would be dropped.
+std::vector<std::string> IndicesOnLine(std::string line) {
+  const std::size_t hash = std::min(line.find('#'), line.size());
+  const std::string word = line.substr(hash, line.find_first_of(" \t,;\"", hash) - hash);
+  constexpr std::array kErrors{"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"};
+  if (std::ranges::count(kErrors, word) == 0) line.resize(hash);
+  // Beside semicolons, a comma is a decimal sign.
+  std::ranges::replace(line, line.find(';') != std::string::npos ? ';' : ',', ' ');
+  std::ranges::replace(line, '"', ' ');
+  std::istringstream words(line);
+  return {std::istream_iterator<std::string>(words), {}};
+}
+
+Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, Picked& picked) {
+  const std::vector<std::string> indices = IndicesOnLine(line);
   if (indices.empty()) return {};
   if (picked.points.empty()) picked.point_axes = std::min(indices.size(), shape.size());
   if (indices.size() != picked.point_axes) {

@@ -241,6 +241,13 @@ def test_the_command_picks_and_summarizes(step: Step, cluster: Path, stream: str
     assert b"'4' is no index" in run("get", "--select=4").stderr
     assert b"a step of 1 or more" in run("get", "--select=::0").stderr
     assert b"line 2" in run("get", "--points=-", points="1 2\n3").stderr
+    assert b"no list of indices" in run("get", "--select=[[0, 1]]").stderr
+    saved = run("get", "--select=0,", "--points=-", points='8.000e+01 3.0\n#4 4\n"1";"2"')
+    assert saved.stdout == VALUES[0, [80, 1], [3, 2]].tobytes()
+    for cell in "#N/A", "1.5", "nan", "1,0":
+        assert (
+            f"'{cell}' is no".encode() in run("get", "--points=-", points=f"1;2\n{cell};2").stderr
+        )
     row = PUT[0, 0, :64]
     assert json.loads(run("stats", "--select=0,0,:64", "--json").stdout)["arrays"] == [
         {"name": "t", "count": 64, "min": row.min(), "max": row.max(), "mean": row.mean()}
