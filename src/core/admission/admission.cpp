@@ -58,6 +58,7 @@ class Admission {
     for (bool changed = true; changed;) {
       changed = ShareOutShortfall(state_, vital_);
       changed = OfferToAll() || changed;
+      while (PutsAreCramped(state_) && vital_.EvictOne()) changed = true;
     }
   }
 
@@ -278,7 +279,8 @@ bool SkipForWaitingStep(State& state) {
 }  // namespace
 
 bool RoomIsVital(const State& state) {
-  return RepairIsCramped(state) || Overpromised(state) || AwaitsLoan(state);
+  return RepairIsCramped(state) || Overpromised(state) || PutsAreCramped(state) ||
+         AwaitsLoan(state);
 }
 
 void Admit(State& state) {

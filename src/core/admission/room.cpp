@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "core/budget/loan.h"
 #include "core/membership/membership.h"
 #include "protocol/declaration.h"
 
@@ -243,6 +244,35 @@ std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains, con
 
 std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
   return ReservationFor(state, LoadOf(buffer));
+}
+
+bool PutsAreCramped(const State& state) {
+  if (state.promised_bytes == 0) return false;
+  const StripePolicy policy = PolicyInUse(state);
+  const std::vector<Domain> domains = Domains(state, Live, false);
+  const std::uint32_t data = DataFragmentsFor(policy, domains.size());
+  if (data < 2) return false;
+  const std::int64_t wide_room = Usable(domains, data + policy.parity);
+  if (std::cmp_less_equal(state.promised_bytes, wide_room)) return false;
+
+  std::int64_t wide_need = 0;
+  std::int64_t one_put_each = 0;
+  std::int64_t unreserved = 0;  // Of steps that do without their margin.
+  for (const Stream& stream : std::views::values(state.streams)) {
+    for (const Step step : std::views::take(stream.unfinished, 2)) {
+      const Buffer& buffer = state.buffers.at(stream.live.at(step));
+      if (!buffer.reservation || buffer.promised_bytes == 0) continue;
+      const Load load = LoadOf(buffer);
+      const std::int64_t need = std::min(static_cast<std::int64_t>(buffer.promised_bytes),
+                                         ReservationFor(policy, domains.size() + 1, load));
+      wide_need += need;
+      one_put_each += need / std::max<std::int64_t>(static_cast<std::int64_t>(load.puts), 1);
+      unreserved += static_cast<std::int64_t>(
+          Excess(ReservationFor(policy, domains.size(), load), *buffer.reservation));
+    }
+  }
+  return wide_need > wide_room &&
+         FreeRoom(state).all < unreserved + std::min(one_put_each, wide_room);
 }
 
 std::uint64_t RoomToAdopt(const State& state) {

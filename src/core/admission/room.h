@@ -49,6 +49,9 @@ struct Room {
 [[nodiscard]] inline bool Overpromised(const State& state) {
   return state.promised_bytes > 0 && FreeRoom(state).all < 0;
 }
+// Free memory is so uneven that the admitted steps fit only in narrow stripes, and those may not
+// fit beside what a large put has stored before it learns that.
+[[nodiscard]] bool PutsAreCramped(const State& state);
 // How much each node may be taking over from others at once, and leave what is promised to steps.
 [[nodiscard]] std::uint64_t RoomToAdopt(const State& state);
 // The fullest domains may limit the room, and no domain gets more than one copy of what is

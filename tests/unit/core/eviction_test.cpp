@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/admission/admission.h"
 #include "core/admission/room.h"
 #include "unit/core/churn.h"
 
@@ -100,6 +101,30 @@ TEST(Eviction, NeverTakesABufferThatIsBeingFilledOrRead) {
   EXPECT_GT(tally.incomplete, 100);
   EXPECT_GT(tally.spared, 100);
   EXPECT_GT(tally.lapsed_pins, 100);
+}
+
+// Mirrors could use what the two roomy nodes have left, but a put first fills that with wide
+// stripes.
+TEST(Eviction, MakesRoomForALargePutAmongUnevenNodes) {
+  Rig rig({.nodes = 4, .flash_bytes = 64 * kMiB});
+  rig.Apply("old", DeclareOf(0, StepOf(8 * kMiB)));
+  rig.Apply("old", rig.Store("old", {0, 0, 0, 8 * kMiB}));
+  for (const NodeId full : {0, 1}) {
+    rig.Apply(core::ReportRepair{rig.ReceiptOf(full), {8 * kMiB, false}, rig.state().index});
+  }
+  EXPECT_FALSE(core::RoomIsVital(rig.state()));
+  rig.Apply("new", DeclareOf(0, StepOf(14 * kMiB)));
+  ASSERT_TRUE(rig.Find("new", 0)->reservation);
+  EXPECT_TRUE(core::RoomIsVital(rig.state()));
+
+  const core::Buffer& old = *rig.Find("old", 0);
+  rig.Apply(core::BufferCommand{old.generation, core::StartSpill{}});
+  for (NodeId node = 0; node < 4; ++node) {
+    rig.Apply(core::BufferCommand{old.generation,
+                                  core::Spilled{rig.ReceiptOf(node), old.ShareOf(node).bytes}});
+  }
+  EXPECT_TRUE(old.evicted());
+  EXPECT_FALSE(core::RoomIsVital(rig.state()));
 }
 
 // One step is ready. The node under test has its share of it on flash.
