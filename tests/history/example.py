@@ -35,6 +35,7 @@ class History:
         self.node_changes: dict[int, Event] = {}  # by the second that shows them
         self.buffers: dict[int, list[Event]] = {}
         self.unprotected: set[int] = set()
+        self.without_quorum: set[int] = set()
         self.foundings: dict[int, str] = {}  # by the second that shows another than the first
         self.beacons = True
         self.ends: dict[str, float] = {}  # of processes that do not last
@@ -83,7 +84,8 @@ class History:
         for start, stop in self.stalls:
             log.append({"type": "stall", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
         for second in sorted(set(range(LAST_SECOND + 1)) - self.unsampled):
-            log.append({"type": "status", "ns": ns(machine, second + 0.5), "quorum": True})
+            log.append({"type": "status", "ns": ns(machine, second + 0.5)})
+            log[-1] |= {"quorum": second not in self.without_quorum}
             node = self.node | self.node_changes.get(second, {})
             log[-1] |= {"protected": second not in self.unprotected, "nodes": [node]}
             log[-1] |= {"asked_ns": ns(machine, second + 0.4), "streams": [self.stream.name]}

@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from math import inf
 
 from .liveness import SLACK_SECONDS, Interval, gaps, longest_wait, span_of, troubled_times, waits
@@ -23,6 +24,15 @@ def lease_seconds(stream: Stream) -> float:
 
 def named_ranks(call: Call) -> set[int]:
     return {int(rank) for rank in NAMED_RANKS.findall(call.details["message"])}
+
+
+def outages(record: Record, machine: int) -> Iterator[Interval]:
+    """From each sample with a quorum to the next, if one between them had none."""
+    samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
+    served = [(place, each["ns"] / 1e9) for place, each in enumerate(samples) if each.get("quorum")]
+    for (place, start), (following, end) in pairwise(served):
+        if following > place + 1:
+            yield start, end
 
 
 class Producer:
@@ -55,6 +65,7 @@ class Producer:
             if start in attaches or end - start > RENEWAL_SECONDS
         ]
         self._silences = gaps((calls[0].invoked.seconds, inf), heard)
+        self._outages = list(outages(record, self._machine))
 
     def may_be_lost(self, call: Call) -> bool:
         """Whether its lease can have been lapsed at some time during `call`."""
@@ -62,9 +73,16 @@ class Producer:
         returned = self._order.latest(call.returned, self._machine)
         return any(
             start + self._lease - RENEWAL_SECONDS <= min(end, returned)
-            and invoked <= end + SLACK_SECONDS
+            and invoked <= self._heard_again_by(end)
             for start, end in self._silences
         )
+
+    def _heard_again_by(self, woken: float) -> float:
+        """A lease that has lapsed can be renewed only while the cluster has a quorum."""
+        for start, end in self._outages:
+            if start <= woken + SLACK_SECONDS:
+                woken = max(woken, end)
+        return woken + SLACK_SECONDS
 
     def deaths(self, machine: int) -> Iterator[Interval]:
         """On that machine's clock."""

@@ -87,6 +87,13 @@ class LostProducerTest(DoctoredHistory):
         self.assert_violates()
         self.calls["told"]["at"] = 39
         self.assert_violates("only_silent_producers_are_lost")
+        self.history.without_quorum = {35, 36, 37}
+        self.assert_violates()
+
+    def test_an_outage_silences_no_producer(self) -> None:
+        del self.history.ends["p1"]
+        self.history.without_quorum = {30, 31, 32}
+        self.assert_violates("only_silent_producers_are_lost")
 
     def test_late_word(self) -> None:
         self.calls["told"]["took"] = 7
