@@ -129,9 +129,13 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
 }
 
 // For a put that was stored before its step was declared: what a gateway checks before a grant.
-bool WouldBeGranted(const State& state, const Buffer& buffer, const Commit& commit) {
-  return commit.declared == buffer.declared.low &&
-         MayAcknowledge(state, EntryAwaited(state, buffer.stream, Awaits::kUse));
+Status CheckGranted(const State& state, const Buffer& buffer, const Commit& commit) {
+  if (!commit.placement || commit.as_of >= buffer.declared_at) return {};
+  if (commit.declared == buffer.declared.low &&
+      MayAcknowledge(state, EntryAwaited(state, buffer.stream, Awaits::kUse))) {
+    return {};
+  }
+  return Fail(Code::kUnavailable, "{}: the put was stored before it was granted", buffer.Name());
 }
 
 // The ledger takes no client's word that a put is protected.
@@ -146,9 +150,6 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
   if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
       commit.as_of < buffer.all_fenced_at) {
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
-  }
-  if (commit.as_of < buffer.declared_at && !WouldBeGranted(state, buffer, commit)) {
-    return Fail(Code::kUnavailable, "{}: the put was stored before it was granted", buffer.Name());
   }
   const std::optional<NodeId> unsound =
       FindUnsound(state, PlacementView::Of(placement), commit.receipts);
@@ -309,6 +310,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     return repeated ? Status() : Fail(found.error());
   }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
+  if (Status granted = CheckGranted(state, **found, commit); !granted) return granted;
   const Result<bool> shares = AddsSharedValues(**found, commit);
   if (!shares) return Fail(shares.error());
   const std::optional<Tiling::Tile> tile =
