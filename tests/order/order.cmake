@@ -27,6 +27,7 @@ set_tests_properties(
   bugs.room.lagging_node_outgrows_memory
   bugs.room.returning_node_outgrows_memory
   install.packages
+  simulator.small_steps
   PROPERTIES COST 60)
 
 # These keep several cores busy. Later on, CTest would not have so many free at once.

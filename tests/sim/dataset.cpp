@@ -96,10 +96,11 @@ std::vector<Tile> TilesToPut(const StreamPlan& stream, const StepName& step, Ran
 
 std::vector<Tile> TilesToGet(const StreamPlan& stream, const StepName& step, Rng& rng) {
   std::vector<Tile> tiles;
+  const bool whole = stream.reads_alike && rng.Percent(85);
   for (std::size_t array = 0; array < stream.declaration.arrays.size(); ++array) {
     Box box{{0, 0}, stream.declaration.arrays[array].shape};
     for (std::size_t axis = 0; axis < 2; ++axis) {
-      if (rng.Percent(60)) continue;
+      if (whole || rng.Percent(60)) continue;
       box.start[axis] = rng.Below(box.count[axis]);
       box.count[axis] = rng.Percent(30) ? 1 : rng.Between(0, box.count[axis] - box.start[axis]);
     }

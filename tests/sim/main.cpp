@@ -24,6 +24,7 @@ struct Options {
   std::uint64_t replay_every = 20;
   std::size_t max_failures = 20;
   std::size_t cards = 1;
+  bool small_steps = false;
   bool only_recovery = false;
   bool only_mounts = false;
   bool verbose = false;
@@ -60,9 +61,9 @@ bool DrawsMounts(std::uint64_t seed) {
 }
 
 Report RunSeed(std::uint64_t seed, const Options& options) {
-  Report report = Simulate(seed, options.verbose, options.cards);
+  Report report = Simulate(seed, options.verbose, options.cards, options.small_steps);
   if (seed % options.replay_every == 0 && report.failure.empty()) {
-    report.Require(Simulate(seed, false, options.cards).trace == report.trace,
+    report.Require(Simulate(seed, false, options.cards, options.small_steps).trace == report.trace,
                    "the seed does not replay exactly");
     ++report.counts["checked: replay"];
   }
@@ -147,6 +148,8 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--cards", options.cards, "Give each host so many network cards, which fail too")
       ->check(CLI::Range(std::size_t{1}, sluice::kMaxCards));
+  app.add_flag("--small-steps", options.small_steps,
+               "Make the steps many and small, with room to spare");
   app.add_flag("--only-recovery", options.only_recovery,
                "Skip the seeds in which few faults reboot hosts or wipe them");
   app.add_flag("--only-mounts", options.only_mounts, "Skip the seeds that mount no device late");

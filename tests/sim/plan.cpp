@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <utility>
+
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "protocol/declaration.h"
@@ -145,6 +147,20 @@ Plan Plan::Draw(Rng& rng) {
   if (aside.Percent(60))
     plan.upkeep = {aside.OneOf({1U, 3U, 20U, 8192U}), 1, aside.OneOf({4U, 4U, 16U})};
   return plan;
+}
+
+void Plan::ShrinkSteps(Rng& rng) {
+  policy.min_fragment_bytes = policy.max_fragment_bytes = 64 * kKiB;
+  const std::uint64_t drawn = std::exchange(arena_bytes, 4 * kMiB);
+  flash_bytes = flash_bytes / drawn * arena_bytes;
+  flash_bytes_per_s = flash_bytes_per_s / drawn * arena_bytes;
+  for (StreamPlan& stream : streams) {
+    for (ArraySpec& array : stream.declaration.arrays) array.shape[1] = rng.Between(1, 16);
+    stream.steps *= 4;
+    stream.producer_pace /= 4;
+    stream.consumer_pace /= rng.OneOf({4, 40, 40});
+    stream.reads_alike = true;
+  }
 }
 
 std::string Plan::Describe() const {

@@ -32,8 +32,9 @@ struct StreamPlan {
   // The most that a rank computes between steps.
   Duration producer_pace{};
   Duration consumer_pace{};
-  Rank subscribers = 0;  // Groups. With one, the declaration may name no consumers.
-  Rank workers = 0;      // Of one more group.
+  Rank subscribers = 0;      // Groups. With one, the declaration may name no consumers.
+  Rank workers = 0;          // Of one more group.
+  bool reads_alike = false;  // Most gets are of all arrays, whole, so that opens foresee them.
 };
 
 enum class Fault : std::uint8_t {
@@ -107,6 +108,8 @@ struct Plan {
   bool faults_while_founding = false;
 
   [[nodiscard]] static Plan Draw(Rng& rng);
+  // Makes the puts parcels, and leaves the room that their short cuts need (docs/coupling.md).
+  void ShrinkSteps(Rng& rng);
   [[nodiscard]] std::string Describe() const;
 };
 

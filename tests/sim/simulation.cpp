@@ -152,10 +152,11 @@ void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
 
 }  // namespace
 
-Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards) {
+Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards, bool small_steps) {
   Rng rng(seed);
   Plan plan = Plan::Draw(rng);
   plan.cards = cards;
+  if (small_steps) plan.ShrinkSteps(rng);
   World world(rng.Next(), plan.link);
   world.SetPostJitter(plan.post_jitter);
   SetUpLog(world, verbose);

@@ -8,6 +8,7 @@ namespace sluice::sim {
 // Checks the promises after every event. Once the faults are over, every step must be put, read and
 // freed, and the cluster must end up protected and empty. If hosts have several `cards`, some
 // are unplugged too, never of two networks at once.
-[[nodiscard]] Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards = 1);
+[[nodiscard]] Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards,
+                              bool small_steps);
 
 }  // namespace sluice::sim

@@ -56,7 +56,9 @@ class ScriptTest : public testing::Test, public sim::LoneHost {
 
   [[nodiscard]] const RaftMessage& Last() const { return std::get<RaftMessage>(sent_.back().head); }
   [[nodiscard]] const std::vector<WithEntries<Message>>& sent() const { return sent_; }
+  [[nodiscard]] Instant now() const { return now_; }
   void Restart() { member = Member::Open(0, disk_, *this, ++runs_, now_).value(); }
+  void BreakDisk() { disk_.faults().write_failure_percent = 100; }
   void SetUp() override { Restart(); }
 
   static constexpr Position kBase{1, 10};
@@ -102,6 +104,39 @@ TEST_F(ScriptTest, AcceptsEntriesThatReachBackBeforeItsSnapshot) {
   EXPECT_EQ(std::get<AppendReply>(Last().body).rejected, 0);
   EXPECT_EQ(std::get<AppendReply>(Last().body).last, 11);
   EXPECT_EQ(Applied(), 11);
+}
+
+TEST_F(ScriptTest, OneOfThreeAppliesOnReceiptOnlyBehindAnEntryOfItsLeadersTerm) {
+  Install(Voters(3));
+  Hear(1, 3, Append{kBase, 10}, {{1}});
+  EXPECT_EQ(Applied(), 10);
+  Hear(1, 3, Append{{1, 11}, 10}, {{3}});
+  EXPECT_EQ(Applied(), 12);
+}
+
+TEST_F(ScriptTest, NothingIsAppliedOnReceiptUntilAChangeToThreeVotersIsCommitted) {
+  Install(Voters(4));
+  Hear(1, 1, Append{kBase, 10}, {{1}});
+  Hear(1, 1, Append{{1, 11}, 10}, {{1, Voters(3)}, {1}});
+  EXPECT_EQ(std::get<AppendReply>(Last().body).last, 13);
+  EXPECT_EQ(Applied(), 10);
+}
+
+TEST_F(ScriptTest, AStandbyBesideThreeVotersAppliesNothingOnReceipt) {
+  Membership membership = Voters(4);
+  membership[0].role = Role::kStandby;
+  Install(membership);
+  Hear(1, 1, Append{kBase, 10}, {{1}});
+  EXPECT_EQ(std::get<AppendReply>(Last().body).last, 11);
+  EXPECT_EQ(Applied(), 10);
+}
+
+TEST_F(ScriptTest, ALeaderOfThreeSendsNoEntryThatItCouldNotSave) {
+  Lead();
+  const std::size_t before = sent().size();
+  BreakDisk();
+  ASSERT_TRUE(member->Propose(Encode(1), now()));
+  EXPECT_EQ(sent().size(), before);
 }
 
 TEST_F(ScriptTest, AnOverwrittenChangeFallsBackToTheOneBeforeIt) {

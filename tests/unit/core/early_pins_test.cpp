@@ -36,6 +36,21 @@ TEST_F(EarlyPinTest, DoesNothingOnceWithdrawn) {
   EXPECT_FALSE(Pinned(2));
 }
 
+TEST_F(EarlyPinTest, DoesNotOutliveARewind) {
+  rig_.Apply("sst", pin_);
+  ASSERT_FALSE(rig_.Apply("sst", Rewind{1}).error);
+  Declare(2);
+  EXPECT_FALSE(Pinned(2));
+}
+
+TEST_F(EarlyPinTest, LapsesIfItsReaderHasDied) {
+  rig_.Apply("sst", pin_);
+  Declare(2);
+  ASSERT_TRUE(Pinned(2));
+  rig_.Advance(60s);
+  EXPECT_FALSE(Pinned(2));
+}
+
 TEST_F(EarlyPinTest, IsNotRevivedByALateCopy) {
   rig_.Apply("sst", pin_);
   rig_.Apply("sst", Unpin{pin_});
