@@ -46,6 +46,16 @@ At first the pin alone chose the node. That gave 10 hops, not 8, because in a qu
 
 **Polling** gained 4 to 20%, much of it within the noise, and would spend the model's cores.
 
+## Trying to break the cuts
+
+The simulator's seeds seldom reach them: its arenas are too full for a guess, and its gets change at every step. With `--small-steps`, 5,200 seeds made about 44,000 right guesses, 6,200 failed ones and 134,000 gets from enclosures, under all of its faults.
+None lost a step or gave wrong bytes. Real clusters of three to five nodes handed over 68,000 checked steps through 2,600 rewinds and 173 kills, pauses and wipes. Each reader heard of each rewind once before its next step.
+
+- **One wrong answer was found, by reading.** A guessed put's declaration was checked with its placement, which a repeat never reaches. So a gateway that was behind could have the same bytes accepted under another declaration. The check now comes first.
+- **The rule for applying on receipt had no test.** With its four conditions removed, the 60 usual storms of `consensus_test` still passed. Each condition now has a scripted test.
+- **One seed stalled, and not from the cuts.** In a full ledger of 64 KiB, a simulated subscriber asked for more ranks, was told to release some steps, and only asked again.
+- **A wrong guess of `Next` can outlive its gateway,** as far as the code shows. If the reader lives on, and pins nothing else early, that step stays pinned until the reader releases it. That costs only memory.
+
 ## The goals
 
 Medians of three rounds of the same measurement. `tiny` and `many` ran with the options of `bench/compare.py`, and Valkey with its better number of shards, 16.

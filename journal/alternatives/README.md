@@ -26,6 +26,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [gap-between-batches.patch](gap-between-batches.patch) | `7c6b064` | [scale](../scale.md) |
 | [index-lists/no-shuffle.patch](index-lists/no-shuffle.patch) | `945c367` | [index-lists](../index-lists.md) |
 | [latency/gaps.patch](latency/gaps.patch) | `5a41afc` | [scale](../scale.md) |
+| [latency/hop-switches.patch](latency/hop-switches.patch) | `f9e020e` | [hops](../hops.md) |
 | [latency/join-neighbours.patch](latency/join-neighbours.patch) | `b6945d5` | [small-steps](../small-steps.md) |
 | [latency/one-machine-switches.patch](latency/one-machine-switches.patch) | `e8c8d0f` | [scale](../scale.md) |
 | [latency/porter.patch](latency/porter.patch) | `6a7151e` | [small-steps](../small-steps.md) |
