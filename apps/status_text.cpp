@@ -43,7 +43,18 @@ std::string NameConsumers(const std::vector<LaggingGroup>& groups) {
   return fmt::to_string(fmt::join(phrases, "; "));
 }
 
-std::string WhyHeld(const BufferStatus& buffer) {
+bool IsCutOff(const ClusterStatus& status, const BufferStatus& buffer) {
+  if (buffer.state != BufferState::kIncomplete) return false;
+  const auto stream =
+      std::ranges::lower_bound(status.streams, buffer.stream, {}, &StreamStatus::name);
+  return stream != status.streams.end() && buffer.attempt < stream->attempt;
+}
+
+std::string WhyHeld(const BufferStatus& buffer, bool cut_off) {
+  if (cut_off) {
+    return "was cut off by a rewind, and cannot be finished: `sluice rewind` to it, or "
+           "`sluice abort` it";
+  }
   if (buffer.state == BufferState::kLost && buffer.missing_count > 0) {
     return "is unfinished, and has lost more than its parity covers: `sluice rewind` to it, or "
            "`sluice abort` it";
@@ -97,15 +108,16 @@ std::string Holdups(const ClusterStatus& status) {
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
                         NameProducers(stream.lost_producers, stream.lost_count));
   }
-  std::set<std::tuple<std::string_view, BufferState, bool, bool>> named;
+  std::set<std::tuple<std::string_view, BufferState, bool, bool, bool>> named;
   for (const BufferStatus& buffer : status.buffers) {
     if (IsOnlyKept(buffer)) continue;
     const BufferState state =
         buffer.state == BufferState::kReading ? BufferState::kReady : buffer.state;
-    if (!named.emplace(buffer.stream, state, buffer.stranded, OnlyLags(status, buffer)).second) {
-      continue;
-    }
-    text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
+    const bool only_lags = OnlyLags(status, buffer);
+    const bool cut_off = IsCutOff(status, buffer);
+    if (!named.emplace(buffer.stream, state, buffer.stranded, only_lags, cut_off).second) continue;
+    text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream),
+                        WhyHeld(buffer, cut_off));
   }
   if (!status.ledger_full.empty()) {
     text += fmt::format("New steps may wait for the ledger's memory: {}.\n",

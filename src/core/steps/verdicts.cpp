@@ -324,6 +324,14 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
   const Stream& stream = state.streams.at(buffer.stream);
   const std::string missing =
       ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
+  if (buffer.expired && AttemptOf(buffer.epoch) < stream.attempt) {
+    return {Code::kIncomplete,
+            fmt::format("{} is incomplete: {} did not seal before a rewind cut the step off, so it "
+                        "cannot be finished; release the step to give it up, or rewind the stream "
+                        "to it and put it again",
+                        buffer.Name(), missing),
+            buffer.step};
+  }
   if (IsOverdue(stream, buffer)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
