@@ -16,4 +16,4 @@ But the put fails with `no room on node` at its timeout.
 
 **What a fix needs.** A put would begin with narrow stripes when only those fit, or its first attempt would be dropped before the second.
 
-**Test.** `test_admitted_put_waits_without_flash` in tests/bugs/room is expected to fail. Its put of 34 MiB, beside 12 steps, stalled in 10 of 10 runs. One of 32 MiB sometimes fits.
+**Test.** `test_admitted_put_waits_without_flash` in tests/bugs/room is expected to fail. Its put of 34 MiB, beside 12 steps, stalled in 19 of 20 runs, and one of 32 MiB in 4 of 7.
