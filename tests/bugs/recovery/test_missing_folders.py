@@ -31,10 +31,14 @@ def start(lab: Lab, *init: object) -> Nodes:
     return cluster
 
 
-def leave_node_0_behind(cluster: Nodes) -> None:
+def await_disk_of_node_0(cluster: Nodes) -> None:
     copy = cluster.state_folder(0) / "ledger/ledger.copy"
     cluster.sluice("rewind", "a-marker", 0).must()
-    assert eventually(lambda: copy.exists() and b"a-marker" in copy.read_bytes(), seconds=20)
+    assert eventually(lambda: copy.exists() and b"a-marker" in copy.read_bytes())
+
+
+def leave_node_0_behind(cluster: Nodes) -> None:
+    await_disk_of_node_0(cluster)
     cluster.power_off(0)
     cluster.await_status(lambda now: now["nodes"][0]["state"] == "dead")
 
@@ -277,6 +281,7 @@ def test_python_accepts_a_loss(lab: Lab) -> None:
 def test_c_accepts_a_loss(lab: Lab) -> None:
     cluster = start(lab)
     cluster.put(0, b"lost")
+    await_disk_of_node_0(cluster)
     reboot(cluster, LATE)
     cluster.await_refusal(*LATE)
     library = ctypes.CDLL(str(SLUICE.parent.parent / "lib/libsluice.so"))
