@@ -104,6 +104,9 @@ void Consumer::Define(CLI::App& app) {
       ->required()
       ->transform(Number(0, kMaxRanks - 1));
   app.add_option("--group", group, "The consumer's group")->capture_default_str();
+  app.add_option("--ranks", ranks,
+                 "How many ranks this job has. Needed once its subscription's number has changed")
+      ->transform(Number(1, kMaxRanks));
 }
 
 Result<Reader> Consumer::Open(Connection& connection) const {

@@ -214,7 +214,7 @@ class Get {
         ->required()
         ->transform(StepOrLatest());
     app.add_flag("--observe", observe_, "Read as no consumer, and hold nothing up")
-        ->excludes("--consumer", "--group");
+        ->excludes("--consumer", "--group", "--ranks");
     app.add_option("-o,--output", files_,
                    "Where to write, or - for standard output. May be repeated")
         ->allow_extra_args(false)
@@ -363,9 +363,6 @@ class Release {
   void Define(CLI::App& app) {
     consumer_.Define(app);
     AddStep(app, step_);
-    app.add_option("--ranks", consumer_.ranks,
-                   "How many ranks this job has. It is refused if the group has another number")
-        ->transform(Number(1, kMaxRanks));
     connection_.Define(app);
   }
 

@@ -33,10 +33,12 @@ Reader StepFinder::OpenReader() const {
   return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0));
 }
 
-void StepFinder::Subscribe() const {
+// Every rank does so, since only a reader that is opened afterwards states the group's size.
+void StepFinder::Subscribe() {
   if (!settings_.subscription) return;
   Must(patience_.client.Subscribe(stream_, settings_.groups.front(), *settings_.subscription,
                                   std::max(patience_.for_cluster, kLeastPatience)));
+  reader_ = OpenReader();
 }
 
 void StepFinder::Unsubscribe() const {
@@ -107,6 +109,7 @@ Result<OpenStep> StepFinder::NextPastRewinds(Timeout timeout) {
     } else if (!reached_ && !is_new) {
       patience_ = Connect();
       reader_ = OpenReader();
+      Subscribe();
       answered_ = false;
     } else if (!reached_ || first < *reached_) {
       reached_ = first;

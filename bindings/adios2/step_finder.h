@@ -17,9 +17,9 @@ class StepFinder {
  public:
   StepFinder(std::string stream, Settings settings);
 
-  // For rank 0. Each does nothing unless the settings ask for it.
-  void Subscribe() const;
-  void Unsubscribe() const;
+  // Each does nothing unless the settings ask for it.
+  void Subscribe();
+  void Unsubscribe() const;  // For rank 0.
   // For rank 0, at the end of the stream.
   [[nodiscard]] Result<std::vector<StepRange>> SkippedAtEnd() const;
 

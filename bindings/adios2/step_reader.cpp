@@ -55,9 +55,7 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
     : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {
   if (!settings.subscription) return;
-  Together(ranks_, [this] {
-    if (ranks_.rank() == 0) finder_.Subscribe();
-  });
+  Together(ranks_, [this] { finder_.Subscribe(); });
 }
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout, const std::function<void()>& show) {

@@ -303,7 +303,7 @@ class SLUICE_API Client {
   // Makes `group` a consumer of the stream, which need not exist yet, and gives the first step from
   // which it misses none. Its ranks then use OpenReader. A repeat changes nothing. Other terms hold
   // at once, and with another number of ranks, all are due each step that the group still holds.
-  // Readers from before such a change get kConflict, so the ranks open new ones.
+  // From then on, a reader gets kConflict unless its client had subscribed with the present number.
   [[nodiscard]] Result<Step> Subscribe(std::string_view stream, std::string_view group,
                                        const Subscription& terms = {},
                                        Timeout timeout = kDefaultTimeout) const;

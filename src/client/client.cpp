@@ -326,6 +326,7 @@ Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view grou
   if (!worker) return worker;
   worker->handle_->state->role =
       options.stand_by ? wire::ReaderRole::kWorker : wire::ReaderRole::kHastyWorker;
+  worker->handle_->state->subscribed_ranks = 1;  // Workers share one rank.
   const auto join = [&](Session& session, Tries& tries) {
     return session.JoinWorkers(tries, std::string(stream), std::string(group));
   };
@@ -334,11 +335,14 @@ Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view grou
 
 Result<Step> Client::Subscribe(std::string_view stream, std::string_view group,
                                const Subscription& terms, Timeout timeout) const {
-  return driver_->Run<Step>(timeout, [&](Session& session, Tries& tries) {
+  Result<Step> first = driver_->Run<Step>(timeout, [&](Session& session, Tries& tries) {
     return session.Subscribe(tries, std::string(stream), std::string(group), terms);
   });
+  if (first) driver_->subscribed_ranks().Note(stream, group, terms.ranks);
+  return first;
 }
 Status Client::Unsubscribe(std::string_view stream, std::string_view group, Timeout timeout) const {
+  driver_->subscribed_ranks().Forget(stream, group);
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
     return session.Unsubscribe(tries, std::string(stream), std::string(group));
   });

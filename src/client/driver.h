@@ -13,6 +13,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "client/session.h"
+#include "client/subscribed_ranks.h"
 #include "io/event_loop.h"
 #include "io/shortage.h"
 #include "io/threads.h"
@@ -77,6 +78,7 @@ class Driver {
 
   [[nodiscard]] const std::string& cluster_file() const { return cluster_file_; }
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
+  [[nodiscard]] SubscribedRanks& subscribed_ranks() { return subscribed_ranks_; }
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false. The wait also
   // ends once the loop has set `enough`.
@@ -126,6 +128,7 @@ class Driver {
   std::function<bool()> interrupted_;
   int pid_;
   std::string cluster_id_;
+  SubscribedRanks subscribed_ranks_;
 
   std::mutex mutex_;
   std::condition_variable progress_;  // A call is done, or the loop is free.

@@ -130,9 +130,12 @@ Result<Reader> Porter::OpenReader(std::string stream, core::Consumer consumer,
     return core::CheckName("consumer group", consumer.group);
   });
   if (!named) return Fail(named.error());
+  const std::uint32_t subscribed = driver_->subscribed_ranks().Of(stream, consumer.group);
   return Reader(std::make_shared<ReaderHandle>(
-      driver_, std::make_shared<ReaderState>(ReaderState{
-                   .stream = std::move(stream), .consumer = std::move(consumer), .ranks = ranks})));
+      driver_, std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
+                                                         .consumer = std::move(consumer),
+                                                         .ranks = ranks,
+                                                         .subscribed_ranks = subscribed})));
 }
 
 Status Porter::Declare(const std::string& stream, Step step, const Declaration& declaration,

@@ -72,10 +72,6 @@ void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
     found->second.refused = true;
 }
 
-void NoteRanks(ReaderState& reader, std::uint32_t subscribed) {
-  if (reader.subscribed_ranks == 0) reader.subscribed_ranks = subscribed;
-}
-
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
 void RestartOpens(const ReaderState& reader) {
   for (const Opening& opening : std::list(reader.opening)) opening.restart();
@@ -137,7 +133,7 @@ std::set<Step> ReaderState::OwnSteps() const {
 
 void ReaderState::Inform(wire::Open& open, bool next) const {
   if (next) open.next_after = OwnSteps();
-  open.subscribed_ranks = subscribed_ranks;
+  open.ranks = ranks != 0 ? ranks : subscribed_ranks;
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
   open.resumes = next && !resumed;
@@ -171,7 +167,6 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
-  if (outcome) NoteRanks(reader, outcome->subscribed_ranks);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
@@ -320,7 +315,6 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     }
     reader->incomplete.erase(answer->step);
     reader->resumed = reader->resumed || !step;
-    NoteRanks(*reader, answer->subscribed_ranks);
     const auto [own, is_new] = reader->opened.try_emplace(answer->step);
     opened->first_open = is_new || own->second.refused;
     if (opened->first_open) own->second = {epoch};
@@ -451,9 +445,6 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
   const Result<wire::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
-  const Status same =
-      core::CheckSameRanks(reader->consumer.group, reader->subscribed_ranks, now->subscribed_ranks);
-  if (!same) co_return same;
   const bool was_open = reader->opened.contains(step);
   const wire::Release release{.step = step,
                               .as_of = now->index,
@@ -488,6 +479,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.saw_incomplete = reader.incomplete.contains(step);
   release.blind = reader.blind;
   release.ranks = reader.ranks;
+  release.subscribed_ranks = reader.subscribed_ranks;
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;

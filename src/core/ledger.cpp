@@ -301,10 +301,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
-  if (resume != nullptr) {
-    outcome.read_in = LastReadIn(context.stream, resume->consumer);
-    outcome.subscribed_ranks = SubscribedRanks(context.stream, resume->consumer.group);
-  }
+  if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
   if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);
     return outcome;

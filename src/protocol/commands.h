@@ -97,8 +97,6 @@ struct Outcome {
   bool closed = false;  // The stream is, or only tentative opens have reopened it.
   Tenure tenure = 0;    // For a SetWriter: that of its writer.
   Step first_step = 0;  // For a Subscribe.
-  // For a Resume: those of the group's subscription, or 0 if it has none.
-  std::uint32_t subscribed_ranks = 0;
 };
 
 }  // namespace sluice::core

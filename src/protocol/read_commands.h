@@ -50,6 +50,8 @@ struct Release {
   std::optional<Attempt> read_in{};  // As in the Outcome that `as_of` is from.
   LogIndex opened_at = 0;            // As its reader was told, if that has the step open.
   std::uint32_t ranks = 0;           // Of its job, if it says.
+  // As its client subscribed the group. A step that declares the group may give it another number.
+  std::uint32_t subscribed_ranks = 0;
 };
 
 // Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it

@@ -18,12 +18,4 @@ Error Forgotten(const std::string& name) {
                       Quoted(name))};
 }
 
-Status CheckSameRanks(const std::string& group, std::uint32_t found, std::uint32_t now) {
-  if (found == 0 || now == 0 || found == now) return {};
-  return Fail(Code::kConflict,
-              "group {} has gone from {} to {} ranks since this reader began; a job of the old "
-              "size must stop, and one of the new size opens a new reader",
-              Quoted(group), found, now);
-}
-
 }  // namespace sluice::core

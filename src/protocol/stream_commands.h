@@ -66,9 +66,5 @@ struct ForgetStreams {
 [[nodiscard]] Error Rewound(const std::string& name, Step first);
 // And a handle from before its stream was forgotten.
 [[nodiscard]] Error Forgotten(const std::string& name);
-// Refuses a reader that `found` another number of ranks in its group's subscription than it has
-// `now`, since it would read the wrong part of each step. 0 stands for no subscription.
-[[nodiscard]] Status CheckSameRanks(const std::string& group, std::uint32_t found,
-                                    std::uint32_t now);
 
 }  // namespace sluice::core

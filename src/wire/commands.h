@@ -102,6 +102,7 @@ struct Release {
   std::optional<core::Attempt> read_in{};
   LogIndex opened_at = 0;
   std::uint32_t ranks = 0;
+  std::uint32_t subscribed_ranks = 0;
 };
 struct Resume {
   core::Consumer consumer;
@@ -231,7 +232,6 @@ struct Outcome {
   bool closed = false;
   core::Tenure tenure = 0;
   Step first_step = 0;
-  std::uint32_t subscribed_ranks = 0;
 };
 
 }  // namespace sluice::wire

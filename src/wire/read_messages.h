@@ -35,7 +35,7 @@ struct Open {
   std::optional<core::Life> life{};
   ReaderRole role = ReaderRole::kRank;
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
-  std::uint32_t subscribed_ranks = 0;  // As the reader first found them.
+  std::uint32_t ranks = 0;  // Of the reader's job, if it has stated that.
 };
 struct EnclosedPut {
   PutId put{};
@@ -60,7 +60,6 @@ struct Opened {
   std::uint32_t delivery = 1;
   std::vector<EnclosedPut>
       enclosed{};  // Those of `plan`, if they are small and the gateway has them.
-  std::uint32_t subscribed_ranks = 0;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

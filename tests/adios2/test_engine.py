@@ -104,6 +104,15 @@ def test_a_reader_subscribes_and_is_told_what_it_skipped() -> None:
     assert "need Subscribe" in failure(*program(config(Every=2), 1, "read", "s", "out"))
 
 
+def test_every_rank_of_a_subscribing_reader_may_read_a_resized_group() -> None:
+    launch(*program(config(Subscribe=True), 2, "write", "s"))
+    with sluice.connect() as client:
+        client.subscribe("s", "plots", ranks=2)
+    launch(*program(config(Group="plots", Subscribe=True), 2, "read", "s", "out"))
+    for text in seen("out"):
+        assert re.findall(r"^step (\d)", text, re.MULTILINE) == list("0123")
+
+
 def test_a_rerun_discards_unread_steps_only_if_told_to() -> None:
     launch(*program(config(), 2, "write", "s"))
     assert "FirstStep" in failure(*program(config(), 2, "write", "s"))

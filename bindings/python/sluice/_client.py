@@ -125,6 +125,7 @@ class Client:
         With `max_lag`, it skips unopened steps beyond that many, or if a put needs their room.
         A new group begins at the oldest step that waits for a subscriber, or else at the next.
         `from_oldest` also takes the steps that other groups still hold.
+        Once `ranks` has changed, each client must subscribe before it opens the group's readers.
         """
         names = [] if arrays is None else [arrays] if isinstance(arrays, str) else list(arrays)
         if arrays is not None and not names:

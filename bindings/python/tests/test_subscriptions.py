@@ -55,10 +55,8 @@ def test_a_rank_reads_a_step_again_once_its_group_is_cut_anew(
     reader = client.reader(stream, "g")
     step = reader.next()
     assert client.subscribe(stream, "g", ranks=1) == 0
-    with pytest.raises(errors.ConflictError, match="open it again"):
-        step.release()
-    for call in (lambda: reader.release(0), lambda: reader.release(1), reader.next):
-        with pytest.raises(errors.ConflictError, match="from 2 to 1 ranks"):
+    for call in (step.release, lambda: reader.release(0), lambda: reader.release(1), reader.next):
+        with pytest.raises(errors.ConflictError, match="ranks=1, and this caller has ranks=2"):
             call()
     assert read_all(client.reader(stream, "g")) == [0, 1]
 
@@ -83,10 +81,43 @@ def test_an_old_job_that_runs_on_takes_no_step_from_the_new(
     if begins_first:
         old.next().release()
     client.subscribe(stream, "g", ranks=1)
+    told = "must state its job's size" if begins_first else "caller has ranks=2"
     for call in (old.next, lambda: old.open(1), client.any_of([old]).next):
-        with pytest.raises(errors.ConflictError, match="from 2 to 1 ranks"):
+        with pytest.raises(errors.ConflictError, match=told):
             call()
     assert read_all(client.reader(stream, "g")) == [0, 1]
+
+
+@pytest.mark.parametrize("leaves", [False, True])
+def test_a_new_reader_of_a_resized_group_needs_a_client_that_subscribed(
+    cluster: Path, client: sluice.Client, stream: str, leaves: bool
+) -> None:
+    with sluice.connect(cluster) as old, sluice.connect(cluster) as silent:
+        old.subscribe(stream, "g", ranks=2)
+        with client.writer(stream) as writer:
+            put_steps(writer, range(2), consumers={})
+        silent.reader(stream, "g").next().release()
+        if leaves:
+            client.unsubscribe(stream, "g")
+        client.subscribe(stream, "g", ranks=1)
+        for job, told in ((old, "caller has ranks=2"), (silent, "subscribe with ranks=1")):
+            with pytest.raises(errors.ConflictError, match=told):
+                job.reader(stream, "g").next()
+            with pytest.raises(errors.ConflictError, match=told):
+                job.reader(stream, "g").release(1)
+        silent.subscribe(stream, "g", ranks=1)
+        assert read_all(silent.reader(stream, "g")) == [0, 1]
+
+
+def test_the_workers_of_a_resized_group_state_its_one_rank(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    for ranks in (2, 1):
+        client.subscribe(stream, "g", ranks=ranks)
+    with client.writer(stream) as writer:
+        put_steps(writer, range(2), consumers={})
+    with sluice.connect(cluster) as other:
+        assert read_all(other.worker(stream, "g")) == [0, 1]
 
 
 def test_a_stopped_monitor_never_stalls_the_model(client: sluice.Client, stream: str) -> None:

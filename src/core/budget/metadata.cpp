@@ -220,7 +220,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += MetadataOf(subscriber, named);
   }
   for (const std::string& named : std::views::keys(stream.subscriptions.left)) {
-    bytes += Cost(96, 10) + NameCost(named);
+    bytes += Cost(112, 20) + NameCost(named);
   }
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
@@ -290,9 +290,6 @@ std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) 
   // Each step that it holds counts its own entry.
   for (const StepSet& told : std::views::values(subscriber.lag.told_with)) {
     bytes += (2 + told.notes()) * kNote;
-  }
-  for (const RankSet& ranks : std::views::values(subscriber.old_readers)) {
-    bytes += 2 * kNote + RanksCost(ranks.members.size());
   }
   if (const std::optional<Workers>& workers = subscriber.workers) {
     bytes += (2 * workers->claims.size() + workers->redelivered.size()) * kNote;

@@ -166,7 +166,7 @@ Status Apply(StreamContext& context, const Release& release) {
   if (!index) return Fail(index.error());
   GroupProgress& group = buffer->groups[*index];
   if (group.released.Has(consumer.rank)) return {};
-  if (Status own = CheckOfPresentRanks(context.stream, *buffer, group, release); !own) return own;
+  if (Status own = CheckOfPresentRanks(context, *buffer, group, release); !own) return own;
   if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
   const Result<bool> verdict = GivesUp(context.stream, release, *buffer, *index);
   if (!verdict) return Fail(verdict.error());

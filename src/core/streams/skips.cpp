@@ -30,7 +30,6 @@ void EndHolding(Subscriber& subscriber, Step step, bool told) {
   lag.held.erase(step);
   const auto skips = lag.told_with.extract(step);
   if (skips && !told) lag.untold.AddAll(skips.mapped());
-  subscriber.old_readers.erase(step);
   if (subscriber.workers) EndClaim(*subscriber.workers, step);
 }
 

@@ -43,15 +43,19 @@ struct Subscriber {
   Step terms_from = 0;  // From this step on it misses none that its present terms ask for.
   LogIndex changed_at = 0;
   Lag lag{};
-  // The ranks that had opened each step, and not released it, when the number of ranks changed.
-  std::map<Step, RankSet> old_readers{};
   std::optional<Workers> workers{};
+  bool resized = false;  // The group has had another number of ranks, whose job may still run.
+};
+
+struct Leaver {
+  LogIndex at = 0;
+  std::uint32_t only_ranks = 0;  // The number that it always had, or 0 if it was resized.
 };
 
 struct Subscriptions {
   std::map<std::string, Subscriber> groups;
-  std::map<std::string, LogIndex> left;  // The last few groups that have, and when.
-  LogIndex others_left_at = 0;           // The last of those that are not listed.
+  std::map<std::string, Leaver> left;  // The last few groups that have.
+  LogIndex others_left_at = 0;         // The last of those that are not listed.
 
   [[nodiscard]] bool empty() const { return groups.empty() && left.empty() && others_left_at == 0; }
 };

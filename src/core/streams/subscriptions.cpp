@@ -47,20 +47,8 @@ void RemoveGroup(Buffer& buffer, std::size_t place) {
   buffer.groups.erase(buffer.groups.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
-void NoteOldReaders(const Buffer& buffer, const GroupProgress& group, Subscriber& subscriber) {
-  if (group.contact != Contact::kHanded) return;
-  const auto note = [&](const Consumer& reader) {
-    if (reader.group != group.subscriber || !group.released.Lacks(reader.rank)) return;
-    RankSet& old = subscriber.old_readers[buffer.step];
-    old.members.resize(std::max(old.members.size(), group.released.members.size()));
-    old.Add(reader.rank);
-  };
-  for (const auto& holder : std::views::keys(buffer.pins)) note(holder.first);
-  std::ranges::for_each(std::views::keys(buffer.unpinned_at), note);
-}
-
 // Makes the step's groups agree with one subscription.
-void Deal(const State& state, Buffer& buffer, const std::string& name, Subscriber& subscriber,
+void Deal(const State& state, Buffer& buffer, const std::string& name, const Subscriber& subscriber,
           bool missed) {
   const Subscription& terms = subscriber.terms;
   std::optional<std::size_t> place = FindGroup(buffer, name);
@@ -76,7 +64,6 @@ void Deal(const State& state, Buffer& buffer, const std::string& name, Subscribe
   group.may_skip = terms.max_lag.has_value();
   if (group.released.members.size() == terms.ranks) return;
   // Each rank has another part of the step now, so none has read its own.
-  NoteOldReaders(buffer, group, subscriber);
   group.released = {std::vector<bool>(terms.ranks)};
   group.since = state.index;
   EndPinsOf(buffer, name, terms.ranks, kMaxRanks);
@@ -231,20 +218,32 @@ void EndRetirements(Stream& stream, const std::string& name) {
   std::erase_if(stream.retired, [&](const Retiree& retired) { return retired.group == name; });
 }
 
-void NoteLeft(Subscriptions& subscriptions, const std::string& name, LogIndex now) {
+// Whether the group has had a number of ranks other than this one.
+bool HadOtherRanks(const Subscriptions& subscriptions, const std::string& name,
+                   std::uint32_t ranks) {
+  if (const auto found = subscriptions.groups.find(name); found != subscriptions.groups.end()) {
+    return found->second.resized || found->second.terms.ranks != ranks;
+  }
+  const auto left = subscriptions.left.find(name);
+  return left != subscriptions.left.end() && left->second.only_ranks != ranks;
+}
+
+void MoveToLeavers(Subscriptions& subscriptions, const std::string& name, LogIndex now) {
+  const Subscriber& subscriber = subscriptions.groups.at(name);
   auto& left = subscriptions.left;
-  left[name] = now;
+  left[name] = {now, subscriber.resized ? 0 : subscriber.terms.ranks};
+  subscriptions.groups.erase(name);
   if (left.size() <= kMostLeaversNoted) return;
   const auto oldest =
-      std::ranges::min_element(left, {}, [](const auto& one) { return one.second; });
-  subscriptions.others_left_at = std::max(subscriptions.others_left_at, oldest->second);
+      std::ranges::min_element(left, {}, [](const auto& one) { return one.second.at; });
+  subscriptions.others_left_at = std::max(subscriptions.others_left_at, oldest->second.at);
   left.erase(oldest);
 }
 
 LogIndex& ChangedAt(Subscriptions& subscriptions, const std::string& name) {
   auto& [groups, left, others_left_at] = subscriptions;
   if (groups.contains(name)) return groups.at(name).changed_at;
-  return left.contains(name) ? left.at(name) : others_left_at;
+  return left.contains(name) ? left.at(name).at : others_left_at;
 }
 
 // A caller is told how the group stands. An earlier call that had failed must not change that
@@ -271,10 +270,10 @@ void FixGroups(State& state, Stream& stream, Buffer& buffer) {
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
     buffer.groups.emplace_back().released.members.resize(group.ranks);
     if (const auto left = subscriptions.left.extract(group.name)) {
-      subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
+      subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped().at);
     }
   }
-  for (auto& [name, subscriber] : subscriptions.groups) {
+  for (const auto& [name, subscriber] : subscriptions.groups) {
     Deal(state, buffer, name, subscriber, /*missed=*/false);
   }
   buffer.groups.shrink_to_fit();
@@ -336,6 +335,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     next->terms_from = std::max(next->terms_from, stream.End());
     EndRetirements(stream, name);
   }
+  next->resized = HadOtherRanks(stream.subscriptions, name, terms.ranks);
   next->changed_at = context.state.index;
   context.first_step = next->terms_from;
   NoteSubscriber(stream, {name, terms.ranks}, next->first);
@@ -363,8 +363,7 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
   }
   if (Status may = CheckUnchangedSince(context, name, unsubscribe.as_of); !may) return may;
 
-  subscriptions.groups.erase(name);
-  NoteLeft(subscriptions, name, context.state.index);
+  MoveToLeavers(subscriptions, name, context.state.index);
   if (!declared) {
     KeepOnlyRanks(stream, name, 0);
     EndRetirements(stream, name);
@@ -381,33 +380,45 @@ Status CheckNotLeft(const std::string& name, const Stream& stream, const std::st
               Quoted(name));
 }
 
-std::uint32_t SubscribedRanks(const Stream& stream, const std::string& group) {
+Status CheckStatedRanks(const std::string& name, const Stream& stream, const std::string& group,
+                        std::uint32_t stated) {
   const auto found = stream.subscriptions.groups.find(group);
-  return found != stream.subscriptions.groups.end() ? found->second.terms.ranks : 0;
+  if (found == stream.subscriptions.groups.end()) return {};
+  const std::uint32_t ranks = found->second.terms.ranks;
+  if (stated == ranks || (stated == 0 && !found->second.resized)) return {};
+  if (stated != 0) {
+    return Fail(Code::kConflict,
+                "group {} of stream {} now has ranks={}, and this caller has ranks={}; a job of "
+                "another size must stop, or subscribe with its own and then open new readers",
+                Quoted(group), Quoted(name), ranks, stated);
+  }
+  return Fail(
+      Code::kConflict,
+      "group {0} of stream {1} has changed its number of ranks to {2}, so each caller must "
+      "state its job's size. If that is {2}, add `--ranks {2}` to this command, or have this "
+      "client subscribe with ranks={2} and the group's other terms before it opens its "
+      "reader{3}. A job of another size must stop",
+      Quoted(group), Quoted(name), ranks, ranks == 1 ? " (in ADIOS2, set Subscribe)" : "");
 }
 
-Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer, const GroupProgress& group,
-                           const Release& release) {
+Status CheckOfPresentRanks(const StreamContext& context, const Buffer& buffer,
+                           const GroupProgress& group, const Release& release) {
   const auto& [name, rank] = release.consumer;
   const std::size_t ranks = group.released.members.size();
   if (release.ranks != 0 && release.ranks != ranks) {
     return Fail(Code::kConflict, "group {} has {} ranks for {}, so a job of {} cannot release it",
                 Quoted(name), ranks, buffer.Name(), release.ranks);
   }
-  if (group.subscriber.empty()) return {};
-  const auto& old_readers = stream.subscriptions.groups.at(name).old_readers;
-  const auto old = old_readers.find(buffer.step);
-  // A process that has opened nothing may belong to either job.
-  const bool in_doubt = release.blind && release.ranks == 0 && old != old_readers.end() &&
-                        rank < old->second.members.size() && old->second.Has(rank);
+  if (release.ranks == 0) {
+    Status stated = CheckStatedRanks(context.name, context.stream, name, release.subscribed_ranks);
+    if (!stated) return stated;
+  }
   const LogIndex seen_at = release.opened_at != 0 ? release.opened_at : release.as_of;
-  if (!in_doubt && seen_at >= group.since) return {};
-  return Fail(Code::kConflict,
-              "group {} has subscribed anew, with {} ranks, since consumer {} opened {}: {}",
-              Quoted(name), ranks, rank, buffer.Name(),
-              in_doubt ? "release it through the reader that opens it, or say how many ranks this "
-                         "job has, with `sluice release --ranks`"
-                       : "open it again, with a new reader");
+  if (group.subscriber.empty() || seen_at >= group.since) return {};
+  return Fail(
+      Code::kConflict,
+      "group {} has subscribed anew, with {} ranks, since consumer {} opened {}: open it again",
+      Quoted(name), ranks, rank, buffer.Name());
 }
 
 Status NoteRetirement(StreamContext& context, const Retire& retire) {
@@ -428,14 +439,12 @@ void RewindSubscriptions(Stream& stream, Step first) {
     subscriber.terms_from = std::min(subscriber.terms_from, from);
     ForgetSkipsFrom(subscriber.lag, first);
     if (subscriber.workers) ForgetDeliveriesFrom(*subscriber.workers, first);
-    auto& old_readers = subscriber.old_readers;
-    old_readers.erase(old_readers.lower_bound(first), old_readers.end());
   }
 }
 
 void ForgetWhenChanged(Subscriptions& subscriptions) {
   for (Subscriber& subscriber : std::views::values(subscriptions.groups)) subscriber.changed_at = 0;
-  for (LogIndex& at : std::views::values(subscriptions.left)) at = 0;
+  for (Leaver& leaver : std::views::values(subscriptions.left)) leaver.at = 0;
   subscriptions.others_left_at = 0;
 }
 
@@ -451,7 +460,7 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
 
 bool IsSound(const Subscriptions& portable) {
   return std::ranges::all_of(portable.groups, [](const auto& entry) {
-    const auto& [terms, first, terms_from, changed_at, lag, old_readers, workers] = entry.second;
+    const auto& [terms, first, terms_from, changed_at, lag, workers, resized] = entry.second;
     return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
            first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
            std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
@@ -465,13 +474,18 @@ void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& port
     for (const auto& [name, here] : stream.subscriptions.groups) EndRetirements(stream, name);
   }
   for (const auto& [name, exported] : portable.groups) {
-    if (stream.subscriptions.left.contains(name)) continue;
+    const bool resized =
+        exported.resized || HadOtherRanks(stream.subscriptions, name, exported.terms.ranks);
+    if (stream.subscriptions.left.contains(name)) {
+      if (resized) stream.subscriptions.left.at(name).only_ranks = 0;
+      continue;
+    }
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
     Subscriber& subscriber = entry->second;
+    subscriber.resized = resized;
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
-      subscriber.old_readers = exported.old_readers;
       subscriber.first = exported.first;
       subscriber.terms_from = exported.terms_from;
     }

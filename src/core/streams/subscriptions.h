@@ -20,10 +20,12 @@ void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::
 [[nodiscard]] Status CheckNotLeft(const std::string& name, const Stream& stream,
                                   const std::string& group);
 
-// 0 if the group has no subscription.
-[[nodiscard]] std::uint32_t SubscribedRanks(const Stream& stream, const std::string& group);
+// Refuses a caller that has `stated` another number of ranks than its group's. One that has stated
+// none gives 0, and is refused once the group has been resized.
+[[nodiscard]] Status CheckStatedRanks(const std::string& name, const Stream& stream,
+                                      const std::string& group, std::uint32_t stated);
 // Refuses a release that may be for another part of the step than the rank has now.
-[[nodiscard]] Status CheckOfPresentRanks(const Stream& stream, const Buffer& buffer,
+[[nodiscard]] Status CheckOfPresentRanks(const StreamContext& context, const Buffer& buffer,
                                          const GroupProgress& group, const Release& release);
 // Subscribing ends a group's retirements, so neither may come late and undo the other.
 [[nodiscard]] Status NoteRetirement(StreamContext& context, const Retire& retire);

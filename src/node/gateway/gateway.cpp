@@ -7,7 +7,6 @@
 #include "core/membership/withheld_steps.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/skips.h"
-#include "core/streams/subscriptions.h"
 #include "node/gateway/enclosures.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
@@ -391,8 +390,6 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(buffer), open.pin.consumer.group, buffer.step);
     opened.delivery = lookups_.DeliveryFor(open, buffer);
-    opened.subscribed_ranks =
-        core::SubscribedRanks(lookups_.StreamOf(buffer), open.pin.consumer.group);
     const bool shows_ends = open.resumes || !opened.skipped.empty();
     auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
     wire::Reply::What answer = co_await telling;

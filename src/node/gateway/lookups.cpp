@@ -93,14 +93,14 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open,
     if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
+    // An old job must not take the news that is due to the new one.
+    told = core::CheckStatedRanks(open.stream, stream, consumer.group, open.ranks).and_then([&] {
+      return told;
+    });
     told =
         core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
     const bool is_worker = open.role != wire::ReaderRole::kRank && open.next_after;
     if (told) told = core::CheckRole(open.stream, stream, consumer.group, is_worker);
-    if (told) {
-      told = core::CheckSameRanks(consumer.group, open.subscribed_ranks,
-                                  core::SubscribedRanks(stream, consumer.group));
-    }
     return told.and_then([&] {
       if (is_worker) {
         return core::NextToTake(

@@ -70,10 +70,10 @@ core::Command ForLedger(wire::SetQuota set) { return Translated(set); }
 
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.
-  auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step,
-         subscribed_ranks] = outcome;
-  return {std::move(error), needs_body, epoch,      index,           to_check, read_in, life,
-          closed,           tenure,     first_step, subscribed_ranks};
+  auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step] =
+      outcome;
+  return {std::move(error), needs_body, epoch,  index,  to_check,
+          read_in,          life,       closed, tenure, first_step};
 }
 
 }  // namespace sluice::node

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 from sluice import Array, Declaration, errors
 
 
@@ -18,7 +18,7 @@ def test_old_job_releases_for_new(lab: Lab) -> None:
     cluster.sluice("subscribe", "s", "plots", "--ranks", 1).must()
     cluster.sluice("release", "s", 0, *rank)
     expect(cluster.steps() == [0], "a rank that read half of the step freed it")
-    cluster.sluice("next", "s", *rank).must()
+    cluster.sluice("next", "s", *rank, "--ranks", 1).must()
     cluster.sluice("release", "s", 0, *rank)
     cluster.sluice("release", "s", 0, *rank, "--ranks", 2)
     expect(cluster.steps() == [0], "the new job's `next` let the old job's release through")
@@ -26,7 +26,6 @@ def test_old_job_releases_for_new(lab: Lab) -> None:
     assert cluster.steps() == []
 
 
-@open_bug("old_script_runs_on")
 def test_old_script_runs_on(lab: Lab) -> None:
     cluster = lab.up()
     rank = ("--group", "plots", "--consumer", 0)
@@ -38,6 +37,30 @@ def test_old_script_runs_on(lab: Lab) -> None:
         cluster.sluice("get", "s", step, *rank, "-o", "-")
         cluster.sluice("release", "s", step, *rank)
     expect(cluster.steps() == [0, 1], "a rank of the old job freed a step of the new")
+    for words in (("next", "s"), ("get", "s", 1, "-o", "-"), ("release", "s", 1)):
+        assert "add `--ranks 1`" in cluster.sluice(*words, *rank).err
+        too_many = "a job of 2 cannot" if words[0] == "release" else "caller has ranks=2"
+        assert too_many in cluster.sluice(*words, *rank, "--ranks", 2).err
+        assert cluster.steps() == [0, 1]
+        cluster.sluice(*words, *rank, "--ranks", 1).must()
+    assert cluster.steps() == [0]
+
+
+def test_old_script_runs_on_after_import(lab: Lab) -> None:
+    first, second = lab.up(), lab.up(name="second")
+    saved = first.file.parent.parent / "saved"
+    for group, ranks in (("before", 2), ("before", 1), ("across", 2), ("never", 1)):
+        first.sluice("subscribe", "s", group, "--ranks", ranks).must()
+    first.put(0, b"two halves")
+    first.sluice("export", "--to", saved).must()
+    for group in ("across", "never"):
+        second.sluice("subscribe", "s", group).must()
+    second.sluice("import", "--from", saved).must()
+    release = ("release", "s", 0, "--consumer", 0, "--group")
+    second.sluice(*release, "never").must()
+    for group in ("before", "across"):
+        assert "add `--ranks 1`" in second.sluice(*release, group).err
+        second.sluice(*release, group, "--ranks", 1).must()
 
 
 def test_import_drops_begun_step(lab: Lab) -> None:

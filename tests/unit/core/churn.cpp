@@ -43,8 +43,14 @@ core::Command Churn::Invent() {
   const Step step = StepIn(stream);
   if (rng_.Percent(2)) return rig_.About(stream, InventForOperator(step));
   if (subscribers_ && rng_.Percent(4)) return rig_.About(stream, InventForSubscriber(step));
-  return rig_.About(stream,
-                    rng_.Percent(60) ? InventForWriter(stream, step) : InventForReader(step));
+  auto action = rng_.Percent(60) ? InventForWriter(stream, step) : InventForReader(step);
+  if (auto* release = std::get_if<core::Release>(&action)) {
+    const core::Stream& record = rig_.StreamOf(stream);
+    const auto& groups = record.subscriptions.groups;
+    const auto found = groups.find(release->consumer.group);
+    if (found != groups.end()) release->subscribed_ranks = found->second.terms.ranks;
+  }
+  return rig_.About(stream, std::move(action));
 }
 
 // Near the oldest step that is not yet freed.

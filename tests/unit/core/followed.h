@@ -61,11 +61,11 @@ struct Followed {
     Must(core::Pin{step, consumer, Token{1}});
     return StepsOf(core::SkippedBefore(stream(), consumer.group, step));
   }
-  std::vector<Step> ReadAll(const core::Consumer& consumer) {
+  std::vector<Step> ReadAll(const core::Consumer& consumer, std::uint32_t ranks = 0) {
     std::vector<Step> read;
     while (const Result<Step> step = Next(consumer)) {
       Open(consumer, *step);
-      Must(core::Release{read.emplace_back(*step), consumer});
+      Must(core::Release{.step = read.emplace_back(*step), .consumer = consumer, .ranks = ranks});
     }
     return read;
   }

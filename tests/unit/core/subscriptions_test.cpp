@@ -103,14 +103,16 @@ TEST_F(Subscriptions, WithOtherRanksAllAreDueWhatTheGroupStillHolds) {
   ocean_.Subscribe("g", {.ranks = 3});
   ASSERT_TRUE(ocean_.Puts(0, 3));
   for (const Rank rank : {0, 1, 2}) ocean_.Must(core::Release{0, {"g", rank}});
-  const core::Release early{1, {"g", 0}, false, ocean_.now()};
+  core::Release early{1, {"g", 0}, false, ocean_.now()};
   ocean_.Must(early);
   ocean_.Open({"g", 2}, 1);
   EXPECT_EQ(ocean_.Subscribe("g", {.ranks = 2}), 1);
   EXPECT_EQ(ocean_.Refusal(early), Code::kConflict);
+  early.ranks = 2;
+  EXPECT_EQ(ocean_.Refusal(early), Code::kConflict);
   EXPECT_EQ(ocean_.Next({"g", 2}).error().code, Code::kInvalidArgument);
-  EXPECT_THAT(ocean_.ReadAll({"g", 1}), ElementsAre(1, 2));
-  EXPECT_THAT(ocean_.ReadAll({"g", 0}), ElementsAre(1, 2));
+  EXPECT_THAT(ocean_.ReadAll({"g", 1}, 2), ElementsAre(1, 2));
+  EXPECT_THAT(ocean_.ReadAll({"g", 0}, 2), ElementsAre(1, 2));
   EXPECT_THAT(ocean_.Live(), IsEmpty());
 }
 
@@ -123,7 +125,8 @@ TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
   ocean_.Subscribe("g");
   for (const Step step : {0, 1}) {
     ocean_.Open({"g"}, step);
-    core::Release release{.step = step, .consumer = {"g"}, .opened_at = opened_at};
+    core::Release release{
+        .step = step, .consumer = {"g"}, .opened_at = opened_at, .subscribed_ranks = 1};
     EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
     release = {.step = step, .consumer = {"g"}, .blind = true};
     EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
@@ -132,9 +135,32 @@ TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
     release.ranks = 1;
     ocean_.Must(release);
   }
-  ocean_.Must(core::Release{.step = 2, .consumer = {"g"}, .blind = true});
+  core::Release unopened{.step = 2, .consumer = {"g"}};
+  EXPECT_EQ(ocean_.Refusal(unopened), Code::kConflict);
+  unopened.subscribed_ranks = 2;
+  EXPECT_EQ(ocean_.Refusal(unopened), Code::kConflict);
+  unopened.subscribed_ranks = 1;
+  ocean_.Must(unopened);
   EXPECT_THAT(ocean_.Live(), IsEmpty());
-  EXPECT_THAT(ocean_.stream().subscriptions.groups.at("g").old_readers, IsEmpty());
+}
+
+TEST_F(Subscriptions, AGroupThatReturnsWithOtherRanksIsResizedForGood) {
+  for (const auto& [ranks, resized] : {std::pair(2U, false), {2U, false}, {1U, true}, {1U, true}}) {
+    ocean_.Subscribe("g", {.ranks = ranks});
+    EXPECT_NE(core::CheckStatedRanks("ocean", ocean_.stream(), "g", 0).has_value(), resized);
+    EXPECT_TRUE(core::CheckStatedRanks("ocean", ocean_.stream(), "g", ranks));
+    ocean_.Must(core::Unsubscribe{"g"});
+  }
+}
+
+TEST_F(Subscriptions, AStepMayDeclareOtherRanksThanItsReadersSubscribedWith) {
+  ocean_.Subscribe("g");
+  ocean_.declaration.consumers = {{"g", 2}};
+  ASSERT_TRUE(ocean_.Puts(0, 1));
+  for (const Rank rank : {0, 1}) {
+    ocean_.Must(core::Release{.step = 0, .consumer = {"g", rank}, .subscribed_ranks = 1});
+  }
+  EXPECT_THAT(ocean_.Live(), IsEmpty());
 }
 
 TEST_F(Subscriptions, ARetiredGroupThatSubscribesAgainHoldsItsSteps) {
@@ -233,6 +259,19 @@ TEST(SubscriptionsInASmallLedger, OutlastDormancy) {
   EXPECT_EQ(ocean.Refusal(late), Code::kUnavailable);
   ASSERT_TRUE(ocean.Puts(0, 4));
   EXPECT_THAT(ocean.ReadAll({"g"}), ElementsAre(0, 2));
+}
+
+TEST(SubscriptionsInASmallLedger, StayResizedThroughDormancy) {
+  Rig rig({.ledger_bytes = kMiB});
+  Followed ocean{rig};
+  ocean.Subscribe("g", {.ranks = 2});
+  ocean.Subscribe("g");
+  for (int other = 0; rig.state().FindStream("ocean") != nullptr; ++other) {
+    ASSERT_FALSE(rig.Apply(std::to_string(other), core::CloseStream{}).error);
+  }
+  ASSERT_TRUE(ocean.Puts(0, 1));
+  EXPECT_EQ(ocean.Refusal(core::Release{0, {"g"}}), Code::kConflict);
+  EXPECT_THAT(ocean.ReadAll({"g"}, 1), ElementsAre(0));
 }
 
 TEST(SubscriptionsInASmallLedger, AreTakenWhenWaitingStepsHaveFilledIt) {
