@@ -15,6 +15,7 @@ So it leaves healthy gateways, and that is the last error that it has seen.
 **The fix.**
 
 - The gateway sends the reason at once, in a `Pong` that nobody asked for. A new kind of message would have shut out older clients, which skip a new field.
+  Telling every put cost `tiny` a tenth of its rate, so one with over 10 s left is told only after 100 ms.
 - The call keeps that reason until it gets room. If its time runs out, that is its error, unless it has reached no gateway for 8 s, which is longer than any change of gateway takes.
 - A client waits for a silent gateway three times as long as the longest silence that ended well in the last 10 s. That measures the host's queue whichever process fills it.
 - A queue that has only just formed has no such history. So a client leaves a gateway that has served it only once another node has answered a later request, or after 1 s.

@@ -20,6 +20,10 @@ constexpr Duration kLongestSleep = 1s;
 constexpr Duration kLastChance = 3s;
 // A put may wait for ever, and leaders come and go meanwhile.
 constexpr Duration kRemindLeaderAfter = 10s;
+// Most waits for room are brief, and telling each put why would double the replies. One that is
+// near its deadline is told at once, since the reason may stand long in a busy link's queue.
+constexpr Duration kBriefWait = 100ms;
+constexpr Duration kNearDeadline = 10s;
 // A step that has outgrown its window waits so long for a backlog to be released.
 constexpr Duration kAdviseAfter = 5s;
 // Well within the time for which the leader keeps an idle stream's room.
@@ -238,12 +242,14 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
       const Instant now = self_.loop.Now();
       const auto why = [&] { return agreed ? lookups_.NoRoom(**found) : found.error(); };
       if (now >= deadline) co_return why();
-      if (std::exchange(told_agreed, agreed) != agreed) on_held(why());
+      const Instant tell_at = std::min(began + kBriefWait, deadline - kNearDeadline);
+      if (now >= tell_at && std::exchange(told_agreed, agreed) != agreed) on_held(why());
       std::optional<Error> advice = agreed ? lookups_.WhatToDeclare(**found) : std::nullopt;
       advise_at = advice ? std::min(advise_at, now + kAdviseAfter) : Instant::max();
       if (now >= advise_at) co_return wire::Grant{.refusal = std::move(advice)};
       // A new leader has not heard of it, so it is told again when the time comes.
       auto changed = Changed(begin.stream, std::min({now < last_chance ? last_chance : deadline,
+                                                     now < tell_at ? tell_at : deadline,
                                                      now + kRemindLeaderAfter, advise_at}));
       co_await changed;
       continue;

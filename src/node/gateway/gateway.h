@@ -27,7 +27,7 @@ class Gateway {
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
   // It keeps `room` only while it needs the request's declaration. `on_held` is told why
-  // the put waits, as soon as it does.
+  // the put waits, unless that is brief and far from its deadline.
   using OnHeld = std::function<void(Error)>;
   Answer Serve(wire::Begin begin, Instant deadline, Intake::Room room, OnHeld on_held);
   Answer Serve(wire::Open open, Instant deadline);

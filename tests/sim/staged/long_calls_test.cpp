@@ -253,5 +253,23 @@ TEST_P(LongCallsTest, BackpressureEndsAShortPutWhoseLinkHasJustFilled) {
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1, 1s)), Code::kBackpressure));
 }
 
+TEST_P(LongCallsTest, APatientPutIsToldWhyItWaitsOnlyIfThatLasts) {
+  StartWithStepsOf(1s);
+  queue_limit_ = 1;
+  Must(Finish(StartPut(user(), writer_, 0)));
+  const std::string gateway = user().Gateway().address;
+  const auto unanswered = [&] {
+    return world().network().Messages("user", gateway, kControlPort) -
+           world().network().Messages(gateway, "user", kControlPort);
+  };
+  const std::uint64_t before = unanswered();
+  const Call<void> held = StartPut(user(), writer_, 1);
+  world().RunFor(20ms);
+  const auto told = [&] { return unanswered() == before; };
+  EXPECT_FALSE(world().RunUntil(told, 70ms));
+  EXPECT_TRUE(world().RunUntil(told, 200ms));
+  EXPECT_FALSE(held.done());
+}
+
 }  // namespace
 }  // namespace sluice::sim
