@@ -167,20 +167,28 @@ std::span<const Kernels* const> UsableKernels() {
 #endif
 }
 
+bool IsHopeless(ByteView raw, const Grid& grid) {
+  return WithNumbers(TypeToPackAs(raw, grid),
+                     [&]<class Number>(Number, NumberKind kind, auto each) {
+                       constexpr std::size_t kStride = sizeof(Number) * decltype(each)::value;
+                       const std::size_t elements = raw.size() / kStride;
+                       return raw.size() % kStride != 0 || elements < kGroup ||
+                              LooksLikeNoise<Number, kStride>(&raw[kStride - sizeof(Number)],
+                                                              elements, kind, grid.row);
+                     });
+}
+
 std::size_t PackBlock(ByteView raw, const Grid& grid, ByteSpan out, const Kernels& kernels) {
   Check(raw.size() <= kMaxBlockBytes && out.size() >= RoomToPack(raw.size()),
         "a block has room to be packed");
   std::byte* end = out.data();
   const DType dtype = TypeToPackAs(raw, grid);
   *end++ = static_cast<std::byte>(dtype);
+  if (IsHopeless(raw, grid)) return 0;
   const std::byte* const worthwhile = out.data() + raw.size() - raw.size() / 32;
   const bool packed = WithNumbers(dtype, [&]<class Number>(Number, NumberKind kind, auto each) {
     constexpr std::size_t kStride = sizeof(Number) * decltype(each)::value;
     const std::size_t elements = raw.size() / kStride;
-    if (raw.size() % kStride != 0 || elements < kGroup ||
-        LooksLikeNoise<Number, kStride>(&raw[kStride - sizeof(Number)], elements, kind, grid.row)) {
-      return false;
-    }
     Section& section = SectionFor(kernels, kind);
     return AllSections<Number, kStride>(section, elements, [&](std::size_t offset) {
       LoadNumbers<Number, kStride>(&raw[offset], section);

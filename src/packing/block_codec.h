@@ -29,8 +29,11 @@ struct Kernels;
 // Hardly any block touches more than its own size of this.
 constexpr std::size_t RoomToPack(std::size_t raw_bytes) { return 5 * raw_bytes + 4 * kKiB; }
 
+// Whether PackBlock would not even try: the block is too short, or a sample of it is noise.
+[[nodiscard]] bool IsHopeless(ByteView raw, const Grid& grid);
+
 // Returns the bytes written, which are fewer than the block's, or 0 if it is better left as it is.
-// A sample shows that for noise. Any alignment will do.
+// Any alignment will do.
 [[nodiscard]] std::size_t PackBlock(ByteView raw, const Grid& grid, ByteSpan out,
                                     const Kernels& kernels = *UsableKernels().front());
 

@@ -52,6 +52,14 @@ auto CutIntoBlocks(std::span<const Stretch> stretches) {
 
 }  // namespace
 
+bool IsHopeless(ByteView raw, std::span<const Stretch> stretches) {
+  for (const Stretch& block : CutIntoBlocks(stretches)) {
+    if (!IsHopeless(raw.first(block.bytes), block.grid)) return false;
+    raw = raw.subspan(block.bytes);
+  }
+  return true;
+}
+
 std::size_t PackFragment(ByteView raw, std::span<const Stretch> stretches, ByteSpan work,
                          ByteSpan out) {
   const auto blocks = CutIntoBlocks(stretches);

@@ -20,6 +20,9 @@ struct Stretch {
 
 inline constexpr std::size_t kWorkBytes = RoomToPack(kMaxBlockBytes);
 
+// Whether PackFragment would try no block. It is safe on bytes that change meanwhile.
+[[nodiscard]] bool IsHopeless(ByteView raw, std::span<const Stretch> stretches);
+
 // The stretches add up to `raw`, and `work` has kWorkBytes. Returns how much of `out` it has
 // filled, or 0 if that is too small. The same input gives the same bytes, and any padding may
 // follow them.

@@ -42,6 +42,12 @@ const EncodedFragment* ReadyMade(const PutBytes& put, const Striping& striping,
   return copy != nullptr ? copy->Find(striping, fragment) : nullptr;
 }
 
+bool IsHopeless(const PutBytes& put, const Striping& striping, std::uint64_t fragment) {
+  const std::uint64_t offset = striping.OffsetOf(fragment);
+  const ByteView raw = put.Borrow(offset, striping.Span(fragment));
+  return !raw.empty() && packing::IsHopeless(raw, StretchesOf(put, offset, raw.size()));
+}
+
 EncodedFragment EncodeData(const PutBytes& put, const Striping& striping, std::uint64_t fragment,
                            bool pack, GrowingScratch& pool) {
   const std::uint32_t span = striping.Span(fragment);

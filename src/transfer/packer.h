@@ -18,6 +18,10 @@ struct EncodedFragment {
 [[nodiscard]] const EncodedFragment* ReadyMade(const PutBytes& put, const Striping& striping,
                                                std::uint64_t fragment);
 
+// Whether a data fragment would stay raw, as far as that shows without copying it.
+[[nodiscard]] bool IsHopeless(const PutBytes& put, const Striping& striping,
+                              std::uint64_t fragment);
+
 // With `pack`, it stays raw only if packing would save little.
 [[nodiscard]] EncodedFragment EncodeData(const PutBytes& put, const Striping& striping,
                                          std::uint64_t fragment, bool pack, GrowingScratch& pool);

@@ -204,11 +204,12 @@ class PutTransfer final : public Job, public DivisiblePut {
     const std::uint32_t span = striping.Span(index);
     const bool is_data = index % striping.width() < striping.data;
     const EncodedFragment* ready = is_data ? ReadyMade(bytes_, striping, index) : nullptr;
-    const bool pack =
+    const bool chosen =
         is_data && ready == nullptr && span > kBlockBytes && context_.packing.TryNext(job_.packing);
+    const bool pack = chosen && !IsHopeless(bytes_, striping, index);
     EncodedFragment encoded = try_->encoder->Next(ready != nullptr ? ready->packed() : pack);
     try_->digest = Combine(try_->digest, encoded.digest);
-    if (pack) {
+    if (chosen) {
       Spend(span);
       context_.packing.NoteTried(encoded.packed());
     }

@@ -35,13 +35,17 @@ std::size_t PutBytes::PartAt(std::uint64_t offset) const {
   return std::ranges::upper_bound(ends_, offset) - ends_.begin();
 }
 
-SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
+ByteView PutBytes::Borrow(std::uint64_t offset, std::size_t length) const {
   const std::size_t index = PartAt(offset);
   const std::uint64_t from = offset - StartOf(index);
-  if (const PutJob::Part& part = parts_[index]; part.Lends(from, from + length)) {
-    return std::make_shared<Fragment>(ByteView(part.base + part.pattern.OffsetOf(from), length));
-  }
-  return Copy(offset, length);
+  const PutJob::Part& part = parts_[index];
+  if (!part.Lends(from, from + length)) return {};
+  return {part.base + part.pattern.OffsetOf(from), length};
+}
+
+SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
+  const ByteView borrowed = Borrow(offset, length);
+  return borrowed.empty() ? Copy(offset, length) : std::make_shared<Fragment>(borrowed);
 }
 
 SharedFragment PutBytes::Copy(std::uint64_t offset, std::size_t length) const {

@@ -34,7 +34,9 @@ class PutBytes {
   PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool);
 
   [[nodiscard]] std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
-  // Copies only if the range is not one run of memory, or may change.
+  // Empty if the range is not one run of memory, or may change.
+  [[nodiscard]] ByteView Borrow(std::uint64_t offset, std::size_t length) const;
+  // Copies only what it cannot borrow.
   [[nodiscard]] SharedFragment Cut(std::uint64_t offset, std::size_t length) const;
   // Always copies, so the caller cannot change the fragment.
   [[nodiscard]] SharedFragment Copy(std::uint64_t offset, std::size_t length) const;

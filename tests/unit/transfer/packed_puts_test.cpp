@@ -237,6 +237,15 @@ TEST(PackedPuts, ThatUnpackToOtherBytesAreNeverReturned) {
                         Code::kSystem, "does not unpack"));
 }
 
+TEST(PackedPuts, AFragmentIsHopelessOnlyIfEveryBlockIs) {
+  Rig rig;
+  Bytes bytes = rig.RandomBytes(4 * packing::kMaxBlockBytes);
+  const std::vector<packing::Stretch> stretches{{{DType::kUint32, 512}, bytes.size()}};
+  EXPECT_TRUE(packing::IsHopeless(bytes, stretches));
+  std::ranges::fill(ByteSpan(bytes).last(packing::kMaxBlockBytes), std::byte{1});
+  EXPECT_FALSE(packing::IsHopeless(bytes, stretches));
+}
+
 // What a client's first put stores, for each byte that it would raw.
 double StoredShare(std::uint64_t bytes_per_s, Packing packing) {
   Rig rig({.policy = {}, .arena_bytes = 16 * kMiB, .link = {.bytes_per_s = bytes_per_s}});
