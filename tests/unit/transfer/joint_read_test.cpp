@@ -53,6 +53,7 @@ TEST_F(JointReads, TakeOneRequestForEachNode) {
 
 TEST_F(JointReads, TakeWhicheverCopyOfAMirrorTheirNodeHas) {
   for (std::uint32_t put = 0; put < kPuts; ++put) {
+    job_.puts[put].striping = {.bytes = 24 * kKiB, .fragment_bytes = 24 * kKiB, .parity = 1};
     job_.puts[put].nodes = put % 2 == 0 ? std::vector<NodeId>{0, 1} : std::vector<NodeId>{1, 0};
   }
   job_.parts.resize(3);
