@@ -171,6 +171,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The last checks of 0.3.0](last-checks.md) | What was run on the final code, and the seeds that still fail |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
 | [Keeping CI within its time](ci-time.md) | Files compile in batches, more tests run at once, and the sanitizers' builds and the linters work beside them |
+| [Tests that fail now and then](tests-that-fail-now-and-then.md) | Half of the rare failures were bugs. The others waited for a weaker state than they relied on |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |
 | [The benchmark's own cost](benchmark-overhead.md) | Cheap values and a cheap barrier |
