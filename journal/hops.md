@@ -69,7 +69,7 @@ Medians of three rounds of the same measurement. `tiny` and `many` ran with the 
 | `tidewater-one-machine` over `bulk`, with noise | 3.81 GB/s over 9.28 | 41% | 65% |
 
 The slowest of 40 exchanges by 256 pairs on ten nodes fell from 79 ms to 21.
-**`tiny` is slower than in 0.3.0,** which gave 260 (246 to 268). Without these cuts it gave 226, and with them 240 (226 to 250). The cause was not found.
+**`tiny` is slower than in 0.3.0,** which gave 260 (246 to 268). Without these cuts it gave 226, and with them 240 (226 to 250). The cause was [a second reply to each put](two-slowdowns.md), which is mended.
 
 ## Rooflines of the misses
 

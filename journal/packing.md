@@ -171,5 +171,5 @@ One node that is kept busy takes 0.59, so I infer that waking threads is much of
 ### 128 ranks, uncapped: unsettled
 
 With 4 MiB of noise each, they stalled for 70, 60 and 63 ms, which is 0.73 of the bare step, against an aim of 1.1. But the bare step is slow on this machine: 0.3.0, with its ramps, had 0.59, and stalled for 58, 45 and 52.
-**So this build was a fifth to a third slower there, in all three runs.** The cause was not found. The values differ, and a new rank may try to pack a quarter of its first hundred fragments, which is all of so short a run.
+**So this build was a fifth to a third slower there, in all three runs.** Longer runs showed 9%, which [is mended](two-slowdowns.md). The values differ, and a new rank may try to pack a quarter of its first hundred fragments, which is all of so short a run.
 With 16 ranks of 48 MB and the same noise, the two took 70, 58, 74 and 79, 58, 61.
