@@ -70,6 +70,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
 | [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |
+| [Two slowdowns](two-slowdowns.md) | A second reply to each waiting put, and noise that was copied before it was sampled |
 | [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
 | [Less precision](precision.md) | Where values are rounded, and which stay |
