@@ -75,3 +75,18 @@ Both fixes against 0.3.0, in steps a second and in the order run. The values wer
 The rates follow the wait, so this shows no 3%. But between the two quiet runs, `bulk` is 8% lower, `many` 13% and `lockstep` 6%, and `bulk` is lower in every pair.
 Repeat those with noise, with packing on and off: a backlog tries to pack even on loopback, and these ramps gained nothing by it.
 `tiny` also ran without the barrier. 0.3.0 gave 301, 204, 217 and 222, and the other build's figures were cut from the output.
+
+## All five workloads again, with noise
+
+This settles the comparison that the noisy host left open. Release builds of f2b4145 and f6740b7a took turns, three times each, on a quiet 32-core AMD EPYC.
+The command was `sluice bench bench/workloads/NAME.json`, and every value was verified. These are steps a second, in the order of the runs.
+
+| Workload | 0.3.0, which has only ramps | `--values noise` | Median against 0.3.0's | Ramps, with `SLUICE_PACKING=off` |
+|---|---|---|--:|---|
+| `bulk` | 8.95, 8.48, 8.44 | 8.68, 8.62, 8.49 | +1.6% | 8.07, 8.92, 8.49 |
+| `many` | 25.8, 24.1, 25.3 | 25.6, 26.2, 24.5 | +1.0% | 25.4, 25.4, 25.2 |
+| `tiny` | 204, 202, 211 | 202, 182, 211 | -0.8% | 212, 208, 211 |
+| `lockstep` | 79.4, 80.0, 82.1 | 79.5, 80.3, 81.5 | +0.4% | 80.5, 79.4, 81.7 |
+| `tidewater-one-machine` | 1.79, 1.75, 1.82 | 1.73, 1.78, 1.86 | -0.4% | 1.79, 1.81, 1.78 |
+
+Every median is within 2%. One commit's own runs differ by more than that, and one run of `tiny` was 11% low, so three runs cannot exclude a loss of 3%.
