@@ -173,3 +173,14 @@ One node that is kept busy takes 0.59, so I infer that waking threads is much of
 With 4 MiB of noise each, they stalled for 70, 60 and 63 ms, which is 0.73 of the bare step, against an aim of 1.1. But the bare step is slow on this machine: 0.3.0, with its ramps, had 0.59, and stalled for 58, 45 and 52.
 **So this build was a fifth to a third slower there, in all three runs.** Longer runs showed 9%, which [is mended](two-slowdowns.md). The values differ, and a new rank may try to pack a quarter of its first hundred fragments, which is all of so short a run.
 With 16 ranks of 48 MB and the same noise, the two took 70, 58, 74 and 79, 58, 61.
+
+## The stall with early puts, several cards and fewer hops in place
+
+The same trial of real fields on a capped link, with release builds of f2b4145 and f6740b7a in turn, three times each, on a quiet 32-core AMD EPYC. In every run, 0.3.0 took 0.565 to 0.569 s for noise and for fields alike.
+
+| Put | With land, s | Over noise | In open sea, s | Over noise |
+|---|---|--:|---|--:|
+| Noise | 0.568, 0.569, 0.571 | 1 | 0.564, 0.565, 0.567 | 1 |
+| Fields | 0.240, 0.242, 0.239 | 0.42 | 0.307, 0.311, 0.311 | 0.55 |
+| At 12 bits | 0.130, 0.132, 0.126 | 0.23 | 0.147, 0.150, 0.156 | 0.27 |
+| Until the arrays are free | 0.052, 0.053, 0.056 | 0.09 | 0.061, 0.061, 0.068 | 0.11 |
