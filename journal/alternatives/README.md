@@ -55,7 +55,6 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [spreading/3-excerpts.patch](spreading/3-excerpts.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
 | [spreading/4-placement-as-a-cycle.patch](spreading/4-placement-as-a-cycle.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
 | [wider-log-windows.patch](wider-log-windows.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |
-| [windows.patch](windows.patch) | `20e9818` | [windows](../windows.md) |
 | [../trials/tracing.patch](../trials/tracing.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |
 | [../trials/control-holds.patch](../trials/control-holds.patch) | `854fdfd` | [spreading-the-ledger](../spreading-the-ledger.md) |
 
