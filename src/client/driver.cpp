@@ -8,6 +8,7 @@
 
 #include "client/cluster_source.h"
 #include "client/packing_setting.h"
+#include "client/spare_renewals.h"
 #include "io/threads.h"
 #include "transfer/parallel_path.h"
 
@@ -24,6 +25,8 @@ constexpr int kBackgroundNiceness = 10;
 // would lapse. The keeper then does its work for a while.
 constexpr Duration kStarvedAfter = 2 * kIdlePeriod;
 constexpr Duration kStarvedFor = 10s;
+// A turn in which so many of the keeper's periods end has lasted for half a second or more.
+constexpr int kPeriodsOfLongTurn = 3;
 
 std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
@@ -201,6 +204,8 @@ void Driver::Drive(Lock& lock, Duration limit) {
   broken_ = !sound;
   awaiting_pong_ = awaiting_pong;
   turned_at_ = loop_->Now();
+  periods_in_turn_ = 0;
+  way_to_voters_ = session_->way_to_voters();
   progress_.notify_all();
 }
 
@@ -247,9 +252,22 @@ void Driver::KeepLeases() {
       if (unattended && now - turned_at_ > kStarvedAfter) starved_until_ = now + kStarvedFor;
       starved_ = now < starved_until_;
       if (!driving_ && (!unattended || starved_)) Drive(lock, {});
+      if (driving_ && ++periods_in_turn_ >= kPeriodsOfLongTurn) RenewUntilTurnEnds(lock);
       HandOver();
     }
   }
+}
+
+void Driver::RenewUntilTurnEnds(Lock& lock) {
+  const std::shared_ptr<const WayToVoters> way = way_to_voters_;
+  if (!way) return;
+  const auto same_turn = [this] {
+    const Lock again(mutex_);
+    return periods_in_turn_ > 0;
+  };
+  lock.unlock();
+  RenewWhile(same_turn, session_->id(), *way);
+  lock.lock();
 }
 
 bool Driver::Forked() const { return getpid() != pid_; }

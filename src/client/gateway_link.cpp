@@ -94,6 +94,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     shunning_.Mark(*map);
     if (map->version > map_.version || map->era != map_.era) hooks_.on_map(map_ = std::move(*map));
     Identify();
+    CopyWayToVoters();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
     Adopt(std::move(*shunning));
   } else if (const auto asked = asked_.extract(reply->id)) {
@@ -134,12 +135,18 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   }
 }
 
+void GatewayLink::CopyWayToVoters() {
+  way_to_voters_ = std::make_shared<const WayToVoters>(voter_calls_.WayIn(map_, credentials()));
+}
+
 void GatewayLink::NoteHeard() {
+  CopyWayToVoters();
   hooks_.on_heard(loop_.Now() - std::exchange(heard_at_, loop_.Now()));
 }
 
 void GatewayLink::CallVotersIfDue(Duration awake) {
-  if (voter_calls_.Due(awake)) voter_calls_.Renew(hooks_.ping(), map_, credentials());
+  if (!voter_calls_.Due(awake)) return;
+  voter_calls_.Renew(hooks_.ping(), voter_calls_.WayIn(map_, credentials()));
 }
 
 void GatewayLink::Heed(wire::Shunning shunning) {

@@ -80,6 +80,10 @@ class GatewayLink final : private io::Receiver {
     return !ever_answered_ && silences_ > 1 && silences_ == failures_;
   }
   [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }
+  // Null until a node has answered.
+  [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
+    return way_to_voters_;
+  }
 
  private:
   struct Asked {
@@ -92,6 +96,7 @@ class GatewayLink final : private io::Receiver {
   void OnClosed(const Error& why) override;
   void OnPong(const wire::Pong& pong);
   void NoteHeard();
+  void CopyWayToVoters();
   void CallVotersIfDue(Duration awake);
   void Adopt(wire::Shunning shunning);
 
@@ -119,6 +124,7 @@ class GatewayLink final : private io::Receiver {
   std::size_t silences_ = 0;     // Among those.
   Scouts scouts_;
   VoterCalls voter_calls_{loop_, [this] { NoteHeard(); }};
+  std::shared_ptr<const WayToVoters> way_to_voters_;
 
   std::unique_ptr<io::Channel> channel_;
   Address address_;

@@ -153,6 +153,11 @@ class Session {
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
+  // For client/spare_renewals.h. Any thread may ask for the id.
+  [[nodiscard]] SessionId id() const { return id_; }
+  [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
+    return gateway_.way_to_voters();
+  }
 
  private:
   template <class T>

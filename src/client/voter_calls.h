@@ -12,6 +12,15 @@
 
 namespace sluice::client {
 
+// A copy of all that a renewal needs, so that any thread can make one.
+struct WayToVoters {
+  std::map<NodeId, ClusterMap::Node> voters;
+  wire::Credentials credentials;
+  Timeout spread{};
+};
+
+[[nodiscard]] Duration RandomPartOf(Duration spread, io::Loop& loop);
+
 class VoterCalls {
  public:
   // `on_heard` is called when a renewal has reached a voter that has a leader.
@@ -21,7 +30,9 @@ class VoterCalls {
   void NoteGatewaysAnswer(const wire::Pong& pong);
   // `awake` is the time since the last call, less any in which this process did not run.
   [[nodiscard]] bool Due(Duration awake);
-  void Renew(const wire::Ping& ping, const ClusterMap& map, const wire::Credentials& credentials);
+  [[nodiscard]] WayToVoters WayIn(const ClusterMap& map,
+                                  const wire::Credentials& credentials) const;
+  void Renew(const wire::Ping& ping, const WayToVoters& way);
 
  private:
   struct Call final : io::Receiver {
@@ -35,6 +46,7 @@ class VoterCalls {
   };
 
   void Learn(const wire::Pong& pong);
+  void DropEndedCalls();
 
   io::Loop& loop_;
   std::function<void()> on_heard_;
