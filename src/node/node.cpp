@@ -315,7 +315,7 @@ class StagingNode final : public Node {
     const FoundingId founding = state().founding();
     if (!feed_.Current() || founding == 0 || std::exchange(noted_, founding) == founding) return;
     replica_.NoteServing();
-    if (io_.on_founded) io_.disk_loop->Post(std::bind_front(io_.on_founded, founding));
+    if (io_.on_founded) disk_copy_.NoteFounding(std::bind_front(io_.on_founded, founding));
   }
 
   // If more folders than the parity covers were replaced at once, nothing in them says so.
@@ -458,7 +458,7 @@ class StagingNode final : public Node {
     feed_.Tick();
     FollowFeed();
     proposer_.Tick();
-    // Ahead of the first copy of the ledger, for which a stream's first writer waits.
+    // Before the first copy of the ledger is reported, for which a stream's first writer waits.
     NoteDisk();
     disk_copy_.Tick(Votes());
     gateway_.Tick();

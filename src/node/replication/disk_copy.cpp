@@ -201,6 +201,11 @@ void DiskCopy::Tick(bool votes) {
   WriteIfOwed();
 }
 
+void DiskCopy::NoteFounding(io::Task note) {
+  const bool first = state_.on_disk == 0 && !has_file_ && Enrolled() && MayWrite();
+  first ? Write(std::move(note)) : disk_loop_.Post(std::move(note));
+}
+
 bool DiskCopy::Owes() const {
   return keeping_up_ && Enrolled() && state_.disk_due > std::max(state_.on_disk, reported_);
 }
@@ -212,8 +217,8 @@ void DiskCopy::WriteIfOwed() {
   written_ >= state_.disk_due ? Report() : Write();
 }
 
-void DiskCopy::Write() {
-  if (writing_ || self_.loop.Now() < rests_until_) return;
+void DiskCopy::Write(io::Task then) {
+  if (!MayWrite()) return;
   writing_ = true;
   // A pledge needs only a note, and may come before this process has joined.
   const bool copies = Enrolled() && note_.disk.pledged >= ballot_;
@@ -229,10 +234,11 @@ void DiskCopy::Write() {
   const LogIndex kept_through = keeps ? file_through_ : 0;
   auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
   disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note, kept_through,
-                   bytes = std::move(bytes), done]() mutable {
+                   bytes = std::move(bytes), then = std::move(then), done]() mutable {
     Status written = kept_through != 0 ? SetAside(directory, kept_through) : Status();
     if (written && copies) written = Store(directory, kName, whole, std::exchange(bytes, {}));
     if (written) written = StoreNote(directory, whole, note);
+    then();
     loop.Post([done = std::move(done), written = std::move(written)]() mutable { done(written); });
   });
 }

@@ -51,6 +51,10 @@ class DiskCopy {
   // After it has given up its history for another, of which this disk has nothing.
   void OnGoneBack();
   void Tick(bool votes);
+  // Runs `note` on the disk's loop. In a new cluster that is after the first copy, so that no
+  // reboot finds a founding without a ledger, and before that copy is reported, which the first put
+  // awaits.
+  void NoteFounding(io::Task note);
 
  private:
   struct Note {
@@ -65,7 +69,8 @@ class DiskCopy {
   [[nodiscard]] bool Owes() const;
   void StopFollowing();
   void WriteIfOwed();
-  void Write();
+  [[nodiscard]] bool MayWrite() const { return !writing_ && self_.loop.Now() >= rests_until_; }
+  void Write(io::Task then = [] {});
   [[nodiscard]] Bytes TakeEntries();
   [[nodiscard]] Bytes WholeFile();
   void OnWritten(const Note& note, bool copied, const Status& written);

@@ -20,9 +20,10 @@ inline constexpr Step kBacklog = 14;
 
 class Backlog : public testing::TestWithParam<std::uint64_t> {
  protected:
-  // The disks of the `hung` nodes take nothing once those have started.
-  void Start(std::uint32_t nodes, const Nodes& hung = {}) {
+  // The nodes start as soon as time passes.
+  void Prepare(std::uint32_t nodes, bool mounts = false) {
     Plan plan = PlanFor(nodes, 0);
+    plan.mounts = mounts;
     plan.flash_bytes = flash_bytes_;
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
@@ -30,6 +31,10 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     plan.ledger_bytes = ledger_bytes_.value_or(plan.ledger_bytes);
     user_.reset();
     users_.emplace(GetParam(), std::move(plan), 0s);
+  }
+  // The disks of the `hung` nodes take nothing once those have started.
+  void Start(std::uint32_t nodes, const Nodes& hung = {}) {
+    Prepare(nodes);
     for (const NodeId node : hung) cluster().Start(machine(node));
     HangDisks(hung);
     world().RunFor(2s);

@@ -46,6 +46,16 @@ TEST_P(FoundingsTest, ASalvageKeepsTheFounding) {
   EXPECT_FALSE(user().GetStatus().may_lack_streams);
 }
 
+TEST_P(FoundingsTest, ARebootJustAfterTheFoundingNeedsNoOperator) {
+  Prepare(3, /*mounts=*/true);
+  const auto has_noted = [&](NodeId node) { return machine(node).noted != 0; };
+  ASSERT_TRUE(world().RunUntil([&] { return std::ranges::any_of(All(), has_noted); }));
+  Reboot(All());
+  world().RunFor(60s);
+  NewUser();
+  EXPECT_TRUE(user().GetStatus().is_protected);
+}
+
 TEST_P(FoundingsTest, EmptyFoundersHearOutTheNodesThatJoined) {
   for (const bool recorded : {false, true}) {
     StartAndGrow(2);
