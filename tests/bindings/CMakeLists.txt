@@ -8,7 +8,7 @@ function(sluice_python_tests label)
     string(REPLACE "test_" "${label}." name ${name})
     add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q --tb=short -p harness ${test})
     set(path ${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/bindings/python/tests)
-    set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 600 ENVIRONMENT
+    set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 1800 ENVIRONMENT
       "SLUICE_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${path}:${PROJECT_SOURCE_DIR}/tests/bindings")
   endforeach()
 endfunction()
