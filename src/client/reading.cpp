@@ -376,7 +376,7 @@ std::uint64_t Session::FingerprintOf(std::uint64_t noted, core::Epoch put_in,
 
 Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.pin.step = opened.step;
-  step.index = opened.index;
+  step.open_index = step.index = opened.index;
   step.life = opened.life;
   step.opened_at = loop_.Now();
   step.attempt = core::AttemptOf(opened.put_in);
@@ -466,7 +466,7 @@ Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
   const wire::Release release{
-      .step = step->pin.step, .as_of = step->index, .opened_at = step->index};
+      .step = step->pin.step, .as_of = step->open_index, .opened_at = step->open_index};
   const Status released = co_await ReleaseIn(tries, *step->reader, step->epoch, release);
   if (released) step->pinned = false;
   co_return released;

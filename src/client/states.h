@@ -144,7 +144,7 @@ struct StepState {
   std::shared_ptr<ReaderState> reader;
   core::Epoch epoch = 0;
   wire::Pin pin;
-  LogIndex index = 0;
+  LogIndex index = 0;  // The latest that its gets have seen.
   std::shared_ptr<const Schema> schema;
   bool pinned = true;
   bool first_open = false;  // Its reader had not opened the step before.
@@ -157,6 +157,7 @@ struct StepState {
   std::optional<Digest> listed_cut{};  // If it has index lists.
   core::Life life = 0;
   Instant opened_at{};
+  LogIndex open_index = 0;  // The ledger's at that time. A release is judged by it.
   std::vector<StepRange> skipped{};
   std::vector<wire::EnclosedPut> enclosed{};
   std::uint32_t delivery = 1;

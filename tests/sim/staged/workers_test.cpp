@@ -43,6 +43,26 @@ TEST_P(WorkersTest, TheLastStepOfAPausedWorkerGoesToOneThatStoodBy) {
   EXPECT_TRUE(FailsWith(user().Wait(user().StartOpen(worker)), Code::kEndOfStream));
 }
 
+TEST_P(WorkersTest, AWorkerThatIsPausedAnywhereInAGetHasItsReleaseRefused) {
+  User paused(world(), cluster(), "paused");
+  const User::ReaderPtr slow = Join(paused);
+  const User::ReaderPtr worker = Join(user());
+  std::vector<std::uint32_t> values(values_);
+  const std::vector<Target> whole{{"a", {{0}, {values_}}, DType::kUint32, values.data()}};
+  for (Step step = 0; step < 12; ++step) {
+    Must(Put(step));
+    const User::StepPtr first = Take(paused, slow);
+    const auto getting = paused.Start(10min, &client::Session::Get, first, whole);
+    world().RunFor(10us * (1 << step));
+    paused.Pause();
+    user().Release(Take(user(), worker));
+    world().RunFor(10s);
+    paused.Resume();
+    std::ignore = paused.Wait(getting);
+    EXPECT_TRUE(FailsWith(paused.TryRelease(first), Code::kConflict)) << step;
+  }
+}
+
 TEST_P(WorkersTest, TheDeathOfAnyNodeCausesNoSecondDelivery) {
   User other(world(), cluster(), "other");
   const User::ReaderPtr busy = Join(user());
