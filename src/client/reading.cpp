@@ -24,6 +24,10 @@ wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Li
   return {news.stream, news.heard.epoch, wire::Confirm{news.consumer, news.heard.lost_from}, life};
 }
 
+std::uint32_t StatedRanksOf(const ReaderState& reader) {
+  return reader.ranks != 0 ? reader.ranks : reader.subscribed_ranks;
+}
+
 TakenNews NewsTakenBy(const ReaderState& reader) {
   return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken};
 }
@@ -133,7 +137,7 @@ std::set<Step> ReaderState::OwnSteps() const {
 
 void ReaderState::Inform(wire::Open& open, bool next) const {
   if (next) open.next_after = OwnSteps();
-  open.ranks = ranks != 0 ? ranks : subscribed_ranks;
+  open.ranks = StatedRanksOf(*this);
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
   open.resumes = next && !resumed;
@@ -208,9 +212,10 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
   if (!confirmed) co_return confirmed;
   auto deciding =
       WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
-        return wire::StreamCommand{
-            reader.stream, now.epoch,
-            wire::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
+        return wire::StreamCommand{reader.stream, now.epoch,
+                                   wire::Confirm{.consumer = reader.consumer,
+                                                 .postponed_by = now.index,
+                                                 .ranks = StatedRanksOf(reader)}};
       }));
   co_return co_await deciding;
 }

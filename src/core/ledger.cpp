@@ -66,8 +66,12 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         if constexpr (std::is_same_v<Action, Sync> || std::is_same_v<Action, Resume>) {
           return {};
         } else if constexpr (std::is_same_v<Action, Confirm>) {
-          NoteConfirmed(context.stream, epoch, action);
-          return {};
+          // A reader that took the news itself had its size checked then.
+          Status own = action.postponed_by ? CheckStatedRanks(context.name, context.stream,
+                                                              action.consumer.group, action.ranks)
+                                           : Status();
+          if (own) NoteConfirmed(context.stream, epoch, action);
+          return own;
         } else if constexpr (std::is_same_v<Action, Postpone>) {
           NotePostponed(context.stream, epoch, action, context.state.index);
           return {};

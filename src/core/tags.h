@@ -165,6 +165,7 @@ struct Tags<core::Stream> {
     field(312, stream.subscriptions.others_left_at);
     field(362, stream.in_use_since);
     field(390, stream.early_pins);
+    field(560, stream.subscriptions.sizes);
   }
 };
 

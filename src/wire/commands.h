@@ -112,6 +112,7 @@ struct Confirm {
   core::Consumer consumer;
   std::optional<Step> lost_from{};
   std::optional<LogIndex> postponed_by{};
+  std::uint32_t ranks = 0;
 };
 struct Postpone {
   core::Consumer consumer;

@@ -220,8 +220,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += MetadataOf(subscriber, named);
   }
   for (const std::string& named : std::views::keys(stream.subscriptions.left)) {
-    bytes += Cost(112, 20) + NameCost(named);
+    bytes += Cost(96, 10) + NameCost(named);
   }
+  bytes += stream.subscriptions.sizes.by_hash.size() * GroupSizeMetadata();
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
   }
@@ -300,6 +301,8 @@ std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) 
 std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ranks) {
   return RanksCost(ranks) + NameCost(name) + Cost(160, 24);
 }
+
+std::uint64_t GroupSizeMetadata() { return kNote; }
 
 std::uint64_t AwaitedGroupMetadata() { return SubscribedGroupMetadata("", 256); }
 

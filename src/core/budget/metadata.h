@@ -62,6 +62,8 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] std::uint64_t SubscribedGroupsMetadata(const Stream& stream);
 // What a step that waits for a subscriber keeps for it.
 [[nodiscard]] std::uint64_t AwaitedGroupMetadata();
+// One entry of GroupSizes.
+[[nodiscard]] std::uint64_t GroupSizeMetadata();
 // A layout's place in a tiling, without its lists.
 [[nodiscard]] std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
                                           std::size_t axes);

@@ -154,7 +154,7 @@ Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
   if (Status own = CheckNotTaken(state, context.name, context.stream, release); !own) return own;
-  AcknowledgeGiveUp(context.stream, release);
+  if (IsOfPresentJob(context, release)) AcknowledgeGiveUp(context.stream, release);
   Buffer* buffer = state.FindLive(context.stream, release.step);
   if (buffer == nullptr || buffer->declared_at > release.as_of) {
     if (context.stream.freed.Has(release.step) || WasLost(context.stream, release.step)) return {};

@@ -81,7 +81,7 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
-  ImportSubscriptions(context.state, stream, record->subscriptions, takes);
+  ImportSubscriptions(context.state, stream, *record, takes);
   context.Changed();
   return {};
 }

@@ -70,6 +70,7 @@ void MakeRoomForGroup(Stream& stream) {
   const auto oldest = std::ranges::min_element(spare, {}, declared_at).base();
   stream.dropped_groups_reached =
       std::max(stream.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
+  stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
   stream.groups.erase(oldest);
 }
 

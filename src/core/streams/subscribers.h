@@ -9,6 +9,7 @@
 
 #include "base/basics.h"
 #include "core/sets.h"
+#include "core/streams/group_sizes.h"
 #include "sluice/subscription.h"
 
 namespace sluice::core {
@@ -44,20 +45,19 @@ struct Subscriber {
   LogIndex changed_at = 0;
   Lag lag{};
   std::optional<Workers> workers{};
-  bool resized = false;  // The group has had another number of ranks, whose job may still run.
-};
-
-struct Leaver {
-  LogIndex at = 0;
-  std::uint32_t only_ranks = 0;  // The number that it always had, or 0 if it was resized.
+  bool resized = false;  // It may have had another number of ranks, whose job may still run.
 };
 
 struct Subscriptions {
   std::map<std::string, Subscriber> groups;
-  std::map<std::string, Leaver> left;  // The last few groups that have.
-  LogIndex others_left_at = 0;         // The last of those that are not listed.
+  std::map<std::string, LogIndex> left;  // The last few groups that have, and when.
+  LogIndex others_left_at = 0;           // The last of those that are not listed.
+  GroupSizes
+      sizes{};  // Of all that ever subscribed, and of declared ones whose notes were dropped.
 
-  [[nodiscard]] bool empty() const { return groups.empty() && left.empty() && others_left_at == 0; }
+  [[nodiscard]] bool empty() const {
+    return groups.empty() && left.empty() && others_left_at == 0 && sizes.by_hash.empty();
+  }
 };
 
 }  // namespace sluice::core

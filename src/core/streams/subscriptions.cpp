@@ -185,7 +185,7 @@ Status MakeRoomForSubscriber(StreamContext& context, const std::string& name,
                 "the ledger has no room to track {} ranks of group {}; raise the nodes' --memory",
                 next.terms.ranks, Quoted(name));
   }
-  std::uint64_t takes = MetadataOf(next, name);
+  std::uint64_t takes = MetadataOf(next, name) + (before == nullptr ? GroupSizeMetadata() : 0);
   std::uint64_t frees = before != nullptr ? MetadataOf(*before, name) : 0;
   for (const Generation generation : std::views::values(stream.live)) {
     const Buffer& buffer = state.buffers.at(generation);
@@ -218,32 +218,26 @@ void EndRetirements(Stream& stream, const std::string& name) {
   std::erase_if(stream.retired, [&](const Retiree& retired) { return retired.group == name; });
 }
 
-// Whether the group has had a number of ranks other than this one.
-bool HadOtherRanks(const Subscriptions& subscriptions, const std::string& name,
-                   std::uint32_t ranks) {
-  if (const auto found = subscriptions.groups.find(name); found != subscriptions.groups.end()) {
-    return found->second.resized || found->second.terms.ranks != ranks;
-  }
-  const auto left = subscriptions.left.find(name);
-  return left != subscriptions.left.end() && left->second.only_ranks != ranks;
+// For a group that has no subscription there.
+bool WasDeclaredWithOtherRanks(const Stream& stream, const std::string& name, std::uint32_t ranks) {
+  const auto group = stream.groups.find(name);
+  return group != stream.groups.end() && group->second.ranks != ranks;
 }
 
-void MoveToLeavers(Subscriptions& subscriptions, const std::string& name, LogIndex now) {
-  const Subscriber& subscriber = subscriptions.groups.at(name);
+void NoteLeft(Subscriptions& subscriptions, const std::string& name, LogIndex now) {
   auto& left = subscriptions.left;
-  left[name] = {now, subscriber.resized ? 0 : subscriber.terms.ranks};
-  subscriptions.groups.erase(name);
+  left[name] = now;
   if (left.size() <= kMostLeaversNoted) return;
   const auto oldest =
-      std::ranges::min_element(left, {}, [](const auto& one) { return one.second.at; });
-  subscriptions.others_left_at = std::max(subscriptions.others_left_at, oldest->second.at);
+      std::ranges::min_element(left, {}, [](const auto& one) { return one.second; });
+  subscriptions.others_left_at = std::max(subscriptions.others_left_at, oldest->second);
   left.erase(oldest);
 }
 
 LogIndex& ChangedAt(Subscriptions& subscriptions, const std::string& name) {
-  auto& [groups, left, others_left_at] = subscriptions;
+  auto& [groups, left, others_left_at, sizes] = subscriptions;
   if (groups.contains(name)) return groups.at(name).changed_at;
-  return left.contains(name) ? left.at(name).at : others_left_at;
+  return left.contains(name) ? left.at(name) : others_left_at;
 }
 
 // A caller is told how the group stands. An earlier call that had failed must not change that
@@ -270,7 +264,7 @@ void FixGroups(State& state, Stream& stream, Buffer& buffer) {
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
     buffer.groups.emplace_back().released.members.resize(group.ranks);
     if (const auto left = subscriptions.left.extract(group.name)) {
-      subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped().at);
+      subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
     }
   }
   for (const auto& [name, subscriber] : subscriptions.groups) {
@@ -327,6 +321,15 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   if (!next) return Fail(next.error());
   if (Status room = MakeRoomForSubscriber(context, name, *next, before); !room) return room;
 
+  GroupSizes& sizes = stream.subscriptions.sizes;
+  if (before != nullptr) {
+    next->resized = before->resized || before->terms.ranks != terms.ranks;
+  } else {
+    // While steps declare the group, its readers go by the model's word, and need state nothing.
+    next->resized = sizes.MayHaveHadOther(name, terms.ranks) ||
+                    (declared == nullptr && WasDeclaredWithOtherRanks(stream, name, terms.ranks));
+  }
+  sizes.Note(name, next->resized ? GroupSizes::kSeveral : terms.ranks);
   if (declared == nullptr && (before == nullptr || before->terms.ranks != terms.ranks)) {
     KeepOnlyRanks(stream, name, terms.ranks);
   }
@@ -335,7 +338,6 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     next->terms_from = std::max(next->terms_from, stream.End());
     EndRetirements(stream, name);
   }
-  next->resized = HadOtherRanks(stream.subscriptions, name, terms.ranks);
   next->changed_at = context.state.index;
   context.first_step = next->terms_from;
   NoteSubscriber(stream, {name, terms.ranks}, next->first);
@@ -363,7 +365,8 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
   }
   if (Status may = CheckUnchangedSince(context, name, unsubscribe.as_of); !may) return may;
 
-  MoveToLeavers(subscriptions, name, context.state.index);
+  subscriptions.groups.erase(name);
+  NoteLeft(subscriptions, name, context.state.index);
   if (!declared) {
     KeepOnlyRanks(stream, name, 0);
     EndRetirements(stream, name);
@@ -399,6 +402,18 @@ Status CheckStatedRanks(const std::string& name, const Stream& stream, const std
       "client subscribe with ranks={2} and the group's other terms before it opens its "
       "reader{3}. A job of another size must stop",
       Quoted(group), Quoted(name), ranks, ranks == 1 ? " (in ADIOS2, set Subscribe)" : "");
+}
+
+bool IsOfPresentJob(const StreamContext& context, const Release& release) {
+  const auto passes = [&](std::uint32_t stated) {
+    return CheckStatedRanks(context.name, context.stream, release.consumer.group, stated)
+        .has_value();
+  };
+  if (release.ranks == 0) return passes(release.subscribed_ranks);
+  // Steps may declare the group with another number than it subscribed with.
+  const auto group = context.stream.groups.find(release.consumer.group);
+  return passes(release.ranks) ||
+         (group != context.stream.groups.end() && group->second.ranks == release.ranks);
 }
 
 Status CheckOfPresentRanks(const StreamContext& context, const Buffer& buffer,
@@ -444,12 +459,12 @@ void RewindSubscriptions(Stream& stream, Step first) {
 
 void ForgetWhenChanged(Subscriptions& subscriptions) {
   for (Subscriber& subscriber : std::views::values(subscriptions.groups)) subscriber.changed_at = 0;
-  for (Leaver& leaver : std::views::values(subscriptions.left)) leaver.at = 0;
+  for (LogIndex& left_at : std::views::values(subscriptions.left)) left_at = 0;
   subscriptions.others_left_at = 0;
 }
 
 Subscriptions Portable(const Subscriptions& subscriptions) {
-  Subscriptions portable{.groups = subscriptions.groups, .left = {}};
+  Subscriptions portable{.groups = subscriptions.groups, .left = {}, .sizes = subscriptions.sizes};
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
     if (subscriber.workers) subscriber.workers = Workers{};
@@ -468,21 +483,22 @@ bool IsSound(const Subscriptions& portable) {
   });
 }
 
-void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& portable,
-                         bool took_record) {
+void ImportSubscriptions(State& state, Stream& stream, const Stream& record, bool took_record) {
+  const Subscriptions& portable = record.subscriptions;
+  stream.subscriptions.sizes.NoteAll(portable.sizes);
+  for (const auto& [name, here] : stream.subscriptions.groups) {
+    if (!portable.groups.contains(name) &&
+        WasDeclaredWithOtherRanks(record, name, here.terms.ranks)) {
+      stream.subscriptions.sizes.Note(name, GroupSizes::kSeveral);
+    }
+  }
   if (took_record) {
     for (const auto& [name, here] : stream.subscriptions.groups) EndRetirements(stream, name);
   }
   for (const auto& [name, exported] : portable.groups) {
-    const bool resized =
-        exported.resized || HadOtherRanks(stream.subscriptions, name, exported.terms.ranks);
-    if (stream.subscriptions.left.contains(name)) {
-      if (resized) stream.subscriptions.left.at(name).only_ranks = 0;
-      continue;
-    }
+    if (stream.subscriptions.left.contains(name)) continue;
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
     Subscriber& subscriber = entry->second;
-    subscriber.resized = resized;
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
@@ -493,7 +509,8 @@ void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& port
     subscriber.changed_at = state.index;
     DealAgain(state, stream, name);
   }
-  for (const auto& [name, subscriber] : stream.subscriptions.groups) {
+  for (auto& [name, subscriber] : stream.subscriptions.groups) {
+    subscriber.resized |= stream.subscriptions.sizes.MayHaveHadOther(name, subscriber.terms.ranks);
     NoteSubscriber(stream, {name, subscriber.terms.ranks}, subscriber.first);
   }
 }

@@ -24,6 +24,8 @@ void KeepForSubscriber(State& state, Stream& stream, Buffer& buffer, const std::
 // none gives 0, and is refused once the group has been resized.
 [[nodiscard]] Status CheckStatedRanks(const std::string& name, const Stream& stream,
                                       const std::string& group, std::uint32_t stated);
+// The same for a release, whose step may be gone.
+[[nodiscard]] bool IsOfPresentJob(const StreamContext& context, const Release& release);
 // Refuses a release that may be for another part of the step than the rank has now.
 [[nodiscard]] Status CheckOfPresentRanks(const StreamContext& context, const Buffer& buffer,
                                          const GroupProgress& group, const Release& release);
@@ -39,8 +41,7 @@ void ForgetWhenChanged(Subscriptions& subscriptions);
 [[nodiscard]] Subscriptions Portable(const Subscriptions& subscriptions);
 [[nodiscard]] bool IsSound(const Subscriptions& portable);
 // A group that has subscribed in this cluster keeps its terms, and one that has left stays away.
-void ImportSubscriptions(State& state, Stream& stream, const Subscriptions& portable,
-                         bool took_record);
+void ImportSubscriptions(State& state, Stream& stream, const Stream& record, bool took_record);
 
 [[nodiscard]] std::vector<SubscriptionStatus> StatusOfSubscriptions(const State& state,
                                                                     const Stream& stream);

@@ -96,3 +96,22 @@ def test_dead_monitor_rank_stalls_model(lab: Lab) -> None:
                 expect(False, error)
             with suppress(errors.AlreadyFreedError):  # The group may skip it.
                 reader.open(step).release()
+
+
+def test_old_script_confirms_for_new(lab: Lab) -> None:
+    cluster = lab.up()
+    rank = ("--group", "plots", "--consumer", 0)
+    for ranks in (2, 1):
+        cluster.sluice("subscribe", "s", "plots", "--ranks", ranks).must()
+    cluster.put(0, b"two halves")
+    cluster.sluice("next", "s", *rank, "--ranks", 1).must()
+    cluster.sluice("rewind", "s", 0).must()
+    next_step = ("next", "s", *rank, "--ranks", 1)
+    assert "sluice confirm" in cluster.sluice(*next_step).err
+    for stated, told in (((), "add `--ranks 1`"), (("--ranks", 2), "caller has ranks=2")):
+        expect(told in cluster.sluice("confirm", "s", *rank, *stated).err, "the old job confirmed")
+    assert "sluice confirm" in cluster.sluice(*next_step).err
+    cluster.sluice("confirm", "s", *rank, "--ranks", 1).must()
+    with cluster.connect().writer("s") as writer:
+        writer.put(0, {"a": noise(8)}, Declaration([Array("a", "u1", 8)]))
+    cluster.sluice(*next_step).must()

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "core/admission/promise.h"
+#include "core/admission/waits.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/skips.h"
 #include "scenarios/rig.h"
