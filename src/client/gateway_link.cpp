@@ -41,7 +41,7 @@ GatewayLink::GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks)
 
 GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what, OnReply on_reply,
                                      OnHeld on_held) {
-  if (channel_ && asked_.empty() && node_ && hooks_.suspected(*node_) &&
+  if (connection_ && asked_.empty() && node_ && hooks_.suspected(*node_) &&
       loop_.Now() - dialled_at_ > kLeastStay) {
     MoveOn("does not answer");
   }
@@ -67,6 +67,7 @@ void GatewayLink::Tell(wire::Request::What what) {
 }
 
 void GatewayLink::MoveOn(std::string_view why) {
+  KeepListening();
   OnClosed({Code::kUnavailable, fmt::format("the node at {} {}", FormatAddress(address_), why)});
 }
 
@@ -85,6 +86,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
   }
   failures_ = silences_ = 0;
+  left_.reset();
   silent_.clear();
   scouts_.Recall();
   const core::Landmark& landmark = reply->landmark;
@@ -109,7 +111,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
 void GatewayLink::OnClosed(const Error& why) {
   Error error = why;  // It may be the channel's.
   if (error.code == Code::kUnavailable && !awaited_.empty()) error.message += "; " + awaited_;
-  channel_.reset();
+  connection_.reset();
   awaiting_pong_ = false;
   ++failures_;
   for (const auto& [id, asked] : std::exchange(asked_, {})) asked.on_reply(error);
@@ -169,7 +171,7 @@ bool GatewayLink::AwaitsWitness() const {
 // The gateway's own word is taken whatever its version, so no list can outstay a cluster's restart.
 // It leaves only at the news, so a client that can reach no other node may come back and stay.
 void GatewayLink::Adopt(wire::Shunning shunning) {
-  const bool leave = channel_ && node_ && shunning.Has(*node_) && !shunning_.Has(*node_);
+  const bool leave = connection_ && node_ && shunning.Has(*node_) && !shunning_.Has(*node_);
   const bool changed = !shunning.verdicts.empty() || !shunning_.verdicts.empty();
   shunning_ = std::move(shunning);
   shunning_.Mark(map_);
@@ -178,7 +180,7 @@ void GatewayLink::Adopt(wire::Shunning shunning) {
 }
 
 Status GatewayLink::Dial() {
-  if (channel_) return {};
+  if (connection_) return {};
   if (!ever_answered_ || failures_ >= kFailuresBeforeRereading) {
     Result<wire::ClusterFile> cluster = source_();
     if (!ever_answered_ && !cluster) return Fail(std::move(cluster.error()));
@@ -191,9 +193,9 @@ Status GatewayLink::Dial() {
   address_ = Choose();
   Identify();
   const std::span<const Card> cards = node_ ? map_.nodes[*node_].cards : cluster_.CardsAt(address_);
-  channel_ = wire::DialAnyCard(loop_, address_, cards, failures_, credentials());
-  channel_->Limit(wire::kMaxReplyBytes, 0);
-  channel_->Start(*this);
+  io::Receiver& user = *this;
+  connection_ = std::make_unique<GatewayConnection>(
+      wire::DialAnyCard(loop_, address_, cards, failures_, credentials()), user);
   dialled_at_ = loop_.Now();
   silence_.ForgetChannel();
   SendPing();
@@ -245,7 +247,7 @@ Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What
   const std::size_t items = ItemsOf(what);
   Bytes head = Encode(wire::ControlMessage(wire::Request{id, patience, std::move(what)}));
   if (Status fits = CheckSize(items, head.size(), map_); !fits) return fits;
-  channel_->Send({std::move(head)});
+  connection_->channel().Send({std::move(head)});
   return {};
 }
 
@@ -273,7 +275,8 @@ void GatewayLink::Arm(Duration period) {
 void GatewayLink::Tick(Duration period) {
   const Duration late = loop_.Now() - tick_at_;
   CallVotersIfDue(period);
-  if (channel_) Watch(period);
+  if (loop_.Now() - left_at_ > kMostGatewayPatience) left_.reset();
+  if (connection_) Watch(period);
   if (ever_answered_) (void)Dial();
   const Duration age = asked_.empty() ? 2 * kLongestTick : loop_.Now() - active_at_;
   Arm(std::clamp(age / 2, kShortestTick, kLongestTick));
@@ -283,7 +286,8 @@ void GatewayLink::Tick(Duration period) {
 // Silence is counted in planned ticks, so a stall of this process is not held against the node.
 void GatewayLink::Watch(Duration period) {
   const Instant now = loop_.Now();
-  const Duration silence = silence_.Listen(channel_.get(), std::min(period, now - pinged_at_));
+  const Duration silence =
+      silence_.Listen(&connection_->channel(), std::min(period, now - pinged_at_));
   if (!awaiting_pong_) {
     if (now - patience_changed_at_ > kPatienceHalfLife) {
       patience_ = std::max(patience_ / 2, kLeastPatience);
@@ -316,6 +320,21 @@ void GatewayLink::Watch(Duration period) {
   ++silences_;
   if (!ever_answered_) silent_.push_back(address_);
   MoveOn("does not answer");
+}
+
+// On a connection that has served, and is about to be left while it may hold requests back.
+void GatewayLink::KeepListening() {
+  std::map<std::uint64_t, OnHeld> listeners;
+  for (const auto& [id, asked] : asked_) {
+    if (asked.on_held) listeners.emplace(id, asked.on_held);
+  }
+  if (failures_ > 0 || listeners.empty()) return;
+  for (const auto& [id, asked] : asked_) {
+    if (!asked.on_held) (void)Send(id, {}, wire::Cancel{});
+  }
+  left_ = std::move(connection_);
+  left_->Leave(std::move(listeners));
+  left_at_ = loop_.Now();
 }
 
 }  // namespace sluice::client

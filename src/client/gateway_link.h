@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/recent_peak.h"
+#include "client/gateway_connection.h"
 #include "client/scouts.h"
 #include "client/voter_calls.h"
 #include "io/shortage.h"
@@ -24,8 +25,9 @@ class GatewayLink final : private io::Receiver {
  public:
   using OnReply = std::function<void(wire::Reply::What)>;
 
-  // Told why the gateway holds a request back, well before its deadline.
-  using OnHeld = std::function<void(Error)>;
+  // Told why the gateway holds a request back, well before its deadline. A gateway that was left
+  // may still do so after the request has failed.
+  using OnHeld = GatewayConnection::OnHeld;
 
   struct Hooks {
     std::function<void(const ClusterMap&)> on_map;
@@ -79,6 +81,8 @@ class GatewayLink final : private io::Receiver {
   [[nodiscard]] bool AllWereSilent() const {
     return !ever_answered_ && silences_ > 1 && silences_ == failures_;
   }
+  // One that it has left may yet say why it holds a request.
+  [[nodiscard]] bool hears_old_gateway() const { return left_ != nullptr; }
   [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }
   // Null until a node has answered.
   [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
@@ -109,6 +113,7 @@ class GatewayLink final : private io::Receiver {
   void Arm(Duration period);
   void Tick(Duration period);
   void Watch(Duration period);
+  void KeepListening();
   [[nodiscard]] bool AwaitsWitness() const;
 
   io::Loop& loop_;
@@ -126,7 +131,9 @@ class GatewayLink final : private io::Receiver {
   VoterCalls voter_calls_{loop_, [this] { NoteHeard(); }};
   std::shared_ptr<const WayToVoters> way_to_voters_;
 
-  std::unique_ptr<io::Channel> channel_;
+  std::unique_ptr<GatewayConnection> connection_;
+  std::unique_ptr<GatewayConnection> left_;  // For a few seconds, or until another is answered.
+  Instant left_at_;
   Address address_;
   std::optional<NodeId> node_;
   Instant dialled_at_;

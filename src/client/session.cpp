@@ -11,8 +11,6 @@
 namespace sluice::client {
 namespace {
 
-// A gateway answers at the deadline with the reason for the wait, which is worth waiting for.
-constexpr Duration kGrace = 500ms;
 // A stale cluster file may name a port that a new cluster has, just before it replaces the file.
 constexpr Duration kRefusalPatience = 1s;
 // Enough for an election.

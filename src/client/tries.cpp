@@ -70,6 +70,15 @@ io::Coroutine<bool> Tries::Redo(const Error& error, std::optional<Instant>& unti
   co_return co_await Retry(error);
 }
 
+bool Tries::AwaitsReason() const {
+  return !hold_ && Left() == Timeout() && loop_.Now() - kGrace < deadline();
+}
+
+std::function<void(Error)> Tries::HoldListener() {
+  if (!listening_) listening_.emplace();
+  return listening_->Guard([this](Error why) { NoteHeld(std::move(why)); });
+}
+
 void Tries::Concern(const std::string& stream, std::optional<Step> step) {
   stream_ = stream;
   step_ = step;

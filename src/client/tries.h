@@ -1,6 +1,7 @@
 // How long a call goes on trying.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,9 @@
 #include "transfer/errand.h"
 
 namespace sluice::client {
+
+// A gateway answers at the deadline with the reason for the wait, which is worth waiting for.
+inline constexpr Duration kGrace = 500ms;
 
 // Counts the time for which the process was suspended, from the gaps between its ticks.
 class Suspensions {
@@ -55,7 +59,14 @@ class Tries {
   // The cluster holds the call back for this reason. That is what the caller is told if its time
   // runs out, unless the cluster has since been out of reach for longer than a change of gateway.
   void NoteHeld(Error why) { hold_ = Hold{std::move(why)}; }
-  void NoteLetGo() { hold_.reset(); }
+  // Does that, until the call is let go or has ended.
+  [[nodiscard]] std::function<void(Error)> HoldListener();
+  // Its time is up, but not its grace, and it has been told no such reason.
+  [[nodiscard]] bool AwaitsReason() const;
+  void NoteLetGo() {
+    hold_.reset();
+    listening_.reset();
+  }
   // What to tell the caller if the call is cut short.
   [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
 
@@ -88,6 +99,7 @@ class Tries {
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
   std::optional<Hold> hold_;
+  std::optional<io::Lifetime> listening_;
   bool given_up_ = false;
   std::string stream_;
   std::optional<Step> step_;

@@ -311,10 +311,14 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
     begin.declare.as_of = gateway_.seen();
-    auto asked = Ask<wire::Grant>(tries.Left(), begin, std::bind_front(&Tries::NoteHeld, &tries));
+    auto asked = Ask<wire::Grant>(tries.Left(), begin, tries.HoldListener());
     Result<wire::Grant> grant = co_await asked;
     if (grant) tries.NoteLetGo();
     if (!grant && grant.error().code == Code::kBackpressure) tries.NoteHeld(grant.error());
+    while (!grant && gateway_.hears_old_gateway() && tries.AwaitsReason()) {
+      auto moment = io::Sleep(loop_, 10ms);
+      co_await moment;
+    }
     // The stream may have closed since this client last heard of it. That takes no time to mend.
     if (!grant && grant.error().code == Code::kUnavailable && call.schema &&
         tries.Left() == Timeout() && gateway_.seen() > begin.declare.as_of &&

@@ -253,6 +253,24 @@ TEST_P(LongCallsTest, BackpressureEndsAShortPutWhoseLinkHasJustFilled) {
   EXPECT_TRUE(FailsWith(Finish(StartPut(user(), writer_, 1, 1s)), Code::kBackpressure));
 }
 
+// The gateway is so late that the client leaves it, just before its answer comes.
+TEST_P(LongCallsTest, BackpressureEndsAShortPutThatHasLeftItsGateway) {
+  StartWithStepsOf(1s);
+  queue_limit_ = 1;
+  Must(Finish(StartPut(user(), writer_, 0)));
+  world().RunFor(10s);
+  Must(Finish(StartPut(user(), user().OpenWriter("other"), 0)));  // It connects to the witness.
+  FakeLoop& gateway = *user().Gateway().loops.front();
+  Link queued = users_->plan.link;
+  queued.latency = 300ms;
+  world().network().SetLink("user", queued);
+  const Call<void> held = StartPut(user(), writer_, 1, 1s);
+  gateway.Pause();
+  world().RunFor(1s);
+  gateway.Resume();
+  EXPECT_TRUE(FailsWith(Finish(held), Code::kBackpressure));
+}
+
 TEST_P(LongCallsTest, APatientPutIsToldWhyItWaitsOnlyIfThatLasts) {
   StartWithStepsOf(1s);
   queue_limit_ = 1;
