@@ -316,6 +316,10 @@ bool IsOverdue(const Stream& stream, const Buffer& buffer) {
   return buffer.expired || LacksLostRank(stream, buffer);
 }
 
+bool IsCutOffByRewind(const Stream& stream, const Buffer& buffer) {
+  return buffer.expired && AttemptOf(buffer.epoch) < stream.attempt;
+}
+
 bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer) {
   return buffer.told_incomplete.contains(consumer) || ReadsOn(stream, consumer, buffer);
 }
@@ -324,7 +328,7 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
   const Stream& stream = state.streams.at(buffer.stream);
   const std::string missing =
       ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
-  if (buffer.expired && AttemptOf(buffer.epoch) < stream.attempt) {
+  if (IsCutOffByRewind(stream, buffer)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal before a rewind cut the step off, so it "
                         "cannot be finished; release the step to give it up, or rewind the stream "

@@ -51,6 +51,8 @@ namespace sluice::core {
 [[nodiscard]] bool LacksLostRank(const Stream& stream, const Buffer& buffer);
 // Whether an unfinished step is kIncomplete to its readers. Other ranks may still be filling it.
 [[nodiscard]] bool IsOverdue(const Stream& stream, const Buffer& buffer);
+// Whether a rewind to a later step has left an unfinished one that no rank can put to.
+[[nodiscard]] bool IsCutOffByRewind(const Stream& stream, const Buffer& buffer);
 // Whether the ledger must hear of it when the consumer gets this complete step.
 [[nodiscard]] bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer);
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.

@@ -38,6 +38,14 @@ const std::string kDiskSleepers;
 std::string OutageSleepers() { return {'\0'}; }
 std::string TickSleepers() { return {'\0', 't'}; }
 
+// For a reader that calls again after kIncomplete. Where no rank can finish the step, the wait only
+// keeps a program that calls in a loop from spinning.
+Timeout SecondWaitFor(const core::Stream& stream, const core::Buffer& buffer) {
+  constexpr Timeout kPace = 500ms;
+  const Timeout timeout = buffer.declaration().fill_timeout;
+  return core::IsCutOffByRewind(stream, buffer) ? std::min(timeout, kPace) : timeout;
+}
+
 bool Holds(const core::Buffer& buffer, const wire::Pin& pin) {
   const auto found = buffer.pins.find({pin.consumer, pin.token});
   return found != buffer.pins.end() && found->second.serial >= pin.serial;
@@ -338,7 +346,7 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
         current = true;
       } else if (core::IsOverdue(lookups_.StreamOf(buffer), buffer)) {
         const bool again = open.known_incomplete.contains(buffer.step);
-        const Timeout timeout = buffer.declaration().fill_timeout;
+        const Timeout timeout = SecondWaitFor(lookups_.StreamOf(buffer), buffer);
         const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);
         give_up_at = again ? std::min(deadline, began + left) : began;
       }
