@@ -178,6 +178,8 @@ struct PutCall {
   std::optional<Instant> waits_since{};   // For its step's room.
   std::shared_ptr<PutBuffer> buffer{};
   CopiesOfPieces copies{};
+  std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
+  bool narrow = false;                     // As its last try's PutJob was.
 };
 
 }  // namespace sluice::client

@@ -19,6 +19,8 @@ namespace sluice::client {
 namespace {
 
 constexpr std::size_t kKnownLayouts = 32;
+// Most refusals pass sooner, as when a node is late to hear that a step was freed.
+constexpr Duration kNarrowAfter = 1s;
 
 // Tells a writer's puts of one step apart, before anything is known of the step.
 Digest BoxesOf(const std::vector<Source>& pieces) {
@@ -279,6 +281,10 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
+    // Among uneven nodes only narrow stripes may fit, and only if no wide ones take their room
+    // first. Elsewhere only wide ones may, which have less parity.
+    job.narrow = call.narrow =
+        call.refused_since && loop_.Now() - *call.refused_since >= kNarrowAfter && !call.narrow;
     if (!grant->repeat_only) writer.cut_short.Attach(job, commit, tries, loop_, lifetime_);
     job.encoded = std::move(encoded);
     const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
@@ -286,6 +292,9 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     auto sending =
         (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
     const Status sent = co_await sending;
+    if (!sent && sent.error().code == Code::kBackpressure && !call.refused_since) {
+      call.refused_since = loop_.Now();
+    }
     if (!sent) co_return sent;
     if (!for_room) writer.packing_pays = WentPacked(commit);
   }

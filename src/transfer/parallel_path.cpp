@@ -135,7 +135,8 @@ class ParallelPath final : public DataPath {
 
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     const std::uint64_t bytes = job.bytes();
-    if (!Large(bytes) || job.resumes) return own_->Put(std::move(job), std::move(done));
+    if (!Large(bytes) || job.resumes || job.narrow)
+      return own_->Put(std::move(job), std::move(done));
     Team& team = OwnTeam();
     const std::size_t threads = Muster(team, team.put_threads, bytes);
     const Result<Striping> striping = StripingFor(bytes);

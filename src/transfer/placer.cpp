@@ -122,7 +122,7 @@ void Placer::Shuffle() {
 
 void Placer::NoteFull(NodeId node) { full_until_[node] = loop_.Now() + kAvoidFullFor; }
 
-Result<Striping> Placer::Plan(std::uint64_t bytes) const {
+Result<Striping> Placer::Plan(std::uint64_t bytes, bool narrow) const {
   const StripePolicy& policy = links_.map().policy;
   if (bytes == 0) return Striping::For(0, 1, policy);
   if (max_data_ == 0) {
@@ -140,8 +140,9 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
   }
   const std::size_t usable =
       columns([this](NodeId node) { return Reachable(node) && !Full(node); });
-  const std::size_t unshunned =
-      columns([this](NodeId node) { return Reachable(node) && !Full(node) && !Shunned(node); });
+  const std::size_t unshunned = narrow ? 0 : columns([this](NodeId node) {
+    return Reachable(node) && !Full(node) && !Shunned(node);
+  });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
   const Striping striping = Cut(bytes, width, unshunned);

@@ -35,8 +35,8 @@ class Placer {
 
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
   // way: they and shunned ones narrow a stripe by one fragment at most, since the ledger has
-  // reserved no more.
-  [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
+  // reserved no more. With `narrow`, it is that narrow from the start.
+  [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes, bool narrow = false) const;
   // The nodes that the first stripes of such a put will choose from. None for a light put.
   [[nodiscard]] std::vector<NodeId> LikelyNodes(const PutJob& job, std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.

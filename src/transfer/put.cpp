@@ -110,7 +110,7 @@ class PutTransfer final : public Job, public DivisiblePut {
 
   void Begin() {
     if (job_.section) return BeginTry(*job_.section);
-    const Result<Striping> striping = context_.placer.Plan(bytes_.size());
+    const Result<Striping> striping = context_.placer.Plan(bytes_.size(), job_.narrow);
     if (striping) {
       roll_call_.reset();
       BeginTry({PutId{context_.loop.Random()}, *striping, 0, striping->stripes()});

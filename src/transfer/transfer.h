@@ -90,6 +90,7 @@ struct PutJob {
   std::shared_ptr<const PartialPut> resumes{};
   // Gets one copy of a mirrored put, if it is well.
   NodeId first_choice = kNoNode;
+  bool narrow = false;  // Its stripes are as narrow as the ledger's reservation allows.
 
   [[nodiscard]] std::uint64_t bytes() const;
 };
