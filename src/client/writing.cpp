@@ -312,6 +312,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
                                            std::optional<wire::Parcel> parcel) {
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
+  begin.unrefused = !call.refused_since;
   begin.declare.first_step = writer.terms.first_step;
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());

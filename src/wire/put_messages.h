@@ -36,6 +36,7 @@ struct Begin {
   std::optional<Outline> outline{};  // None for an empty put, or if the arrays are not yet known.
   std::optional<core::Life> life{};
   core::Author author{};
+  bool unrefused = false;  // No try of the put has yet found the nodes full.
 };
 struct Grant {
   bool needs_body = false;  // As in Outcome.

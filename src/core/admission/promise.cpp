@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "core/admission/quotas.h"
 #include "core/admission/room.h"
+#include "core/admission/waits.h"
 #include "core/budget/loan.h"
 #include "core/streams/order.h"
 #include "protocol/declaration.h"
@@ -94,7 +95,8 @@ Status CheckWindowFits(const State& state, const std::string& stream, Step step,
   return Fail(Code::kTooLarge, "{} can never fit: {}, and {}", NameOf(stream, step), needs, has);
 }
 
-Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes) {
+Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes,
+                      bool unrefused) {
   if (buffer.puts.size() <= buffer.sealed.members.size() || buffer.evicted() ||
       buffer.stored_bytes <= Scaled(buffer.reservation.value_or(0), Written(buffer),
                                     Written(buffer) + Unwritten(buffer))) {
@@ -109,8 +111,9 @@ Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t by
     // What is free may all be on a node that ranks avoided, and then only a release could help.
     std::uint64_t of_all_steps = 0;
     for (const Node& node : state.nodes) of_all_steps += node.stored_bytes;
-    const bool stuck =
-        of_all_steps <= buffer.stored_bytes + ahead && !HasRoomForStripe(state, bytes);
+    const bool stuck = (!unrefused || PutsWait(buffer)) &&
+                       of_all_steps <= buffer.stored_bytes + ahead &&
+                       !HasRoomForStripe(state, bytes);
     if ((least + ahead <= room && !stuck) ||
         *state.streams.at(buffer.stream).unfinished.begin() != buffer.step) {
       return {};

@@ -32,8 +32,10 @@ namespace sluice::core {
 [[nodiscard]] Status CheckWindowFits(const State& state, const std::string& stream, Step step,
                                      const Declaration& declaration);
 // Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
-// beside the stream's later steps that wait for the same ranks.
-[[nodiscard]] Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes);
+// beside the stream's later steps that wait for the same ranks. Whether uneven nodes have a
+// place for it is only an estimate, so a put that is still `unrefused` by them may try.
+[[nodiscard]] Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes,
+                                    bool unrefused = false);
 
 // For a step that has just been completed. The stream's next ones are probably cut alike, and its
 // record may be gone by then.

@@ -182,7 +182,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
       .index = state_.index,
       .may_be_repeat = !begin.outline && !buffer.puts.empty()};
   if (!grant.repeat_only && begin.outline) {
-    if (Status fits = core::CheckStillFits(state_, buffer, begin.outline->bytes); !fits) {
+    if (Status fits = core::CheckStillFits(state_, buffer, begin.outline->bytes, begin.unrefused);
+        !fits) {
       return std::move(fits.error());
     }
   }

@@ -321,6 +321,27 @@ TEST(Promise, AStepThatOutgrowsTheClusterIsToldSo) {
   EXPECT_TRUE(Fits(rig));
 }
 
+// Its puts have avoided one node, and the others have only their slack left.
+TEST(Promise, APutIsTooLargeForUnevenNodesOnlyOnceTheyHaveRefusedIt) {
+  Rig rig({.nodes = 5});
+  rig.Apply("sst", DeclareOf(0, Patient(36 * kMiB, 1)));
+  const core::Buffer& buffer = *rig.Find("sst", 0);
+  for (std::uint64_t put = 0; core::CheckStillFits(rig.state(), buffer, kSmall); ++put) {
+    core::Commit commit = rig.Store("sst", {0, 0, put * kSmall, (put + 1) * kSmall, false});
+    const auto first = static_cast<NodeId>(put % 2);
+    commit.placement = core::Pack(Placement{PutId{put + 1},
+                                            Striping::For(kSmall, 1, rig.state().policy),
+                                            {first, static_cast<NodeId>(first + 2)}});
+    ASSERT_FALSE(rig.Apply("sst", commit).error);
+  }
+  EXPECT_THAT(core::CheckStillFits(rig.state(), buffer, kSmall).error().message,
+              testing::HasSubstr("can no longer fit"));
+  for (const core::Node& node : rig.state().nodes) {
+    EXPECT_LE(node.memory_used() + StoredBytes(kSmall), node.info.memory_bytes);
+  }
+  EXPECT_TRUE(core::CheckStillFits(rig.state(), buffer, kSmall, /*unrefused=*/true));
+}
+
 // Memory holds one step of each stream, as it is really stored. One reader needs them all at once.
 bool FinishesWithinMemory(std::uint64_t seed) {
   constexpr Step kSteps = 4;
