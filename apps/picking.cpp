@@ -9,6 +9,7 @@
 #include <span>
 #include <sstream>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -135,7 +136,9 @@ Error NamingShape(const ArraySpec& array, const Error& error) {
 Result<Picked> PickPoints(std::span<const std::uint64_t> shape, const std::string& slices,
                           const std::string& points) {
   Picked listed;
-  for (std::size_t number = 1; const std::string& line : FieldsOf(points, '\n')) {
+  std::string lines = boost::replace_all_copy(points, "\r\n", "\n");
+  std::ranges::replace(lines, '\r', '\n');
+  for (std::size_t number = 1; const std::string& line : FieldsOf(lines, '\n')) {
     if (const Status added = AddPoint(shape, line, listed); !added) {
       return Fail(added.error().code, "in line {} of --points, {}", number, added.error().message);
     }

@@ -11,6 +11,8 @@
 #include <map>
 #include <optional>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/text.h"
 #include "core/ledger.h"
 #include "node/history/step_history.h"
@@ -22,6 +24,11 @@ namespace {
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// A backslash before an x is escaped too, so that no two names have the same label.
+std::string LabelOf(std::string_view name) {
+  return Escaped(boost::replace_all_copy(std::string(name), R"(\x)", R"(\x5cx)"));
+}
 
 struct Metric {
   const char* name;
@@ -72,7 +79,7 @@ std::size_t MostTextBytes(const Node& node) {
 }
 
 std::size_t BytesOfLine(std::string_view stream, std::string_view group = {}) {
-  return 72 + Escaped(stream).size() + Escaped(group).size();
+  return 72 + LabelOf(stream).size() + LabelOf(group).size();
 }
 
 prometheus::ClientMetric::Histogram ForPrometheus(const TimeHistogram& times) {
@@ -141,7 +148,7 @@ void AddRecordSamples(const core::State& state, Samples& samples) {
 }
 
 Labels LabelsOfGroup(std::string_view stream, std::string_view group) {
-  return {{"stream", Escaped(stream)}, {"group", Escaped(group)}};
+  return {{"stream", LabelOf(stream)}, {"group", LabelOf(group)}};
 }
 
 // For the streams that declared a step last.
@@ -157,7 +164,7 @@ void AddStepTimes(const StepHistory& history, std::size_t most_bytes, Samples& s
     bytes += kStepMetrics.size() * kLines * BytesOfLine(name);
     for (const auto& [group, times] : stream.groups) bytes += kLines * BytesOfLine(name, group);
     if (bytes > most_bytes && named != streams.front()) return;
-    const Labels labels{{"stream", Escaped(name)}};
+    const Labels labels{{"stream", LabelOf(name)}};
     for (const auto& [metric, times] : kStepMetrics) samples.Set(metric, stream.*times, labels);
     samples.Add(kRawBytes, stream.raw_bytes, labels);
     samples.Add(kPackedBytes, stream.packed_bytes, labels);
@@ -229,12 +236,12 @@ void AddLedgerSamples(const Node& node, Samples& samples) {
         {{"node", std::to_string(member.id)}, {"ailment", std::string(StateName(member.ailment))}});
   }
   for (const StreamStatus& stream : view.streams) {
-    const Labels labels{{"stream", Escaped(stream.name)}};
+    const Labels labels{{"stream", LabelOf(stream.name)}};
     samples.Add(kFreed, stream.freed_steps, labels);
     samples.Add(kLost, stream.lost_count, labels);
   }
   for (const BufferStatus& buffer : view.buffers) {
-    const std::string stream = Escaped(buffer.stream);
+    const std::string stream = LabelOf(buffer.stream);
     samples.Add(kBuffers, 1, {{"stream", stream}, {"state", std::string(StateName(buffer.state))}});
     const bool overdue = buffer.state == BufferState::kIncomplete;
     samples.Add(kMissing, overdue ? buffer.missing_count : 0, {{"stream", stream}});
