@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.h"
 #include "client/porter.h"
 #include "client/tries.h"
 #include "io/threads.h"
@@ -65,7 +66,10 @@ ClientOptions Connection::Start() {
   return {.cluster_file = cluster_file(),
           .connect_timeout = Patience(),
           .interrupted = launch::Interrupted,
-          .attempt = produces_ ? attempt_.value_or(0) : attempt_};
+          .attempt = produces_ ? attempt_.value_or(0) : attempt_,
+          .on_obstacle = [](const Error& why) {
+            Say("sluice: still trying: " + Escaped(why.message));
+          }};
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {

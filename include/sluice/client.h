@@ -261,6 +261,9 @@ struct ClientOptions {
   // For a process that may start after a rewind although its run began before. OpenWriter, Declare,
   // CloseStream and Abort then fail unless their stream is in this attempt.
   std::optional<std::uint32_t> attempt{};
+  // Told why, once for each call that has failed to get through for some seconds and goes on
+  // trying. It runs on any thread, must return quickly, and must not use the client.
+  std::function<void(const Error&)> on_obstacle{};
 };
 
 // A connection to a cluster. It copies and checksums on one thread at a time, except for puts and

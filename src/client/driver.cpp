@@ -103,7 +103,9 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
           },
           options.attempt)),
       interrupted_(std::move(options.interrupted)),
-      pid_(getpid()) {}
+      pid_(getpid()) {
+  session_->TellOfObstacles(std::move(options.on_obstacle));
+}
 
 Driver::~Driver() {
   {

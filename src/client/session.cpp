@@ -331,6 +331,12 @@ void Session::OnTick(Duration late) {
     if (now - operation->began >= late) break;
     operation->stalled_before += late - (now - operation->began);
   }
+  if (on_obstacle_) {
+    for (Timed* operation : running_) {
+      if (const std::optional<Error> obstacle = operation->tries.TakeObstacle())
+        on_obstacle_(*obstacle);
+    }
+  }
   if (now - kGrace <= first_deadline_) return;
   first_deadline_ = Instant::max();
   for (const Timed* operation : running_) {

@@ -50,6 +50,9 @@ class Session {
           MakePath make_path = transfer::DataPath::Create,
           std::optional<core::Attempt> attempt = std::nullopt);
 
+  // As ClientOptions::on_obstacle.
+  void TellOfObstacles(std::function<void(const Error&)> tell) { on_obstacle_ = std::move(tell); }
+
   // Runs one of the calls below, for example
   //   session.Run<void>(10s, [&](Tries& a) { return session.Put(a, writer, call); }, done);
   // `make` is called at once. `done` is called once, perhaps before Run returns, and may destroy
@@ -341,6 +344,7 @@ class Session {
   TurnedAway turned_away_{loop_};
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
+  std::function<void(const Error&)> on_obstacle_;
   transfer::Packing packing_ = transfer::Packing::kForSpeed;
   std::unique_ptr<transfer::DataPath> data_;
   std::unique_ptr<transfer::Transfer> second_opinion_;

@@ -10,6 +10,8 @@ namespace sluice::client {
 namespace {
 
 constexpr Duration kLongestPause = 500ms;
+// Longer than an election.
+constexpr Duration kTellOfObstacleAfter = 4s;
 
 }  // namespace
 
@@ -55,6 +57,10 @@ io::Coroutine<bool> Tries::Retry(const Error& error) {
   const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
   if (!retryable || given_up_ || now >= deadline()) co_return false;
   last_error_ = error;
+  if (error.code == Code::kUnavailable || error.code == Code::kDenied) {
+    const bool goes_on = blockage_ && now - blockage_->last < 3 * kMostGatewayPatience;
+    blockage_ = Blockage{goes_on ? blockage_->first : now, now, error};
+  }
   if (hold_ && !hold_->unheard_since) hold_->unheard_since = now;
   const bool first = !failing_since_;
   if (first) failing_since_ = now;
@@ -77,6 +83,15 @@ bool Tries::AwaitsReason() const {
 std::function<void(Error)> Tries::HoldListener() {
   if (!listening_) listening_.emplace();
   return listening_->Guard([this](Error why) { NoteHeld(std::move(why)); });
+}
+
+std::optional<Error> Tries::TakeObstacle() {
+  if (obstacle_told_ || !blockage_ || blockage_->last - blockage_->first < kTellOfObstacleAfter ||
+      Left() < duration_cast<Timeout>(kTellOfObstacleAfter)) {
+    return std::nullopt;
+  }
+  obstacle_told_ = true;
+  return blockage_->why;
 }
 
 void Tries::Concern(const std::string& stream, std::optional<Step> step) {

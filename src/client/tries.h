@@ -67,6 +67,8 @@ class Tries {
     hold_.reset();
     listening_.reset();
   }
+  // Why the call has for some seconds failed to get through. It gives that only once.
+  [[nodiscard]] std::optional<Error> TakeObstacle();
   // What to tell the caller if the call is cut short.
   [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
 
@@ -86,6 +88,13 @@ class Tries {
     std::optional<Instant> unheard_since{};
   };
 
+  // Failures to get through, of which each came soon after the one before.
+  struct Blockage {
+    Instant first;
+    Instant last;
+    Error why;
+  };
+
   void CatchUpWithErrand() const;
 
   io::Loop& loop_;
@@ -100,6 +109,8 @@ class Tries {
   std::optional<Error> last_error_;
   std::optional<Hold> hold_;
   std::optional<io::Lifetime> listening_;
+  std::optional<Blockage> blockage_;
+  bool obstacle_told_ = false;
   bool given_up_ = false;
   std::string stream_;
   std::optional<Step> step_;
