@@ -96,7 +96,7 @@ class StagingNode final : public Node {
         port_({self_, state(), peers_, feed_, gateway_, surveyor_, history_desk_, replica_checker_,
                [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
-               config.descriptors}) {
+               config.descriptors, std::bind_front(&Keeper::LendForMessage, &keeper_)}) {
     store_->served().stand_in = std::bind_front(&transfer::StandIn::Read, &stand_in_);
     store_->served().rebuild = std::bind_front(&Repairer::Help, &repairer_);
     for (io::Loop* loop : io_.data) {

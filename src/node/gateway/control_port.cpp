@@ -68,6 +68,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool MayGather(std::size_t head_bytes) override {
+    if (peer_ != kNoNode) room_for_peer_ = parts_.make_room(head_bytes);
     if (!client_) return true;
     room_ = port_.intake_.TryTake(serial_, head_bytes);
     (room_ ? port_.gathering_ : port_.held_back_).insert(serial_);
@@ -114,6 +115,7 @@ class ControlPort::Connection final : public io::Receiver {
         message && channel_->UnsentBytes() < kMaxUnreadReplyBytes &&
         std::visit([this](auto& held) { return Handle(std::move(held)); }, *message);
     room_.reset();
+    room_for_peer_.reset();
     if (!understood) OnClosed({});
     return {};
   }
@@ -300,6 +302,7 @@ class ControlPort::Connection final : public io::Receiver {
   decltype(wire::Shunning::version) shunning_version_;
   SessionId session_{};
   Intake::Room room_;  // Of the request that is arriving, or being handled.
+  std::shared_ptr<const void> room_for_peer_;
   io::Silence silence_;
   std::map<std::uint64_t, Call> open_;
 };

@@ -30,6 +30,8 @@ class ControlPort {
     std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;
     DescriptorShares descriptors;
+    // A peer's long message has begun to arrive. The result is kept until it has been handled.
+    std::function<std::shared_ptr<const void>(std::size_t bytes)> make_room;
   };
 
   explicit ControlPort(Parts parts);

@@ -18,6 +18,9 @@ class Keeper {
 
   // The ledger is about to take so much of the arena's memory.
   void ExpectLoan(std::uint64_t bytes);
+  [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes) {
+    return room_.LendForMessage(bytes);
+  }
   // After each entry. All but the largest evictions and frees take effect before this returns.
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/text.h"
+#include "core/budget/loan.h"
+#include "core/budget/metadata.h"
 
 namespace sluice::node {
 namespace {
@@ -13,12 +17,24 @@ constexpr Duration kRepairReportPeriod = 250ms;
 }  // namespace
 
 void RoomAccount::Lend() {
-  withheld_bytes_ = store_.LendToLedger(state_.lent_bytes(), state_.index_bytes);
+  const std::shared_ptr<std::uint64_t> ahead = lent_for_messages_.lock();
+  withheld_bytes_ =
+      store_.LendToLedger(std::max(state_.lent_bytes(), ahead ? *ahead : 0), state_.index_bytes);
   lent_bytes_ = state_.lent_bytes();
   if (withheld_bytes_ > 0 && warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
     spdlog::warn("it lacks {} of its memory, because the file system of --memory-dir is full",
                  FormatSize(withheld_bytes_));
   }
+}
+
+std::shared_ptr<const void> RoomAccount::LendForMessage(std::uint64_t bytes) {
+  const std::uint64_t wanted = core::Excess(core::kSnapshotCopies * bytes, self_.info.ledger_bytes);
+  if (wanted <= state_.lent_bytes()) return nullptr;
+  std::shared_ptr<std::uint64_t> loan = lent_for_messages_.lock();
+  if (!loan) lent_for_messages_ = loan = std::make_shared<std::uint64_t>(0);
+  *loan = std::max(*loan, wanted);
+  store_.LendAtOnce(*loan);
+  return loan;
 }
 
 void RoomAccount::Report(core::RepairLoad load) {

@@ -1,6 +1,7 @@
 // Lends the ledger its part of the arena, and tells it of the room that its own count misses.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "node/replication/proposer.h"
@@ -16,6 +17,9 @@ class RoomAccount {
 
   // Moves the loan towards what the ledger counts.
   void Lend();
+  // A peer's message may be the snapshot of a ledger that has borrowed far more than this replica
+  // knows. Lends at once what its copies would take, for as long as the result is kept.
+  [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes);
   [[nodiscard]] bool LoanHasChanged() const { return state_.lent_bytes() != lent_bytes_; }
   // Adds to `load` the memory that the system withholds.
   void Report(core::RepairLoad load);
@@ -36,6 +40,7 @@ class RoomAccount {
   std::optional<std::uint64_t> lent_bytes_;  // As the store was last told.
   std::uint64_t withheld_bytes_ = 0;         // Beyond that: the system will not give them back.
   std::optional<Instant> refused_at_;
+  std::weak_ptr<std::uint64_t> lent_for_messages_;
   bool reporting_ = false;
   Pace reports_;
   Pace warnings_;
