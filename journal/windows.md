@@ -122,5 +122,5 @@ The sums take nodes to fill evenly, and two waits without end came from that.
 | Seed 11 of `RoomTest`, after other changes had shifted its timing | Tiny puts filled five of ten nodes. A stream's oldest step gave its room up in that shortfall, and with no put yet it had to queue like a newcomer | It gets its room back as a step with puts does |
 | A late rank's undeclared small puts hung in 1 of 12 runs | Thirteen nodes were full, and one had 17 MB free, so the sum said that the put would fit | It is told what to declare if no stripe fits and no other step could be released |
 
-That last refusal leaves each node its slack, so it can come for a put that would have fitted. One simulated run in 5,000 met this, on arenas of 32 KiB with two nodes that started late.
-Without the refusal, its put succeeded 13 ms later. The rule stays, since judging by the last byte could bring the endless wait back.
+That last refusal leaves each node its slack, so it could come for a put that would have fitted. One simulated run in 5,000 met this, on arenas of 32 KiB with two nodes that started late.
+Without the refusal, its put succeeded 13 ms later. Judging by the last byte could bring the endless wait back, so [the nodes are now asked first](bugs/put_that_fits_called_too_large.md).

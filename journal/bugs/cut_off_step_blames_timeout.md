@@ -9,6 +9,6 @@ No timeout had passed, and the restarted rank's put got `conflict`.
 
 **Fix.** If the step's attempt is older than its stream's, both name the rewind, and advise doing without the step or rewinding to it. Error codes and `--json` are as they were.
 
-**What is left.** [reader_waits_for_cut_off_step](reader_waits_for_cut_off_step.md).
+**See also** [reader_waits_for_cut_off_step](reader_waits_for_cut_off_step.md).
 
 **Test.** `test_cut_off_step_blames_timeout` in tests/bugs/streams.

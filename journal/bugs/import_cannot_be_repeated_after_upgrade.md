@@ -1,6 +1,6 @@
 # import_cannot_be_repeated_after_upgrade
 
-**Open.** Nothing is lost: the import refuses, and the folder stays whole.
+**It has no fix, and is [a limit in the manual](../../docs/upgrading.md#from-release-020).** Nothing is lost: the import refuses, and the folder stays whole.
 
 **Found by** a model, testing the operator's tools.
 
@@ -13,6 +13,7 @@ number, and puts none of the later steps.
 until a rewind. That passed the finder's script for a finished import. It was wrong, and caused [a loss](old_receipt_vouches_for_other_step.md), so it was taken back.
 Comparing the bytes would be sound for a live step, but not for one that is freed or half put.
 
-The refusal now names the way out, a rewind, and the upgrade steps say to finish imports first.
+Two other models have read that argument and agree. A freed step leaves no bytes, and the receipt names no history, so a cluster whose import ran and one whose model used those numbers can look the same.
+Going on is right in the first, and passes over unread steps in the second. The refusal names the way out, a rewind.
 
-**Test.** `test_import_cannot_be_repeated_after_upgrade` in tests/bugs/export, which is expected to fail.
+**Test.** `test_import_cannot_be_repeated_after_upgrade` in tests/bugs/export checks the refusal and the way out.

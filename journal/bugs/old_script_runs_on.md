@@ -13,7 +13,7 @@ That removed [two earlier guesses](old_job_releases_for_new.md): the ledger's li
 
 | Case | Decision |
 |---|---|
-| Unsubscribe, then subscribe with another number | The note of a group that left keeps its number. A stream has 64 such notes, and exports have none, so an old script of a group beyond those is not caught |
+| Unsubscribe, then subscribe with another number | The stream keeps each group's number. At first only the note of its leaving did, [which could be lost](forgotten_group_returns_as_new.md) |
 | Dormancy, export and import | The mark is part of the subscription's record. An import also sets it if the two clusters have different numbers |
 | `sluice archive --part I/N` | Part 0 subscribes with one rank and releases for all, but a model may then declare the group with N. So a release carries the subscribed number apart from `--ranks`, which alone is compared with a declaration |
 | ADIOS2 | Every rank opens steps with its own client, and only rank 0 used to subscribe. Now all do, which costs each a call in `Open` |

@@ -238,6 +238,9 @@ def test_the_command_picks_and_summarizes(step: Step, cluster: Path, stream: str
     assert run("get", "--select=[..., 7]").stdout == VALUES[..., 7].tobytes()
     stations = run("get", "--select=::2", "--points=-", points="# y x\n80 3\r\n1,-1\n\n80 3")
     assert stations.stdout == VALUES[::2, [80, 1, 80], [3, -1, 3]].tobytes()
+    old_mac = run("get", "--select=::2", "--points=-", points="# y x\r80 3\r1,-1\r80 3\r")
+    assert old_mac.stdout == stations.stdout
+    assert run("get", "--points=-", points="1\r2").stdout == VALUES[..., [1, 2]].tobytes()
     assert b"'4' is no index" in run("get", "--select=4").stderr
     assert b"a step of 1 or more" in run("get", "--select=::0").stderr
     assert b"line 2" in run("get", "--points=-", points="1 2\n3").stderr

@@ -14,7 +14,6 @@ from lab import (
     eventually,
     expect,
     filled,
-    open_bug,
     wait_until,
 )
 
@@ -65,7 +64,6 @@ def test_returning_node_outgrows_memory(lab: Lab) -> None:
     expect(eventually(fits), "the heap keeps what the arena has taken back")
 
 
-@open_bug("lagging_node_outgrows_memory")
 def test_lagging_node_outgrows_memory(lab: Lab) -> None:
     cluster = lab.nodes(3, "--memory", 2 * MEMORY)
     cluster.start_all()

@@ -1,5 +1,7 @@
 """Nodes and clients that NAT or a firewall keeps apart."""
 
+import subprocess
+
 from lab import MIB, SLUICE, Cluster, Lab, eventually, expect, noise, shell
 from lab.site import Host, add_switch
 
@@ -85,3 +87,18 @@ def test_nodes_that_reach_nobody_say_so(lab: Lab) -> None:
     expect(says(hosts[1], "yet to reach any node"), "the node does not say why")
     told = eventually(lambda: "check firewalls" in cluster.sluice("status", "--wait", 4).err)
     expect(told, "the client blames one node")
+
+
+def test_a_blocked_command_says_why_and_goes_on_trying(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for node in range(3):
+        cluster.pause(node)
+    words = ("close", "s", "--cluster", cluster.file, "--wait", 3600)
+    command = lab.spawn(SLUICE, *words, stderr=subprocess.PIPE)
+    assert command.stderr is not None
+    said = command.stderr.readline()
+    expect(b"still trying" in said and b"check firewalls" in said, said)
+    for node in range(3):
+        cluster.resume(node)
+    assert command.wait() == 0

@@ -2,7 +2,7 @@
 
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import PATIENCE, Lab, declaration, error_of, expect, filled
 from sluice import Client
 from sluice.errors import ConflictError, IncompleteError
 
@@ -38,13 +38,14 @@ def test_cut_off_step_blames_timeout(lab: Lab) -> None:
     client.writer("rewound").put(0, filled(10), STEP)
 
 
-@open_bug("reader_waits_for_cut_off_step")
 def test_reader_waits_for_cut_off_step(lab: Lab) -> None:
     """A reader that calls again does not wait for a step that nobody can finish."""
-    client, timeout = lab.up("--nodes", 3).connect(), 4
+    client = lab.up("--nodes", 3).connect()
     cut_off_first_step(client, "s")
-    reader = client.reader("s", "g", timeout=timeout)
+    reader = client.reader("s", "g", timeout=2 * PATIENCE)
     assert isinstance(error_of(reader.next), IncompleteError)
     began = time.monotonic()
-    error_of(reader.next)
-    expect(time.monotonic() - began < timeout - 1, "it waited until its time was up")
+    assert isinstance(error_of(reader.next), IncompleteError)
+    waited = time.monotonic() - began
+    assert waited > 0.4, "a loop would spin"
+    expect(waited < PATIENCE, "it waited until its time was up")

@@ -77,6 +77,23 @@ def test_history_and_metrics_tell_of_each_step(lab: Lab, monkeypatch: Any) -> No
     assert eventually(lambda: any(map(is_shown_by, range(3))))
 
 
+def test_no_two_streams_share_a_label(lab: Lab) -> None:
+    cluster = lab.nodes(3, "--metrics-port", 9100)
+    cluster.start_all()
+    client = cluster.connect()
+    layout = sluice.Declaration([sluice.Array("t", "float64")], consumers={"g": 1})
+    labels = {"a\n": r"a\\x0a", r"a\x0a": r"a\\x5cx0a", r"a\b": r"a\\b"}
+    for stream in labels:
+        with client.writer(stream) as writer:
+            writer.put(0, {"t": 1.0}, layout)
+    lines = {f'sluice_group_lag_steps{{stream="{each}",group="g"}} 1' for each in labels.values()}
+
+    def scrape_all() -> str:
+        return "".join(metrics_of(cluster, node) for node in range(3))
+
+    assert eventually(lambda: lines <= set(scrape_all().splitlines()))
+
+
 def test_ls_shows_streams_and_arrays(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
     assert answer(cluster, "ls") == {"streams": []}
