@@ -33,7 +33,8 @@ def _end_what_the_test_started() -> None:
 
 def _mount_points() -> list[str]:
     """Oldest first."""
-    return [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
+    lines = Path("/proc/self/mounts").read_text().splitlines()
+    return [line.split()[1].replace("\\040", " ") for line in lines]
 
 
 def _show_logs(folder: Path) -> None:
