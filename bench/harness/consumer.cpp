@@ -77,20 +77,36 @@ class Consumer {
   Status RunStep(Step step) {
     if (!board_.Sleep(group_.compute) || !AwaitHolds(step)) return RunStopped();
     if (DiesAt(step, Moment::kStart)) Die();
-    if (!last_step_ || !HaveSameArrays(workload_, *last_step_, step)) {
-      for (Member& member : members_) {
-        member.pieces = PiecesAt<Target>(step, workload_, member.memory);
-      }
-    }
-    last_step_ = step;
-
+    Aim({.step = step});
     const Result<std::vector<Reading>> readings = Open(step);
     if (!readings) return Fail(readings.error());
     if (DiesAt(step, Moment::kGet)) DieInGet(*readings);
-    if (Status read = GetAndRelease(step, *readings); !read) return read;
-    board_.Record(step, {.released = board_.Now()});
-    for (const Reading& reading : *readings) {
-      if (Status right = Verify(step, *reading.member); !right) {
+    for (std::size_t index = 0; index < Batches(workload_); ++index) {
+      if (Status read = Read({step, index}, *readings); !read) return read;
+    }
+    return {};
+  }
+
+  // Points the members' pieces at the batch's arrays.
+  void Aim(Batch batch) {
+    if (aimed_at_ && HaveSameArrays(workload_, *aimed_at_, batch)) return;
+    aimed_at_ = batch;
+    for (Member& member : members_) {
+      member.pieces = PiecesOf<Target>(batch, workload_, member.memory);
+    }
+  }
+
+  Status Read(Batch batch, const std::vector<Reading>& readings) {
+    Aim(batch);
+    if (Status got = Get(readings); !got) {
+      return Fail(got.error().code, "step {}: {}", batch.step, got.error().message);
+    }
+    if (batch.IsLast(workload_)) {
+      if (Status released = Release(readings); !released) return released;
+      board_.Record(batch.step, {.released = board_.Now()});
+    }
+    for (const Reading& reading : readings) {
+      if (Status right = Verify(batch, *reading.member); !right) {
         return Blame(job_, life_.crew, reading.member->rank, right.error());
       }
     }
@@ -148,31 +164,37 @@ class Consumer {
     return Persist(job_, [&] { return member.reader.Release(step); });
   }
 
-  Status GetAndRelease(Step step, const std::vector<Reading>& readings) {
-    const auto first_error = [&](const std::vector<Status>& results) -> Status {
-      for (std::size_t i = 0; i < results.size(); ++i) {
-        if (results[i]) continue;
-        return Blame(job_, life_.crew, readings[i].member->rank, results[i].error());
-      }
-      return {};
-    };
+  Status Get(const std::vector<Reading>& readings) {
     const Nanos began = board_.Now();
-    Status got = first_error(CallForEach(
+    const std::vector<Status> results = CallForEach(
         job_, readings.size(),
         [&](std::size_t i) { return readings[i].step.StartGet(readings[i].member->pieces); },
-        [&](std::size_t i) { return readings[i].step.Get(readings[i].member->pieces); }));
-    if (!got) return Fail(got.error().code, "step {}: {}", step, got.error().message);
+        [&](std::size_t i) { return readings[i].step.Get(readings[i].member->pieces); });
     last_get_ = board_.Now() - began;
-    return first_error(CallForEach(
-        job_, readings.size(), [&](std::size_t i) { return readings[i].step.StartRelease(); },
-        [&](std::size_t i) { return readings[i].step.Release(); }));
+    return FirstError(readings, results);
   }
 
-  Status Verify(Step step, const Member& member) const {
+  Status Release(const std::vector<Reading>& readings) const {
+    const std::vector<Status> results = CallForEach(
+        job_, readings.size(), [&](std::size_t i) { return readings[i].step.StartRelease(); },
+        [&](std::size_t i) { return readings[i].step.Release(); });
+    return FirstError(readings, results);
+  }
+
+  Status FirstError(const std::vector<Reading>& readings,
+                    const std::vector<Status>& results) const {
+    for (std::size_t i = 0; i < results.size(); ++i) {
+      if (!results[i]) return Blame(job_, life_.crew, readings[i].member->rank, results[i].error());
+    }
+    return {};
+  }
+
+  Status Verify(Batch batch, const Member& member) const {
+    const Step step = batch.step;
     std::uint64_t bytes = 0;
     for (const auto& [index, view, hole] : member.expectations) {
       const Array& array = workload_.arrays[index];
-      if (!array.WrittenAt(step)) continue;
+      if (!batch.Has(workload_, index)) continue;
       const Pattern pattern = hole ? Pattern::OfHoles(workload_.seed, index)
                                    : Pattern::OfData(workload_.values, workload_.seed, step, index);
       if (const std::optional<Extents> wrong =
@@ -197,7 +219,7 @@ class Consumer {
   const Life& life_;
   const Group& group_;
   std::vector<Member> members_;
-  std::optional<Step> last_step_;
+  std::optional<Batch> aimed_at_;
   Nanos last_get_ = 0;
 };
 

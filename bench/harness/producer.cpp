@@ -13,10 +13,10 @@ struct Slot {
   std::optional<Pending<void>> put;
 };
 
-// The slots of all the crew's ranks that take the same steps, and the step that they hold.
+// The slots of all the crew's ranks that take the same steps, and the batch that they hold.
 struct Turn {
   std::vector<Slot> slots;
-  std::optional<Step> step;
+  std::optional<Batch> batch;
   Declaration declaration;
 };
 
@@ -123,7 +123,7 @@ class Producer {
     const Nanos wait_began = board_.Now();
     if (Status settled = Settle(turn); !settled) return settled;
     const Nanos waited = board_.Now() - wait_began;
-    Load(turn, step);
+    Load(turn, {.step = step});
     for (const Event& event : life_.events) {
       if (event.step != step) continue;
       if (Status suffered = Suffer(event, turn); !suffered) return suffered;
@@ -131,7 +131,7 @@ class Producer {
 
     const Nanos put_began = board_.Now();
     board_.Record(step, {.put_began = put_began});
-    if (Status put = Put(turn); !put) return put;
+    if (Status put = PutBatches(turn, step); !put) return put;
     const Nanos put_ended = board_.Now();
     last_stall_ = waited + put_ended - put_began;
     board_.Record(
@@ -140,15 +140,26 @@ class Producer {
     return {};
   }
 
-  void Load(Turn& turn, Step step) const {
-    const bool same_arrays = turn.step && HaveSameArrays(workload_, *turn.step, step);
-    turn.step = step;
+  // The first is loaded already. Loading the others counts as stall, since the host's other ranks
+  // use the link meanwhile.
+  Status PutBatches(Turn& turn, Step step) {
+    for (std::size_t next = 1; next < Batches(workload_); ++next) {
+      if (Status put = Put(turn).and_then([&] { return Settle(turn); }); !put) return put;
+      Load(turn, {step, next});
+    }
+    return Put(turn);
+  }
+
+  void Load(Turn& turn, Batch batch) const {
+    const Step step = batch.step;
+    const bool same_arrays = turn.batch && HaveSameArrays(workload_, *turn.batch, batch);
+    turn.batch = batch;
     if (!same_arrays) turn.declaration = job_.decomposition.Declare(step);
     for (Slot& slot : turn.slots) {
-      if (!same_arrays) slot.pieces = PiecesAt<Source>(step, workload_, slot.memory);
+      if (!same_arrays) slot.pieces = PiecesOf<Source>(batch, workload_, slot.memory);
       for (const auto& [index, view] : slot.memory.tiles()) {
         const Array& array = workload_.arrays[index];
-        if (!array.WrittenAt(step)) continue;
+        if (!batch.Has(workload_, index)) continue;
         Generate(view, array.shape,
                  Pattern::OfData(workload_.values, workload_.seed, step, index).For(array));
       }
@@ -158,7 +169,9 @@ class Producer {
   Status Suffer(const Event& event, Turn& turn) {
     Slot& slot = turn.slots.front();
     if (event.action == Action::kPlantWrongValue) {
-      for (const Tile& tile : slot.memory.tiles()) *tile.view.data ^= std::byte{1};
+      for (const Tile& tile : slot.memory.tiles()) {
+        if (turn.batch.value().Has(workload_, tile.array)) *tile.view.data ^= std::byte{1};
+      }
       return {};
     }
     if (Status drained = Drain(); !drained) return drained;
@@ -194,7 +207,7 @@ class Producer {
   Status Drain() {
     Turn* older = &turns_.front();
     Turn* newer = &turns_.back();
-    if (newer->step < older->step) std::swap(older, newer);
+    if (newer->batch < older->batch) std::swap(older, newer);
     return Settle(*older).and_then([&] { return Settle(*newer); });
   }
 
@@ -207,14 +220,18 @@ class Producer {
     return Blame(job_, life_.crew, ranks_[i], put.error());
   }
 
+  [[nodiscard]] PutOptions OptionsFor(Batch batch) const {
+    return {.seal = batch.IsLast(workload_), .timeout = workload_.producers.put_timeout};
+  }
+
   [[nodiscard]] Status BlockingPut(const Turn& turn, std::size_t i) const {
-    return writers_[i].Put(*turn.step, turn.declaration, turn.slots[i].pieces,
-                           {.timeout = workload_.producers.put_timeout});
+    return writers_[i].Put(turn.batch->step, turn.declaration, turn.slots[i].pieces,
+                           OptionsFor(*turn.batch));
   }
 
   [[nodiscard]] Pending<void> StartPut(const Turn& turn, std::size_t i) const {
-    return writers_[i].StartPut(*turn.step, turn.declaration, turn.slots[i].pieces,
-                                {.timeout = workload_.producers.put_timeout});
+    return writers_[i].StartPut(turn.batch->step, turn.declaration, turn.slots[i].pieces,
+                                OptionsFor(*turn.batch));
   }
 
   const Job& job_;

@@ -1,6 +1,7 @@
 // One rank's share of the arrays, in its own memory.
 #pragma once
 
+#include <compare>
 #include <vector>
 
 #include "harness/mapping.h"
@@ -12,6 +13,28 @@ namespace sluice::bench {
 struct Tile {
   std::size_t array = 0;
   View view;
+};
+
+// A batch is the arrays that one put or get moves. A rank's batches all use the same memory.
+inline std::size_t Batches(const Workload& workload) {
+  return workload.reuse_memory ? workload.arrays.size() : 1;
+}
+inline std::size_t BatchOf(const Workload& workload, std::size_t array) {
+  return workload.reuse_memory ? array : 0;
+}
+
+// Which of a step's calls this is.
+struct Batch {
+  Step step = 0;
+  std::size_t index = 0;
+
+  [[nodiscard]] bool Has(const Workload& workload, std::size_t array) const {
+    return workload.arrays[array].WrittenAt(step) && BatchOf(workload, array) == index;
+  }
+  [[nodiscard]] bool IsLast(const Workload& workload) const {
+    return index + 1 == Batches(workload);
+  }
+  auto operator<=>(const Batch&) const = default;
 };
 
 class RankMemory {
@@ -31,13 +54,13 @@ class RankMemory {
   std::vector<Tile> tiles_;
 };
 
-// The tiles that exist in `step`, as Sources or Targets.
+// The tiles of `batch`, as Sources or Targets.
 template <class Piece>
-std::vector<Piece> PiecesAt(Step step, const Workload& workload, const RankMemory& memory) {
+std::vector<Piece> PiecesOf(Batch batch, const Workload& workload, const RankMemory& memory) {
   std::vector<Piece> pieces;
   for (const auto& [index, view] : memory.tiles()) {
     const Array& array = workload.arrays[index];
-    if (array.WrittenAt(step)) {
+    if (batch.Has(workload, index)) {
       pieces.push_back({array.name, view.box, array.dtype, view.data, view.strides,
                         view.cells ? view.cells->list : IndexList(), view.axis});
     }
@@ -45,10 +68,10 @@ std::vector<Piece> PiecesAt(Step step, const Workload& workload, const RankMemor
   return pieces;
 }
 
-inline bool HaveSameArrays(const Workload& workload, Step one, Step other) {
-  return std::ranges::all_of(workload.arrays, [&](const Array& array) {
-    return array.WrittenAt(one) == array.WrittenAt(other);
-  });
+inline bool HaveSameArrays(const Workload& workload, Batch one, Batch other) {
+  return one.index == other.index && std::ranges::all_of(workload.arrays, [&](const Array& array) {
+           return array.WrittenAt(one.step) == array.WrittenAt(other.step);
+         });
 }
 
 }  // namespace sluice::bench

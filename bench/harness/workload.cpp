@@ -92,6 +92,9 @@ class Parser {
     std::ranges::stable_sort(workload_.events, {}, [](const Event& event) {
       return std::pair(event.step, event.during);
     });
+    if (auto reuse = top.OptionalMember("reuse_memory")) {
+      workload_.reuse_memory = reuse->Flag();
+    }
     top.RefuseOtherMembers();
     return std::move(workload_);
   }
@@ -325,14 +328,14 @@ std::string_view ActionName(Action action) {
 Digest Fingerprint(const Workload& workload) {
   // A field that is added to either struct stops these from compiling.
   const auto& [name, seed, steps, cluster, arrays, producers, groups, queue_limit, fill_timeout,
-               events, values] = workload;
+               events, values, reuse_memory] = workload;
   const auto& [grid, skew, halo, masked, scatter, boxes, compute, put_timeout, barrier, lockstep,
                async] = producers;
   const auto encode = [](const auto&... fields) { return std::vector{Encode(fields)...}; };
-  return DigestOf(
-      Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events, values, grid,
-                    std::bit_cast<std::uint64_t>(skew), halo, std::bit_cast<std::uint64_t>(masked),
-                    scatter, boxes, compute, put_timeout, barrier, lockstep, async)));
+  return DigestOf(Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events,
+                                values, reuse_memory, grid, std::bit_cast<std::uint64_t>(skew),
+                                halo, std::bit_cast<std::uint64_t>(masked), scatter, boxes, compute,
+                                put_timeout, barrier, lockstep, async)));
 }
 
 Result<Workload> ParseWorkload(std::string_view text) {

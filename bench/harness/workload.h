@@ -140,6 +140,7 @@ struct Workload {
   Timeout fill_timeout = std::chrono::seconds(30);
   std::vector<Event> events;  // In the order in which they fire.
   ValueKind values = ValueKind::kLand;
+  bool reuse_memory = false;  // A rank's arrays take turns in one piece of its memory.
 
   // The steps that rates and stalls leave out. One step is always left to measure.
   [[nodiscard]] std::uint32_t WarmUpSteps() const { return std::min(2U, steps - 1); }

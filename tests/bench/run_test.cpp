@@ -94,6 +94,23 @@ TEST_F(OwnCluster, VerifiesScatteredRunsAsListsAlongAnyAxisAndAsBoxes) {
   }
 }
 
+TEST_F(OwnCluster, VerifiesEveryArrayOfRanksThatReuseTheirMemory) {
+  for (const char* ranks : {"1", "3"}) {
+    const json report = Verified(Bench(R"({"reuse_memory": true, "producers": {"halo": [1, 2]},
+      "arrays": [{"name": "a", "dtype": "float32", "shape": [3, 50, 70], "copies": 2},
+                 {"name": "b", "dtype": "float64", "shape": [50, 70], "every": 2}]})",
+                                       {"--ranks-per-client", ranks}));
+    EXPECT_EQ(report["read_bytes"], 50 * 70 * (6 * 2 * 3 * 4 + 3 * 8)) << ranks;
+  }
+}
+
+TEST_F(OwnCluster, CatchesAWrongValueBeforeItsMemoryIsReused) {
+  const Outcome outcome = Bench(
+      R"({"reuse_memory": true, "events": [{"step": 3, "do": "plant_wrong_value", "rank": 3}]})");
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("wrong value in step 3, at [0, 31, 42] of 'temp'"));
+}
+
 TEST_F(OwnCluster, CatchesAPlantedWrongValue) {
   const Outcome outcome =
       Bench(R"({"events": [{"step": 3, "do": "plant_wrong_value", "rank": 3}]})");

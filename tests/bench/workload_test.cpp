@@ -69,7 +69,7 @@ TEST(Workload, TheFingerprintCoversWhatRanksDo) {
   EXPECT_FALSE(differs(R"({"name": "other", "cluster": {"nodes": 9}})"));
   for (const char* changes :
        {R"({"producers": {"grid": [4, 1]}})", R"({"producers": {"skew": 0.5}})",
-        R"({"producers": {"lockstep": true}})",
+        R"({"producers": {"lockstep": true}})", R"({"reuse_memory": true})",
         R"({"consumers": [{"name": "stats", "grid": [1, 3]}]})",
         R"({"consumers": [{"name": "stats", "grid": [3, 1], "arrays": ["temp"]}]})"}) {
     EXPECT_TRUE(differs(changes)) << changes;
