@@ -47,8 +47,9 @@ Timeout Tries::Left() const {
   return std::max(std::chrono::ceil<Timeout>(deadline() - loop_.Now()), Timeout::zero());
 }
 
+// A suspension counts from the last tick, which may have come before the call began.
 Timeout Tries::Spent() const {
-  return std::chrono::floor<Timeout>(loop_.Now() - began_ - Suspended());
+  return std::chrono::floor<Timeout>(std::max<Duration>(loop_.Now() - began_ - Suspended(), 0s));
 }
 
 io::Coroutine<bool> Tries::Retry(const Error& error) {
