@@ -8,3 +8,6 @@ Two questions are left that one machine of 32 cores and 125 GiB cannot answer.
 
 The first cluster left part of question 1 open. With a client for each rank it had 1,229 clients on a host, ten times the target's most, and was very slow. **Is that the number of clients, or their density?**
 The same 32 staging machines with 192 rank hosts of one core, and so 128 ranks on each, will tell.
+
+Question 2 is first asked at an eighth of its size: 12 nodes and 4 rank hosts, each with its full share of bytes. **Do arenas of 28 GiB, and 128 ranks that queue for one link with 62 GB, work within default timeouts?**
+This machine has too little memory to say, and a mistake at full size would cost eight times as much.
