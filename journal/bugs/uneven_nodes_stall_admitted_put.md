@@ -16,6 +16,6 @@ Nothing waited in the ledger's view, so nothing more was spilled or evicted.
 | Admit a step only if wide stripes fit | Not built. Steps of many puts do fit uneven nodes, and with no flash they would now wait |
 | Evict whenever wide stripes do not fit | Not built. One small node that is full would send every backlog to flash |
 
-**With no flash,** such a put needed a fix of its own: [admitted_put_waits_without_flash](admitted_put_waits_without_flash.md).
+**With no flash,** such a put may still wait until a step is released: [admitted_put_waits_without_flash](admitted_put_waits_without_flash.md).
 
 **Test.** `Eviction.MakesRoomForALargePutAmongUnevenNodes`.

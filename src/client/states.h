@@ -179,7 +179,6 @@ struct PutCall {
   std::shared_ptr<PutBuffer> buffer{};
   CopiesOfPieces copies{};
   std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
-  bool narrow = false;                     // As its last try's PutJob was.
 };
 
 }  // namespace sluice::client

@@ -19,8 +19,10 @@ namespace sluice::client {
 namespace {
 
 constexpr std::size_t kKnownLayouts = 32;
-// Most refusals pass sooner, as when a node is late to hear that a step was freed.
-constexpr Duration kNarrowAfter = 1s;
+
+// Among uneven nodes only narrow stripes may fit, and only once the wide ones have been dropped.
+// Elsewhere only wide ones may, which have less parity. Most refusals pass in the first second.
+bool IsTimeForNarrowStripes(Duration refused_for) { return refused_for / 1s % 3 != 0; }
 
 // Tells a writer's puts of one step apart, before anything is known of the step.
 Digest BoxesOf(const std::vector<Source>& pieces) {
@@ -281,10 +283,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
-    // Among uneven nodes only narrow stripes may fit, and only if no wide ones take their room
-    // first. Elsewhere only wide ones may, which have less parity.
-    job.narrow = call.narrow =
-        call.refused_since && loop_.Now() - *call.refused_since >= kNarrowAfter && !call.narrow;
+    job.narrow = call.refused_since && IsTimeForNarrowStripes(loop_.Now() - *call.refused_since);
     if (!grant->repeat_only) writer.cut_short.Attach(job, commit, tries, loop_, lifetime_);
     job.encoded = std::move(encoded);
     const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
