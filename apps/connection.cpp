@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "client/tries.h"
 #include "io/threads.h"
 #include "launch/interrupt.h"
@@ -115,7 +115,7 @@ void Consumer::Define(CLI::App& app) {
 
 Result<Reader> Consumer::Open(Connection& connection) const {
   return connection.Connect().and_then([&](const Client& client) {
-    return client::Porter(client).OpenReader(stream, {group, rank}, ranks);
+    return client::ArchiveCalls(client).OpenReader(stream, {group, rank}, ranks);
   });
 }
 

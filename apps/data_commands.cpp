@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "connection.h"
 #include "data_files.h"
 #include "extracts.h"
@@ -75,8 +75,8 @@ class Declare {
     declaration_.arrays = {{.name = kPlainArray, .shape = {bytes_}}};
     if (consumers_ > 0) declaration_.consumers = {{kPlainGroup, consumers_}};
     return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
-      return client::Porter(client).Declare(stream_, step_, declaration_, first_step_,
-                                            connection_.Remaining());
+      return client::ArchiveCalls(client).Declare(stream_, step_, declaration_, first_step_,
+                                                  connection_.Remaining());
     }));
   }
 
@@ -120,8 +120,8 @@ class Put {
     }
     // Opened before any pipe is read, so that a rewind meanwhile refuses this put.
     const auto writer = connection_.Connect().and_then([&](const Client& client) {
-      return client::Porter(client).OpenWithoutLease(stream_, participant_, options_,
-                                                     connection_.Remaining());
+      return client::ArchiveCalls(client).OpenWithoutLease(stream_, participant_, options_,
+                                                           connection_.Remaining());
     });
     if (!writer) return connection_.ExplainAttempt(Fail(writer.error()));
     return connection_.ExplainAttempt(

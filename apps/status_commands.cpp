@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "connection.h"
 #include "history_report.h"
 #include "launch/interrupt.h"
@@ -109,7 +109,7 @@ class ShowHistory {
     const std::uint32_t most = last_.value_or(json_ ? wire::kMostRecordedSteps : 20);
     return connection_.Connect()
         .and_then([&](const Client& client) {
-          return client::Porter(client).History({stream_, most}, connection_.Rest());
+          return client::ArchiveCalls(client).History({stream_, most}, connection_.Rest());
         })
         .map([&](const wire::StreamHistory& history) {
           fmt::print("{}", (json_ ? HistoryJson : HistoryText)(stream_, history));
@@ -139,7 +139,7 @@ class ShowStreams {
   Status Run() {
     return connection_.Connect()
         .and_then([&](const Client& client) {
-          return client::Porter(client).List(wanted_, connection_.Rest());
+          return client::ArchiveCalls(client).List(wanted_, connection_.Rest());
         })
         .map([&](const wire::StreamListing& listing) {
           fmt::print("{}", (json_ ? ListingJson : ListingText)(wanted_, listing));

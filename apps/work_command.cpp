@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "connection.h"
 #include "launch/interrupt.h"
 
@@ -110,7 +110,7 @@ class Work {
     if (!ran) {
       std::ignore = step.Unpin(connection_.Rest());
       if (!launch::Interrupted() &&
-          client::Porter(client).RewoundSince(step, connection_.Patience()).value_or(false)) {
+          client::ArchiveCalls(client).RewoundSince(step, connection_.Patience()).value_or(false)) {
         // That may be why it failed, and the next call tells of it.
         Say("sluice: " + ran.error().message);
         return {};

@@ -19,7 +19,7 @@ In seed 5043206 a returning node takes the synced fragment back, with the same e
 
 ## The choice
 
-[`FlashRecord`](../src/core/steps/flash_record.h) has a stage for the step and a state for each node's part. Only that node's report makes a part synced. A step is `durable` when it is complete,
+[`FlashRecord`](../src/core/records/flash_record.h) has a stage for the step and a state for each node's part. Only that node's report makes a part synced. A step is `durable` when it is complete,
 every part is synced on a node that serves, and the ledger on disk knows of its last move.
 
 | Option | Verdict |

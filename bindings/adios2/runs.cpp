@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "catalog.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "job.h"
 #include "patience.h"
 
@@ -63,10 +63,10 @@ Token TokenOf(const Run& run, std::uint32_t attempt) { return Token{HashOf(run.k
 Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, const Run& run,
                               bool reopens, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
-  const client::Porter porter(client);
+  const client::ArchiveCalls calls(client);
   // Readers would be told of a rewind, so a stream that has no history is spared one.
   Result<std::uint32_t> attempt =
-      porter.Read({stream}, patience)
+      calls.Read({stream}, patience)
           .and_then([&](const wire::StreamImage& image) -> Result<std::uint32_t> {
             if (image.record.empty() && image.mark.empty()) return 0;
             if (!reopens) {
@@ -76,7 +76,7 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, c
             const std::uint32_t next = core::AttemptOf(image.epoch) + 1;
             const wire::Rewind own{
                 .first = run.step, .token = TokenOf(run, next), .spares_steps = true};
-            return porter.Rewind(stream, own, patience).map([&] { return next; });
+            return calls.Rewind(stream, own, patience).map([&] { return next; });
           });
   if (attempt) return attempt;
   if (attempt.error().code != Code::kConflict)
@@ -106,7 +106,7 @@ Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Se
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
           const wire::Rewind own{
               .first = run.step, .token = TokenOf(run, next.attempt), .keeps_mark = true};
-          return client::Porter(client).Rewind(stream, own, patience);
+          return client::ArchiveCalls(client).Rewind(stream, own, patience);
         });
       })
       .map([&] { return next; });
@@ -117,7 +117,7 @@ Status AbortIfTorn(const std::string& stream, const Run& run, std::uint32_t atte
                    const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
   return Connect(settings, attempt).and_then([&](const Client& client) {
-    return client::Porter(client)
+    return client::ArchiveCalls(client)
         .Read({stream, run.step}, patience)
         .and_then([&](const wire::StreamImage& image) {
           const bool torn =
@@ -131,7 +131,7 @@ Status AbortIfTorn(const std::string& stream, const Run& run, std::uint32_t atte
 Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
   const Result<wire::StreamImage> image = Connect(settings).and_then([&](const Client& client) {
-    return client::Porter(client).Read({stream, run.step}, patience);
+    return client::ArchiveCalls(client).Read({stream, run.step}, patience);
   });
   if (!image) return Fail(image.error());
   const std::uint32_t attempt = core::AttemptOf(image->epoch);
@@ -174,8 +174,8 @@ Result<Run> BeginAnew(const std::string& stream, std::optional<std::uint64_t> ke
   if (!settings.first_step || openers.AreWholeJob()) return run;
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
-        return client::Porter(client).Mark(stream, Encode(openers.MarkOf(run.key, run.step)),
-                                           std::max(settings.open_timeout, kLeastPatience));
+        return client::ArchiveCalls(client).Mark(stream, Encode(openers.MarkOf(run.key, run.step)),
+                                                 std::max(settings.open_timeout, kLeastPatience));
       })
       .map([&] { return run; });
 }
@@ -189,9 +189,9 @@ Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& 
   const Step first = *settings.first_step;
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
   const Result<wire::StreamImage> image = Connect(settings).and_then([&](const Client& client) {
-    return client::Porter(client).Read({stream, first}, patience).map_error([&](const Error& why) {
-      return Explain(client, why, patience);
-    });
+    return client::ArchiveCalls(client)
+        .Read({stream, first}, patience)
+        .map_error([&](const Error& why) { return Explain(client, why, patience); });
   });
   if (!image) return Fail(image.error());
   const Result<RunMark> mark = Decode<RunMark>(image->mark);

@@ -27,7 +27,7 @@ namespace sluice {
 namespace client {
 class Driver;
 class PackedPieces;
-class Porter;
+class ArchiveCalls;
 template <class T>
 class Call;
 struct WriterHandle;
@@ -169,7 +169,7 @@ class SLUICE_API OpenStep {
   void PutBack() const;
 
  private:
-  friend class client::Porter;
+  friend class client::ArchiveCalls;
 
   std::shared_ptr<client::StepHandle> handle_;
 };
@@ -363,7 +363,7 @@ class SLUICE_API Client {
   [[nodiscard]] Status AcceptLoss(Timeout timeout = kDefaultTimeout) const;
 
  private:
-  friend class client::Porter;
+  friend class client::ArchiveCalls;
 
   explicit Client(std::shared_ptr<client::Driver> driver) : driver_(std::move(driver)) {}
 

@@ -8,6 +8,6 @@
 
 **Fix.** It cuts at the median face, on an axis where that splits few covers. It leaves the loop when it is long: see [long work in clients](../long-work-in-clients.md). A get and `to_xarray` look for holes only within their selection's bounds, through the new `HolesWithin`, and the mask is made by sums over corners, with no loop in Python.
 
-**Test.** `test_holes_hang_past_timeout`, `Box.FindingHolesTakesNoTimeThatGrowsWithTheSquareOfTheCovers`, `SidelineTest`, and `test_scattered_holes_among_zeros_are_found_in_any_selection`.
+**Test.** `test_holes_hang_past_timeout`, `Box.FindingHolesTakesNoTimeThatGrowsWithTheSquareOfTheCovers`, `BackgroundWorkTest`, and `test_scattered_holes_among_zeros_are_found_in_any_selection`.
 
 **Cost.** Holes may be cut into other boxes than before. They cover the same elements.

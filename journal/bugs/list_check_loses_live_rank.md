@@ -8,6 +8,6 @@
 
 **Fix.** [Long work leaves the loop](../long-work-in-clients.md): joining tables, both checks of lists, planning, filling holes and ordering what a get has read.
 
-**Test.** `test_list_check_loses_live_rank`, and `SidelineTest`.
+**Test.** `test_list_check_loses_live_rank`, and `BackgroundWorkTest`.
 
 **Cost.** One more thread while such work lasts. That work now counts against the call's timeout, where the stalled loop passed for a suspended process.

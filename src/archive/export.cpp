@@ -8,7 +8,7 @@
 #include "archive/stream_record.h"
 #include "archive/zarr.h"
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "launch/data_folder.h"
 #include "launch/turn.h"
 
@@ -160,7 +160,7 @@ class Exporter {
     const Result<ClusterStatus> status = GetQuorateStatus(context_.client, options_.patience);
     if (!status) return Fail(status.error());
     may_lack_streams_ = status->may_lack_streams;
-    return context_.porter.Read({}, options_.patience).map([&](const wire::StreamImage& image) {
+    return context_.calls.Read({}, options_.patience).map([&](const wire::StreamImage& image) {
       std::set<std::string> names(image.unlisted.begin(), image.unlisted.end());
       for (const StreamStatus& stream : status->streams) names.insert(stream.name);
       for (const auto& [name, stream] : index_.streams) {
@@ -184,7 +184,7 @@ class Exporter {
   Status LookAt(const std::string& name) {
     const auto known = index_.streams.find(name);
     const bool is_ours = known != index_.streams.end() && known->second.cluster == cluster_;
-    const Result<wire::StreamImage> image = context_.porter.Read(
+    const Result<wire::StreamImage> image = context_.calls.Read(
         {.stream = name, .seen = is_ours ? known->second.landmark : core::Landmark{}},
         options_.patience);
     if (!image) return Fail(image.error());

@@ -93,8 +93,8 @@ class StreamImport {
   Status Begin() {
     const Timeout patience = context_.options.patience;
     Result<core::Epoch> epoch =
-        context_.porter.Read({name_, 0}, patience).and_then([&](const wire::StreamImage& image) {
-          return context_.porter.Import(name_, image.epoch, RecordToImport(), patience);
+        context_.calls.Read({name_, 0}, patience).and_then([&](const wire::StreamImage& image) {
+          return context_.calls.Import(name_, image.epoch, RecordToImport(), patience);
         });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
     if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};
@@ -150,7 +150,8 @@ class StreamImport {
     // The number of an unfinished step is free here, and the next to have it is not given up.
     core::ForgetGiveUpsIf(record, [&](Step step) {
       const auto entry = saved_.steps.find(step);
-      return !record.freed.Has(step) && (entry == saved_.steps.end() || !entry->second.fingerprint);
+      return !record.history.freed.Has(step) &&
+             (entry == saved_.steps.end() || !entry->second.fingerprint);
     });
     const auto steps = std::views::keys(saved_.steps);
     return {Source(),
@@ -196,7 +197,7 @@ class StreamImport {
   // purpose than to restore, so there it does not succeed without an answer.
   Status NameRewound() {
     if (choices_.restore || !FirstToRestore(saved_)) return {};
-    return context_.porter.Read({name_, 0}, context_.options.patience)
+    return context_.calls.Read({name_, 0}, context_.options.patience)
         .map([&](const wire::StreamImage& image) {
           const std::optional<Step> first = FirstToRestore(saved_, image.end);
           if (!first) return;
@@ -215,7 +216,7 @@ class StreamImport {
   Status End() {
     if (saved_.record.closed() && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
-      const Result<core::Epoch> closed = context_.porter.Import(
+      const Result<core::Epoch> closed = context_.calls.Import(
           name_, epoch_.value(), wire::CloseImported{std::max(end, saved_.record.End())},
           context_.options.patience);
       if (!closed && EndsTheImport(closed.error())) return Fail(closed.error());

@@ -23,7 +23,7 @@ std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
 // one's number, unless an earlier import's receipt misleads it.
 bool IsAWriters(const Lineage& lineage, Step step) {
   if (lineage.saved.steps.contains(step)) {
-    return lineage.now.record.freed.Has(step) && ImportedIn(lineage, step) &&
+    return lineage.now.record.history.freed.Has(step) && ImportedIn(lineage, step) &&
            lineage.DiscardedFrom(step);
   }
   return std::ranges::none_of(lineage.saved.rewound, [&](const Index::Rewound& old) {
@@ -35,7 +35,7 @@ bool IsAWriters(const Lineage& lineage, Step step) {
 }  // namespace
 
 Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name) {
-  Result<wire::StreamImage> image = context.porter.Read({name}, context.options.patience);
+  Result<wire::StreamImage> image = context.calls.Read({name}, context.options.patience);
   if (!image) return Fail(image.error());
   if (image->record.empty()) return StreamNow{std::move(*image)};
   return core::OpenRecord(image->record).map([&](core::Stream record) {
@@ -51,7 +51,7 @@ std::optional<Step> Lineage::DiscardedFrom(Step step) const {
   };
   const Index::Entry& entry = saved.steps.at(step);
   std::optional<core::Attempt> exported_in;
-  if (saved.cluster == context.cluster && entry.attempt) exported_in = saved.record.attempt;
+  if (saved.cluster == context.cluster && entry.attempt) exported_in = saved.record.epochs.attempt;
   if (const auto imported_in = ImportedIn(*this, step); imported_in && imported_in >= exported_in) {
     note(imported_in, now.record);
     return from;
@@ -66,7 +66,7 @@ std::optional<Step> Lineage::DiscardedFrom(Step step) const {
 }
 
 std::optional<Lineage::Mixture> Lineage::FirstMixture() const {
-  core::StepSet used = now.record.freed;
+  core::StepSet used = now.record.history.freed;
   for (const wire::StepImage& live : now.image.steps) used.Add(live.step);
   Step checked = 0;
   for (const auto& [step, entry] : saved.steps) {

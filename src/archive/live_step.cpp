@@ -1,7 +1,7 @@
 #include "archive/live_step.h"
 
 #include "archive/requests.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "geometry/box.h"
 #include "launch/readiness.h"
 
@@ -14,7 +14,7 @@ constexpr Timeout kOpenTimeout = 2s;
 }  // namespace
 
 Status CheckLive(const Client& client, const LiveStep& live, Timeout patience) {
-  return client::Porter(client)
+  return client::ArchiveCalls(client)
       .Read({live.stream, live.step}, patience)
       .and_then([&](const wire::StreamImage& image) -> Status {
         if (!image.steps.empty() && image.steps.front().fingerprint == live.fingerprint) return {};

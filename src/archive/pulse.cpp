@@ -19,8 +19,8 @@ Pulse::Beat::~Beat() {
   pulse_.signs_.erase(place_);
 }
 
-Pulse::Pulse(const client::Porter& porter)
-    : porter_(porter), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+Pulse::Pulse(const client::ArchiveCalls& calls)
+    : calls_(calls), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Pulse::Run(const std::stop_token& stop) {
   for (;;) {
@@ -29,7 +29,7 @@ void Pulse::Run(const std::stop_token& stop) {
     const std::list<Sign> due = signs_;
     lock.unlock();
     for (const auto& [stream, epoch, command] : due) {
-      if (!stop.stop_requested()) std::ignore = porter_.Import(stream, epoch, command, kPeriod);
+      if (!stop.stop_requested()) std::ignore = calls_.Import(stream, epoch, command, kPeriod);
     }
   }
 }

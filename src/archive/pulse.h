@@ -8,7 +8,7 @@
 #include <string>
 #include <thread>
 
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "wire/commands.h"
 
 namespace sluice::archive {
@@ -37,12 +37,12 @@ class Pulse {
     std::list<Sign>::iterator place_;
   };
 
-  explicit Pulse(const client::Porter& porter);
+  explicit Pulse(const client::ArchiveCalls& calls);
 
  private:
   void Run(const std::stop_token& stop);
 
-  const client::Porter& porter_;
+  const client::ArchiveCalls& calls_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;
   std::list<Sign> signs_;

@@ -10,7 +10,7 @@
 
 #include "archive/coverage.h"
 #include "base/checksum.h"
-#include "core/streams/stream.h"
+#include "core/records/stream.h"
 #include "sluice/model.h"
 
 namespace sluice::archive {

@@ -13,7 +13,7 @@ std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& no
   for (const auto& [step, entry] : saved.steps) {
     const auto live = std::ranges::find(now.image.steps, step, &wire::StepImage::step);
     const bool has =
-        now.record.freed.Has(step) || (live != now.image.steps.end() && live->complete);
+        now.record.history.freed.Has(step) || (live != now.image.steps.end() && live->complete);
     if (entry.fingerprint && !has) return step;
   }
   return std::nullopt;
@@ -33,9 +33,10 @@ Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
     discarded.push_back({name, live.step, live.fingerprint});
   }
   // Consumers would be told to discard results that they could not make again.
-  const core::StepSet& freed = now.record.freed;
+  const core::StepSet& freed = now.record.history.freed;
   for (auto step = freed.FirstFrom(first); step; step = freed.FirstFrom(*step + 1)) {
-    if (now.record.aborted.contains(*step) || now.record.given_up.contains(*step)) continue;
+    if (now.record.history.aborted.contains(*step) || now.record.history.given_up.contains(*step))
+      continue;
     const auto entry = saved.steps.find(*step);
     const auto fingerprint = entry != saved.steps.end() ? entry->second.fingerprint : std::nullopt;
     if (!fingerprint || lineage.DiscardedFrom(*step)) {

@@ -20,7 +20,8 @@ void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record)
   std::erase_if(saved.steps, [&](const auto& numbered) {
     const auto& [step, entry] = numbered;
     // The last export saw it, so only the rewinds since then count.
-    const Index::Entry seen{.attempt = std::max(entry.attempt.value_or(0), saved.record.attempt)};
+    const Index::Entry seen{.attempt =
+                                std::max(entry.attempt.value_or(0), saved.record.epochs.attempt)};
     if (!entry.fingerprint || !WasRewound(step, seen, record)) return false;
     // Release 0.2.0 did not say whether a step came after the rewinds. If so, this is its last
     // copy.
@@ -52,7 +53,7 @@ bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
 
 bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
   const core::Attempt attempt = entry.attempt.value_or(0);
-  return attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step;
+  return attempt < record.epochs.attempt && core::FirstDiscardedSince(record, attempt) <= step;
 }
 
 std::optional<core::Attempt> ImportedAgainIn(const std::filesystem::path& folder,
@@ -73,7 +74,7 @@ void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
     if (old.fate == Fate::kRestored) continue;
     const auto live = std::ranges::find(image.steps, old.step, &wire::StepImage::step);
     const auto attempt = live != image.steps.end() && live->fingerprint == old.entry.fingerprint
-                             ? record.attempt
+                             ? record.epochs.attempt
                              : ImportedAgainIn(folder, name, saved, old, record);
     if (!attempt) continue;
     old.fate = Fate::kRestored;
@@ -124,7 +125,7 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
         std::ranges::count(old.entry.releases, "", &core::GroupReleases::subscriber);
     taken[old.step] = {.fingerprint = old.entry.fingerprint,
                        .releases = std::vector<core::GroupReleases>(declared),
-                       .attempt = saved.record.attempt};
+                       .attempt = saved.record.epochs.attempt};
   }
   if (taken.empty() && attempt) {
     return Fail(Code::kInvalidArgument, "it has no rewound step of attempt {}{}", *attempt,
@@ -133,7 +134,7 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
   if (attempt) {
     const Step first = taken.begin()->first;
     saved.steps.erase(saved.steps.lower_bound(first), saved.steps.end());
-    Step later = saved.record.freed.FirstFrom(replaced_from).value_or(first);
+    Step later = saved.record.history.freed.FirstFrom(replaced_from).value_or(first);
     const auto kept = saved.steps.lower_bound(replaced_from);
     if (kept != saved.steps.end()) later = std::min(later, kept->first);
     if (later < first && !may_mix) return Fail(WouldMix(later));

@@ -19,7 +19,7 @@
 #include "archive/chunks.h"
 #include "archive/crew.h"
 #include "archive/drafts.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 
 namespace sluice::archive {
 
@@ -30,7 +30,7 @@ class StepExport {
     const std::filesystem::path& folder;
     const Options& options;
     const Client client;
-    const client::Porter porter{client};
+    const client::ArchiveCalls calls{client};
     Crew crew{options};
     Drafts drafts{folder};
     std::map<LiveStep, std::uint64_t> stamps{};  // Of those that were saved before this part began.

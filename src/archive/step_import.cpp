@@ -56,12 +56,12 @@ Status StepImport::SendDeclaration() const {
   wire::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
                           declaration_, entry_.releases,       largest_to_come_};
   import.export_may_fit = context_.export_may_fit;
-  return context_.porter.Read({stream_, step_}, options_.patience)
+  return context_.calls.Read({stream_, step_}, options_.patience)
       .and_then([&](const wire::StreamImage& image) {
         for (const wire::StepImage& step : image.steps) {
           if (step.fingerprint == manifest_.fingerprint) import.known_as = step.generation;
         }
-        return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience);
+        return context_.calls.Import(stream_, epoch_, std::move(import), options_.patience);
       })
       .map([](core::Epoch) {});
 }
@@ -80,7 +80,7 @@ Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
     if (!declared && declared.error().code == Code::kAlreadyFreed) return Skip();
     return declared.map([] { return false; });
   }
-  const auto image = context_.porter.Read({stream_, step_}, options_.patience);
+  const auto image = context_.calls.Read({stream_, step_}, options_.patience);
   if (!image) return Fail(image.error());
   if (image->steps.empty() || image->epoch != epoch_) {
     // Unless this names another end, it was completed, and has been read meanwhile.
@@ -112,7 +112,7 @@ Status StepImport::AskForRoom() {
 }
 
 void StepImport::Abort() const {
-  std::ignore = context_.porter.Import(
+  std::ignore = context_.calls.Import(
       stream_, epoch_, wire::AbortImport{step_, manifest_.fingerprint}, options_.patience);
 }
 
@@ -132,7 +132,7 @@ Status StepImport::Put(const std::function<void()>& before_seal) {
 }
 
 Status StepImport::PutShare(Rank rank, const Client& client, ByteSpan buffer) const {
-  const Writer writer = client::Porter(client).WriterWithoutLease(stream_, epoch_, rank);
+  const Writer writer = client::ArchiveCalls(client).WriterWithoutLease(stream_, epoch_, rank);
   for (std::size_t number = rank; number < batches_.size(); number += declaration_.participants) {
     Status put = PutBatch(batches_[number], writer, buffer);
     if (!put) return put;
@@ -141,7 +141,7 @@ Status StepImport::PutShare(Rank rank, const Client& client, ByteSpan buffer) co
 }
 
 Status StepImport::PutNothing(PutOptions options) const {
-  return context_.porter.WriterWithoutLease(stream_, epoch_, 0)
+  return context_.calls.WriterWithoutLease(stream_, epoch_, 0)
       .Put(step_, declaration_, {}, options);
 }
 
@@ -211,14 +211,13 @@ Status StepImport::LeaveReceipts() {
                           context_.cluster, core::AttemptOf(epoch_));
   if (source_ == 0) return {};
   const wire::ContinueImport receipt{step_, manifest_.fingerprint, source_};
-  return context_.porter.Import(stream_, epoch_, receipt, options_.patience).map([](core::Epoch) {
-  });
+  return context_.calls.Import(stream_, epoch_, receipt, options_.patience).map([](core::Epoch) {});
 }
 
 Result<bool> StepImport::HasReceipt() const {
   const LiveStep saved{stream_, step_, manifest_.fingerprint};
   if (ReadReceipt(context_.folder, saved, context_.cluster)) return true;
-  return context_.porter.Read({stream_, step_}, options_.patience)
+  return context_.calls.Read({stream_, step_}, options_.patience)
       .map([&](const wire::StreamImage& image) {
         return source_ != 0 && image.import_source == source_ && step_ < image.imported_to;
       });

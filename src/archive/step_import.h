@@ -14,7 +14,7 @@
 #include "archive/crew.h"
 #include "archive/pulse.h"
 #include "archive/saved_step.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 
 namespace sluice::archive {
 
@@ -32,9 +32,9 @@ class StepImport {
     const Options& options;
     const Client client;
     const std::string cluster;  // Names the cluster that imports, and its founding.
-    const client::Porter porter{client};
+    const client::ArchiveCalls calls{client};
     Crew crew{options};
-    Pulse pulse{porter};
+    Pulse pulse{calls};
     bool export_may_fit = false;  // As in wire::ImportStep.
   };
 

@@ -12,7 +12,7 @@ namespace {
 
 // For a step that the cluster no longer has. Only a salvage drops one that has not ended.
 bool HasEnded(Step step, const Index::Entry& entry, const core::Stream& record, core::Epoch now) {
-  return entry.seen_in == core::EraOf(now) || record.freed.Has(step);
+  return entry.seen_in == core::EraOf(now) || record.history.freed.Has(step);
 }
 
 std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {

@@ -101,8 +101,8 @@ Status SurveyArrays(const OpenStep& step, Timeout patience, Manifest& manifest) 
   std::vector<client::Covering> asked;
   for (std::size_t next = 0; const ArraySpec& array : step.declaration().arrays) {
     if (next == asked.size()) {
-      auto more = client::Porter::CoveringsFrom(step, manifest.coverage_of.size(),
-                                                DivideUp(kBoxesAtOnce, boxes_of_one), patience);
+      auto more = client::ArchiveCalls::CoveringsFrom(
+          step, manifest.coverage_of.size(), DivideUp(kBoxesAtOnce, boxes_of_one), patience);
       if (!more) return Fail(more.error());
       asked = *std::move(more);
       next = 0;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/records.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 
 namespace sluice::archive {
 

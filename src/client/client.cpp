@@ -3,9 +3,9 @@
 
 #include <unistd.h>
 
+#include "client/archive_calls.h"
 #include "client/handles.h"
 #include "client/packed_pieces.h"
-#include "client/porter.h"
 #include "client/run_names.h"
 #include "protocol/declaration.h"
 
@@ -317,7 +317,7 @@ Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participan
 
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
                                   Rank rank) const {
-  return client::Porter(*this).OpenReader(std::string(stream), {std::string(group), rank});
+  return client::ArchiveCalls(*this).OpenReader(std::string(stream), {std::string(group), rank});
 }
 
 Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view group,
@@ -357,7 +357,7 @@ Result<Observer> Client::OpenObserver(std::string_view stream) const {
 
 Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,
                        Timeout timeout) const {
-  return client::Porter(*this).Declare(std::string(stream), step, declaration, {}, timeout);
+  return client::ArchiveCalls(*this).Declare(std::string(stream), step, declaration, {}, timeout);
 }
 Status Client::CloseStream(std::string_view stream, Timeout timeout) const {
   return client::Administer(*driver_, stream, wire::CloseStream{}, timeout);

@@ -64,7 +64,7 @@ Session::Steps<std::vector<Box>> Session::HolesWithin(Tries& tries, StepPtr step
   if (!found) co_return Fail(found.error());
   const Covering* const covering = &found->front();
   if (!covering->cut) co_return std::vector<Box>();
-  auto finding = sideline_.Run([&]() -> Result<std::vector<Box>> {
+  auto finding = background_.Run([&]() -> Result<std::vector<Box>> {
     return HolesOf(*covering->cut, covering->array, covering->boxes, within);
   });
   Result<std::vector<Box>> holes = co_await finding;

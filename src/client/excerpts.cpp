@@ -163,13 +163,13 @@ Session::Steps<Session::CutPtr> Session::ExcerptFor(Tries& tries, StepState& ste
   const Digest name = NameWithin(step.listed_cut.value(), wanted.Name());
   if (CutPtr known = known_cuts_.Find(name)) co_return known;
 
-  auto finding = sideline_.Run([&] { return Result<WantedCells::Sets>(wanted.Find()); });
+  auto finding = background_.Run([&] { return Result<WantedCells::Sets>(wanted.Find()); });
   const Result<WantedCells::Sets> sets = co_await finding;
   if (!sets) co_return Fail(sets.error());
   if (!always_asks_directory_ && AreMostCells(*sets, numberings)) co_return CutPtr();
   const Result<Excerpts> excerpts = co_await Collect(bands, *sets);
   if (!excerpts) co_return Fail(excerpts.error());
-  auto joining = sideline_.Run([&] {
+  auto joining = background_.Run([&] {
     auto known = std::make_shared<KnownCut>(step.schema, KnownCut::Extent::kExcerpt);
     known->with_boxes = (*outline)->with_boxes;
     return known->cut.Join(*excerpts).map([&] { return known; });
@@ -197,7 +197,7 @@ Session::Steps<bool> Session::CheckByDirectory(const Lookup& lookup, const PutCa
   const Status answered = co_await asking;
   if (!answered) co_return false;
   const auto check = [&](const Excerpts& excerpts, std::span<const core::Patch> boxes) {
-    return sideline_.Run([&call, &excerpts, boxes] {
+    return background_.Run([&call, &excerpts, boxes] {
       Cut cut(call.schema);
       return cut.Join(excerpts).and_then([&] { return CheckDisjoint(cut, boxes); });
     });
@@ -212,7 +212,7 @@ Session::Steps<bool> Session::CheckByDirectory(const Lookup& lookup, const PutCa
   directory::Numberings& numberings = answers.front().numberings;
   const std::vector<ArraySpec>& specs = call.schema->declaration().arrays;
   if (!Suit(numberings, specs)) co_return false;
-  auto reading = sideline_.Run([&] { return is_apart ? ListsOf(contents, specs) : Excerpts(); });
+  auto reading = background_.Run([&] { return is_apart ? ListsOf(contents, specs) : Excerpts(); });
   const Result<Excerpts> own = co_await reading;
   if (!own) co_return Fail(own.error());
   for (const auto& [numbering, excerpt] : *own) {
@@ -226,7 +226,7 @@ Session::Steps<bool> Session::CheckByDirectory(const Lookup& lookup, const PutCa
   Result<std::vector<core::Patch>> boxes = co_await located;
   if (!boxes) co_return Fail(boxes.error());
   boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
-  auto finding = sideline_.Run(
+  auto finding = background_.Run(
       [&] { return Result<WantedCells::Sets>(CellsUnder(*boxes, *own, numberings)); });
   const Result<WantedCells::Sets> sets = co_await finding;
   if (!sets) co_return Fail(sets.error());

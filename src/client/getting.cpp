@@ -20,7 +20,7 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
     const Status got = co_await getting;
     if (!got) co_return got;
     const auto deliver = [&] { return converted.Deliver(); };
-    auto delivering = sideline_.Run(deliver, converted.UnitsToDeliver());
+    auto delivering = background_.Run(deliver, converted.UnitsToDeliver());
     const Status delivered = co_await delivering;
     if (!delivered) co_return delivered;
   }
@@ -89,7 +89,8 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
   }
   if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
   const Matches matches = plan->as_before ? past->Reuse() : plan->matches;
-  auto preparing = sideline_.Run([&] { return PrepareGet(*step.schema, targets, *plan, matches); });
+  auto preparing =
+      background_.Run([&] { return PrepareGet(*step.schema, targets, *plan, matches); });
   Result<transfer::GetJob> job = co_await preparing;
   if (job) past_plans.Keep(*step.schema, targets.layout, std::move(*plan), job->bytes());
   if (job && GetEnclosed(*job, step.enclosed)) job->parts.clear();
@@ -98,7 +99,7 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
 
 Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
                                         std::shared_ptr<KnownCut> known, Targets pieces) {
-  auto planning = sideline_.Run([&] { return Result<ListedGet>(tl::in_place, known, pieces); });
+  auto planning = background_.Run([&] { return Result<ListedGet>(tl::in_place, known, pieces); });
   const Result<ListedGet> planned = co_await planning;
   if (!planned) co_return Fail(planned.error());
   known_cuts_.Recount(*known);
@@ -115,7 +116,7 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
     get.Finish();
     return Status();
   };
-  auto finishing = sideline_.Run(finish, get.UnitsToFinish());
+  auto finishing = background_.Run(finish, get.UnitsToFinish());
   co_return co_await finishing;
 }
 
@@ -138,7 +139,7 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
     of_boxes = co_await located;
     if (!of_boxes) co_return Fail(of_boxes.error());
   }
-  auto preparing = sideline_.Run([&] { return make_job(*of_layouts, *of_boxes); });
+  auto preparing = background_.Run([&] { return make_job(*of_layouts, *of_boxes); });
   co_return co_await preparing;
 }
 

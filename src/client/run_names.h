@@ -1,4 +1,4 @@
-// The name of the run that this process belongs to. core/streams/runs.h says what it is for.
+// The name of the run that this process belongs to. core/steps/runs.h says what it is for.
 #pragma once
 
 #include <string>

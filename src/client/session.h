@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "client/attendance.h"
+#include "client/background_work.h"
 #include "client/gateway_link.h"
 #include "client/lists/covering.h"
 #include "client/lists/known_cuts.h"
 #include "client/met_streams.h"
-#include "client/sideline.h"
 #include "client/states.h"
 #include "client/tries.h"
 #include "client/turned_away.h"
@@ -65,7 +65,7 @@ class Session {
   Steps<void> Connect(Tries& tries);
   [[nodiscard]] const std::string& cluster_id() const { return gateway_.credentials().cluster_id; }
   // For a loop in real time.
-  void UseThreadForLongWork() { sideline_.UseThread(); }
+  void UseThreadForLongWork() { background_.UseThread(); }
   // For tests, whose steps are too small to be worth it.
   void AlwaysAskDirectory() { always_asks_directory_ = true; }
   // How many tables of index lists it has had to read itself.
@@ -148,7 +148,7 @@ class Session {
   // accepting_loss.cpp
   Steps<void> AcceptLoss(Tries& tries);
 
-  // porter.cpp
+  // archive_calls.cpp
   Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
   Steps<wire::StreamHistory> ReadHistory(Tries& tries, wire::ReadHistory request);
   Steps<wire::StreamListing> ListStreams(Tries& tries, wire::ListStreams request);
@@ -357,7 +357,7 @@ class Session {
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;
   std::uint64_t lost_tables_in_ = 0;
-  Sideline sideline_{loop_};
+  BackgroundWork background_{loop_};
   Instant decided_at_;  // When Decide last had an answer.
   std::vector<TakenNews> unconfirmed_;
   MetStreams met_;

@@ -80,7 +80,8 @@ Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
   } else {
     const Result<CutPtr> known = co_await CutFor(tries, step, stored);
     if (!known) co_return Fail(known.error());
-    auto planning = sideline_.Run([&] { return Result<ListedGet>(tl::in_place, *known, stored); });
+    auto planning =
+        background_.Run([&] { return Result<ListedGet>(tl::in_place, *known, stored); });
     const Result<ListedGet> get = co_await planning;
     if (!get) co_return Fail(get.error());
     known_cuts_.Recount(**known);

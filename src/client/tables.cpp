@@ -85,7 +85,7 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
   Result<std::vector<core::Patch>> boxes = co_await located;
   if (!boxes) co_return Fail(boxes.error());
   boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
-  auto checking = sideline_.Run([&] { return CheckDisjoint(cut, *boxes); });
+  auto checking = background_.Run([&] { return CheckDisjoint(cut, *boxes); });
   const Status apart = co_await checking;
   co_return apart.map([&] {
     call.checked_cut = asked.to_check;
@@ -160,7 +160,7 @@ Session::Steps<void> Session::JoinTables(std::span<Table> tables, Cut& cut) {
     cut.FindFamilies();
     return {};
   };
-  return sideline_.Run(join, bytes);
+  return background_.Run(join, bytes);
 }
 
 Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,

@@ -79,7 +79,8 @@ Status TakeFlaws(const PutCall& call) {
 }
 
 // Sets the call's contents, if it has none and its schema is known.
-Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer, PutCall& call) {
+Session::Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer,
+                                   PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
   if (UsesPastPut(call)) call.contents = writer.past_put.Find(*call.schema, call.pieces);
@@ -95,7 +96,7 @@ Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer
   }
   contents->packed = core::Pack(contents->layout);
   if (contents->may_overlap && !Knows(writer, contents->packed.digest)) {
-    auto checking = sideline.Run([&] { return CheckOwnLists(call, *contents); });
+    auto checking = background.Run([&] { return CheckOwnLists(call, *contents); });
     const Status apart = co_await checking;
     if (!apart) co_return apart;
   }
@@ -104,21 +105,21 @@ Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer
 }
 
 // Fills the call's buffer, if it has an empty one and its schema is known.
-Session::Steps<void> FillBuffer(Sideline& sideline, PutBuffer::Means means,
+Session::Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means,
                                 const WriterState& writer, const PutCall& call) {
   if (!call.buffer || call.buffer->filled() || !call.schema) co_return Status();
   PutCall checked = call;
-  const Status valid = co_await CheckContents(sideline, writer, checked);
+  const Status valid = co_await CheckContents(background, writer, checked);
   if (!valid) co_return valid;
   auto filling = call.buffer->Fill(means, *writer.errand, std::move(checked));
   co_return co_await filling;
 }
 
 // As CheckContents, but those of a call with a buffer are in that.
-Session::Steps<void> SetContents(Sideline& sideline, PutBuffer::Means means,
+Session::Steps<void> SetContents(BackgroundWork& background, PutBuffer::Means means,
                                  const WriterState& writer, PutCall& call) {
-  if (!call.buffer) co_return co_await CheckContents(sideline, writer, call);
-  const Status filled = co_await FillBuffer(sideline, means, writer, call);
+  if (!call.buffer) co_return co_await CheckContents(background, writer, call);
+  const Status filled = co_await FillBuffer(background, means, writer, call);
   if (call.buffer->filled() && !call.contents) call.buffer->StandIn(call);
   co_return filled;
 }
@@ -158,7 +159,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   if (call.buffer && !call.buffer->copied()) {
     NoteBuffer(*writer, call.buffer);
     const PutBuffer::Means means{loop_, *data_, packing_};
-    const Status filled = co_await FillBuffer(sideline_, means, *writer, call);
+    const Status filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return filled;
   }
   co_await turn.reached;
@@ -228,7 +229,7 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
 Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   const PutBuffer::Means means{loop_, *data_, packing_};
-  Status checked = co_await SetContents(sideline_, means, writer, call);
+  Status checked = co_await SetContents(background_, means, writer, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
@@ -262,7 +263,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   }
   writer.reader_at = grant->reader_at.value_or(writer.reader_at);
   if (grant->committed) co_return Status();
-  checked = co_await SetContents(sideline_, means, writer, call);
+  checked = co_await SetContents(background_, means, writer, call);
   if (!checked) co_return checked;
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&

@@ -7,25 +7,29 @@
 
 #include "core/admission/admission.h"
 #include "core/admission/awaited.h"
-#include "core/admission/quotas.h"
-#include "core/budget/metadata.h"
+#include "core/budget/dormancy.h"
+#include "core/budget/trimming.h"
 #include "core/catalogs/catalog_rules.h"
-#include "core/membership/disk_copies.h"
-#include "core/membership/disputes.h"
-#include "core/membership/lineage.h"
+#include "core/cluster/disk_copies.h"
 #include "core/membership/membership.h"
-#include "core/membership/salvage.h"
-#include "core/membership/withheld_steps.h"
-#include "core/rules.h"
-#include "core/steps/buffers.h"
+#include "core/records/metadata.h"
+#include "core/records/tags.h"
+#include "core/recovery/disputes.h"
+#include "core/recovery/lineage.h"
+#include "core/recovery/salvage.h"
+#include "core/recovery/withheld_steps.h"
+#include "core/rules/imports.h"
+#include "core/rules/late_commands.h"
+#include "core/rules/rules.h"
+#include "core/rules/subscriptions.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/moves.h"
 #include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/history.h"
-#include "core/streams/imports.h"
-#include "core/streams/late_commands.h"
 #include "core/streams/news.h"
-#include "core/streams/streams.h"
-#include "core/streams/subscriptions.h"
+#include "core/streams/origin.h"
+#include "core/windows/quotas.h"
 #include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
 
@@ -50,13 +54,14 @@ std::byte FormatOf(ByteView entry) {
 
 // After a salvage: the rewind itself, whatever ends the steps that were kept, and an import's puts.
 bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action) {
-  if (const auto* abort = std::get_if<Abort>(&action)) return stream.live.contains(abort->step);
+  if (const auto* abort = std::get_if<Abort>(&action))
+    return stream.steps.live.contains(abort->step);
   if (const auto* commit = std::get_if<Commit>(&action)) return ComesByImport(stream, commit->step);
   if (const auto* declare = std::get_if<Declare>(&action)) {
     return ComesByImport(stream, declare->step) &&
-           (stream.live.contains(declare->step) || stream.freed.Has(declare->step));
+           (stream.steps.live.contains(declare->step) || stream.history.freed.Has(declare->step));
   }
-  if (std::holds_alternative<Retire>(action)) return !stream.live.empty();
+  if (std::holds_alternative<Retire>(action)) return !stream.steps.live.empty();
   return std::holds_alternative<Rewind>(action);
 }
 
@@ -105,7 +110,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           }
           if (current) current = CheckTimely(context, command);
           if (current) current = Apply(context, action);
-          if (current && Writes(command)) context.stream.written_at = context.state.index;
+          if (current && Writes(command)) context.stream.late.written_at = context.state.index;
           return current;
         }
       },
@@ -114,8 +119,9 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
-  return stream.Unused() && stream.writers.opens_from == 0 && stream.withdrawn.last.empty() &&
-         stream.mark.empty() && stream.subscriptions.empty();
+  return stream.Unused() && stream.writers.opens_from == 0 &&
+         stream.readers.withdrawn.last.empty() && stream.mark.empty() &&
+         stream.subscriptions.empty();
 }
 
 Outcome OutcomeOf(Status status) {
@@ -132,8 +138,8 @@ std::uint64_t Fold(std::uint64_t hash, const Outcome& outcome) {
 
 // What was admitted, recorded or freed shows in these sums.
 std::uint64_t FoldSums(const State& state) {
-  return HashOf(state.outcomes_hash, state.metadata_bytes, state.promised_bytes,
-                state.buffers.size(), state.last_generation, state.lent_bytes(), state.map_version);
+  return HashOf(state.outcomes_hash, state.metadata_bytes, state.promised_bytes, state.steps.size(),
+                state.last_generation, state.lent_bytes(), state.map_version);
 }
 
 }  // namespace
@@ -248,14 +254,14 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
           return Execute(kind);
         } else if constexpr (std::is_same_v<Kind, AddEarlierEntry>) {
           return OutcomeOf(Apply(state_, kind, migration_));
-        } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
+        } else if constexpr (std::is_same_v<Kind, StepCommand>) {
           // A put was stored under a guess. Its nodes may drop it once no step can have that name.
           if (kind.generation == state_.next_generation() &&
               std::holds_alternative<Fence>(kind.action)) {
             state_.last_generation = kind.generation;
           }
-          const auto found = state_.buffers.find(kind.generation);
-          if (found == state_.buffers.end()) return {};
+          const auto found = state_.steps.find(kind.generation);
+          if (found == state_.steps.end()) return {};
           auto& [name, stream] = *state_.streams.find(found->second.stream);
           std::visit([&](const auto& action) { Apply(state_, found->second, action); },
                      kind.action);
@@ -291,10 +297,11 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const bool must_last = MustLast(state_, context.stream, command.action);
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   const bool wakes = rested && !AtRest(context.stream);
-  if (wakes) context.stream.in_use_since = state_.index;
+  if (wakes) context.stream.disk.in_use_since = state_.index;
   if ((must_last && !outcome.error) || wakes) {
-    context.stream.disk_due = state_.disk_due = state_.index;
-    if (std::holds_alternative<Confirm>(command.action)) context.stream.confirmed_at = state_.index;
+    MakeEntryDue(state_, context.stream);
+    if (std::holds_alternative<Confirm>(command.action))
+      context.stream.disk.confirmed_at = state_.index;
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;

@@ -6,13 +6,11 @@
 #include <memory>
 #include <vector>
 
-#include "core/membership/salvage.h"
-#include "core/state.h"
+#include "core/records/state.h"
+#include "core/recovery/earlier_ledger.h"
+#include "core/recovery/salvage.h"
 
 namespace sluice::core {
-
-// Covers the encodings of State and of Batch, and the rules. A snapshot's first byte.
-inline constexpr std::byte kLedgerFormat{4};
 
 // The outcomes of one batch's commands, in order.
 struct Answered {
@@ -33,17 +31,6 @@ struct Applied {
 // leader's time unless that is 0. No rule reads the time: see node/history/log_clock.h.
 [[nodiscard]] Bytes EntryOf(std::vector<Bytes> batches, std::uint64_t time_us = 0);
 
-// A ledger that an earlier release stored, with the rules by which that release applied its log.
-class EarlierLedger {
- public:
-  virtual ~EarlierLedger() = default;
-  // Keeps the Overview in `state` up to date, apart from the nodes' sums.
-  virtual void Apply(ByteView entry, State& state) = 0;
-  [[nodiscard]] virtual Bytes Snapshot() const = 0;
-  [[nodiscard]] virtual State Converted() const = 0;
-};
-// Opens a snapshot that is not in the present format, or refuses it.
-using Migration = Result<std::unique_ptr<EarlierLedger>> (*)(ByteView snapshot);
 [[nodiscard]] Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView snapshot);
 
 class Ledger {
@@ -71,9 +58,9 @@ class Ledger {
   [[nodiscard]] Result<bool> Restore(ByteView snapshot);
   // Takes it, wherever it stands.
   [[nodiscard]] Status Replace(ByteView snapshot);
-  // Whether it has come as far as the snapshot without taking it. See membership/disputes.h.
+  // Whether it has come as far as the snapshot without taking it. See recovery/disputes.h.
   [[nodiscard]] bool SkipTo(ByteView snapshot);
-  // See salvage.h.
+  // See recovery/salvage.h.
   void Salvage(const NewEra& era);
 
  private:

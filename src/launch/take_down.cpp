@@ -73,7 +73,7 @@ class Victims {
     for (const auto& [id, stake] : stakes_) {
       const Verdict verdict = Examine(stake);
       if (Status spare = verdict.Check(folder_, WayOut(stake, verdict)); !spare) return spare;
-      if (verdict.certain) vouched_.insert(id);
+      if (verdict.certain) judged_for_certain_.insert(id);
     }
     return {};
   }
@@ -125,7 +125,7 @@ class Victims {
 
   [[nodiscard]] Status CheckAfterStopping(bool will_resume) const {
     for (auto [id, stake] : stakes_) {
-      stake.key &= !vouched_.contains(id);
+      stake.key &= !judged_for_certain_.contains(id);
       stake.may_run = false;
       const Verdict verdict = ExamineFiles(stake);
       const char* const way_out =
@@ -158,7 +158,7 @@ class Victims {
 
   fs::path folder_;
   std::map<std::string, Stake> stakes_;  // By cluster id. Their nodes are on this machine.
-  std::set<std::string> vouched_;
+  std::set<std::string> judged_for_certain_;
 };
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "migration/convert.h"
 
-#include "core/steps/buffers.h"
-#include "core/streams/streams.h"
+#include "core/budget/dormancy.h"
+#include "core/steps/lifecycle.h"
 #include "migration/structure.h"
 
 namespace sluice::migration {

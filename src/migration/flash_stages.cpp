@@ -1,4 +1,5 @@
 // Release 0.3.0 kept a step's place on flash in flags, and in its shares' sums of bytes.
+#include "core/budget/reckoning.h"
 #include "migration/rules.h"
 
 namespace sluice::migration {
@@ -18,15 +19,15 @@ void NameStage(const old::core::Buffer& was, core::FlashRecord& flash) {
 }  // namespace
 
 void NameFlashStages(const old::core::State& was, core::State& state) {
-  for (const auto& [generation, old_buffer] : was.remembered) {
-    NameStage(old_buffer,
+  for (const auto& [generation, old_step] : was.remembered) {
+    NameStage(old_step,
               state.remembered.at(Generation{static_cast<std::uint64_t>(generation)}).flash);
   }
-  for (const auto& [generation, old_buffer] : was.buffers) {
-    core::Buffer& buffer = state.buffers.at(Generation{static_cast<std::uint64_t>(generation)});
-    NameStage(old_buffer, buffer.flash);
-    state.CountFlashDue(buffer);
-    if (!buffer.flash.unwritten.empty()) state.Reckon(buffer);
+  for (const auto& [generation, old_step] : was.buffers) {
+    core::StagedStep& staged = state.steps.at(Generation{static_cast<std::uint64_t>(generation)});
+    NameStage(old_step, staged.flash);
+    state.CountFlashDue(staged);
+    if (!staged.flash.unwritten.empty()) core::ReckonStep(state, staged);
   }
 }
 

@@ -1,5 +1,5 @@
 // What a disk that release 0.3.0 went on without has to say to that release's ledger. See
-// core/membership/withheld_steps.h.
+// core/recovery/withheld_steps.h.
 #pragma once
 
 #include <vector>

@@ -4,7 +4,7 @@
 
 #include <initializer_list>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "ledger3/core/state.h"
 
 namespace sluice::migration {

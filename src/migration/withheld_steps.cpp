@@ -1,11 +1,11 @@
 // Release 0.3.0 went on without missing disks, and kept steps from readers until those returned.
-// Such steps stay in its ledger, and leave today's: see core/membership/withheld_steps.h. Their
+// Such steps stay in its ledger, and leave today's: see core/recovery/withheld_steps.h. Their
 // files stay, and so do those of steps that only the missing disks know.
 #include <algorithm>
 #include <ranges>
 
-#include "core/membership/salvage.h"
-#include "core/streams/streams.h"
+#include "core/budget/dormancy.h"
+#include "core/recovery/salvage.h"
 #include "ledger3/core/membership/brought.h"
 #include "ledger3/core/membership/disk_copies.h"
 #include "migration/rules.h"
@@ -42,15 +42,15 @@ void SetWithheldStepsAside(const old::core::State& was, core::State& state) {
   }
   for (auto& [name, stream] : state.streams) {
     const LogIndex salvage = was.streams.at(name).withheld_at;
-    if (salvage == 0 || stream.live.empty()) continue;
+    if (salvage == 0 || stream.steps.live.empty()) continue;
     awaited.insert(salvage);
-    const auto steps = std::views::keys(stream.live);
+    const auto steps = std::views::keys(stream.steps.live);
     core::DropAsLost(state, stream, {steps.begin(), steps.end()});
     core::ReckonStream(state, name, stream);
   }
   if (keeps_files || !awaited.empty()) state.kept_files = {state.index + 1, state.last_generation};
   if (awaited.empty()) return;
-  state.changes->buffers.clear();  // The nodes would take them for freed.
+  state.changes->steps.clear();  // The nodes would take them for freed.
 
   core::WithheldSteps& withheld = state.withheld.emplace();
   withheld.version = was.index;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/catalogs/catalog_rules.h"
+#include "core/catalogs/edition.h"
 #include "core/steps/losses.h"
 
 namespace sluice::node {
@@ -22,8 +23,9 @@ bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummar
   return lacking.size() > state.policy.parity;
 }
 
-void NoteUnreachablePage(const core::State& state, const core::Buffer& buffer, BufferStatus& step) {
-  const core::Edition& edition = *state.catalogs.FindEdition(buffer.generation);
+void NoteUnreachablePage(const core::State& state, const core::StagedStep& staged,
+                         BufferStatus& step) {
+  const core::Edition& edition = *state.catalogs.FindEdition(staged.generation);
   const core::Edition::Page* page = core::FindUnreachablePage(state, edition);
   if (page == nullptr) return;
   std::set<NodeId> nodes(step.absent_nodes.begin(), step.absent_nodes.end());
@@ -37,16 +39,16 @@ void NoteUnreachablePage(const core::State& state, const core::Buffer& buffer, B
 Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<bool> present)
     : state_(state), present_(std::move(present)) {
   for (BufferStatus& step : status.buffers) {
-    const core::Buffer& buffer = *state.FindLive(*state.FindStream(step.stream), step.step);
-    for (const auto& [node, share] : buffer.shares) {
+    const core::StagedStep& staged = *state.FindLive(*state.FindStream(step.stream), step.step);
+    for (const auto& [node, share] : staged.storage.shares) {
       if (share.bytes > 0 && !present_[node]) step.absent_nodes.push_back(node);
     }
     const std::size_t absent = step.absent_nodes.size();
-    step.stranded = buffer.lost && absent > 0;  // Its parity is spent.
-    if (!buffer.catalog.present()) NoteUnreachablePage(state, buffer, step);
+    step.stranded = staged.storage.lost && absent > 0;  // Its parity is spent.
+    if (!staged.catalog.present()) NoteUnreachablePage(state, staged, step);
     step.durable = step.durable && step.absent_nodes.empty();
     if (!step.stranded && absent > std::min(state.policy.parity, 1U)) {
-      doubts_.push_back({&step, buffer.generation});
+      doubts_.push_back({&step, staged.generation});
     }
   }
 }
@@ -58,17 +60,17 @@ bool Absences::Settle(std::size_t fragments) {
 }
 
 bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
-  const core::Buffer* buffer = state_.FindBuffer(doubt.generation);
-  if (buffer == nullptr) return true;
+  const core::StagedStep* staged = state_.FindStep(doubt.generation);
+  if (staged == nullptr) return true;
   bool& stranded = doubt.step->stranded;
-  if (!buffer->catalog.present()) {
+  if (!staged->catalog.present()) {
     stranded =
         MayLackMoreThanParity(state_, state_.catalogs.Find(doubt.generation)->summary, present_);
     return true;
   }
-  for (; !stranded && doubt.next_put < buffer->puts.size(); ++doubt.next_put) {
+  for (; !stranded && doubt.next_put < staged->contents.puts.size(); ++doubt.next_put) {
     if (fragments == 0) return false;
-    const core::PlacementView placement = buffer->placements[doubt.next_put];
+    const core::PlacementView placement = staged->contents.placements[doubt.next_put];
     stranded = core::LacksMoreThanParity(placement, present_);
     fragments -= std::min(fragments, kFragmentsPerPlacement + placement.nodes.size());
   }

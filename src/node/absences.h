@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::node {
 

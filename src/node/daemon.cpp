@@ -262,8 +262,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   });
   const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
   const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
-  const bool needs_flash = std::ranges::any_of(
-      state.buffers, [](const auto& entry) { return entry.second.flash.sent(); });
+  const bool needs_flash =
+      std::ranges::any_of(state.steps, [](const auto& entry) { return entry.second.flash.sent(); });
   return Ending{exit.get(), needed, std::move(holdings), uneventful, needs_flash, refusal};
 }
 

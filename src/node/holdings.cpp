@@ -8,8 +8,7 @@
 
 #include "base/text.h"
 #include "consensus/log_file.h"
-#include "core/steps/buffers.h"
-#include "core/steps/views.h"
+#include "core/views.h"
 #include "io/descriptor.h"
 #include "migration/migration.h"
 #include "node/arena_file.h"
@@ -122,10 +121,10 @@ Holdings Holdings::Of(const ClusterStatus& status) {
 Holdings Holdings::Of(const core::State& state) {
   Holdings holdings = Of(core::StatusOf(state));
   holdings.index = state.index;
-  const auto oldest = std::ranges::find_if(state.buffers, [](const auto& entry) {
+  const auto oldest = std::ranges::find_if(state.steps, [](const auto& entry) {
     return !entry.second.complete() || !core::AllReleased(entry.second);
   });
-  holdings.oldest_live = oldest == state.buffers.end() ? state.next_generation() : oldest->first;
+  holdings.oldest_live = oldest == state.steps.end() ? state.next_generation() : oldest->first;
   return holdings;
 }
 

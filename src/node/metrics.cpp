@@ -141,7 +141,7 @@ void AddRecordSamples(const core::State& state, Samples& samples) {
   samples.Add(kRecords, state.page_bytes, {{"part", "pages"}});
   samples.Add(kRecords, state.index_bytes, {{"part", "index"}});
   for (const auto& [generation, record] : state.catalogs.records) {
-    if (state.FindBuffer(generation)->catalog.present()) continue;
+    if (state.FindStep(generation)->catalog.present()) continue;
     samples.Add(kCatalogs, 1,
                 {{"state", record.use == core::CatalogUse::kNone ? "away" : "wanted"}});
   }
@@ -181,17 +181,17 @@ struct GroupLag {
 
 std::map<std::string_view, GroupLag> LagsIn(const Node& node, const core::Stream& stream) {
   std::map<std::string_view, GroupLag> lags;
-  for (const auto& [group, noted] : stream.groups) {
+  for (const auto& [group, noted] : stream.news.groups) {
     if (!stream.Finished()) lags.try_emplace(group);
   }
   const std::uint64_t now_us = node.TimeUs();
-  for (const auto& [step, generation] : stream.live) {
-    const core::Buffer& buffer = node.ledger().state().buffers.at(generation);
-    if (!buffer.complete()) continue;
-    const std::uint64_t age_us = now_us - node.history().CompleteSince(buffer).value_or(now_us);
-    for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
-      if (buffer.groups[group].released.full()) continue;
-      GroupLag& lag = lags[buffer.GroupName(group)];
+  for (const auto& [step, generation] : stream.steps.live) {
+    const core::StagedStep& staged = node.ledger().state().steps.at(generation);
+    if (!staged.complete()) continue;
+    const std::uint64_t age_us = now_us - node.history().CompleteSince(staged).value_or(now_us);
+    for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
+      if (staged.holders.groups[group].released.full()) continue;
+      GroupLag& lag = lags[staged.GroupName(group)];
       lag = {lag.steps + 1, std::max(lag.us, age_us)};
     }
   }

@@ -3,12 +3,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/budget/loan.h"
 #include "core/ledger.h"
-#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
+#include "core/recovery/lineage.h"
 #include "core/steps/moves.h"
-#include "core/steps/views.h"
+#include "core/views.h"
 #include "migration/migration.h"
 #include "node/catalogs/page_sender.h"
 #include "node/gateway/control_port.h"
@@ -338,7 +337,7 @@ class StagingNode final : public Node {
     const auto counts_on_it = [this](const auto& entry) {
       return core::OnFlash(entry.second, self_.id()) > 0;
     };
-    const bool over = trouble.is_bad_flash && std::ranges::none_of(state().buffers, counts_on_it);
+    const bool over = trouble.is_bad_flash && std::ranges::none_of(state().steps, counts_on_it);
     return over ? "" : trouble.cause;
   }
 

@@ -114,7 +114,7 @@ class Node {
   [[nodiscard]] virtual bool Leading() const = 0;
   // The nodes that take committed entries from this one.
   [[nodiscard]] virtual std::size_t Subscribers() const = 0;
-  // This node's view of streams and buffers. Nodes' `up` and `usage`, and is_protected, are unset.
+  // This node's view of streams and steps. Nodes' `up` and `usage`, and is_protected, are unset.
   [[nodiscard]] virtual ClusterStatus View() const = 0;
 };
 

@@ -1,7 +1,7 @@
 // What every part of a node knows about the node.
 #pragma once
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 #include "io/loop.h"
 #include "node/catalogs/catalog_limits.h"
 #include "node/pacing.h"

@@ -1,24 +1,23 @@
 #include "node/steps.h"
 
 #include "core/admission/admission.h"
-#include "core/admission/grants.h"
-#include "core/admission/room.h"
-#include "core/budget/loan.h"
 #include "core/catalogs/catalog_rules.h"
-#include "core/steps/views.h"
+#include "core/cluster/room.h"
+#include "core/views.h"
+#include "core/windows/grants.h"
 
 namespace sluice::node {
 
-std::uint64_t Steps::MarksOn(const core::Buffer& buffer, NodeId node) const {
-  return state_.catalogs.Find(buffer.generation)->summary.PartOf(node).fragments;
+std::uint64_t Steps::MarksOn(const core::StagedStep& staged, NodeId node) const {
+  return state_.catalogs.Find(staged.generation)->summary.PartOf(node).fragments;
 }
 
-bool Steps::MayNeedMoves(const core::Buffer& buffer) const {
-  return core::MayNeedMoves(state_, buffer);
+bool Steps::MayNeedMoves(const core::StagedStep& staged) const {
+  return core::MayNeedMoves(state_, staged);
 }
 
-bool Steps::CatalogIsLost(const core::Buffer& buffer) const {
-  return core::CatalogIsLost(state_, buffer);
+bool Steps::CatalogIsLost(const core::StagedStep& staged) const {
+  return core::CatalogIsLost(state_, staged);
 }
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
@@ -47,9 +46,9 @@ bool Steps::OthersCanSpareRoomFor(NodeId node) const {
       2 * state_.nodes[node].resident_bytes + core::Grants(state_).KeptForNextSteps());
 }
 
-const core::Buffer* Steps::After(const core::Buffer& buffer) const {
-  const auto& live = state_.streams.at(buffer.stream).live;
-  const auto next = live.upper_bound(buffer.step);
+const core::StagedStep* Steps::After(const core::StagedStep& staged) const {
+  const auto& live = state_.streams.at(staged.stream).steps.live;
+  const auto next = live.upper_bound(staged.step);
   return next != live.end() ? Find(next->second) : nullptr;
 }
 

@@ -4,7 +4,7 @@
 #include <ranges>
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/absences.h"
 
 namespace sluice::node {
@@ -14,21 +14,21 @@ class Steps {
  public:
   explicit Steps(const core::State& state) : state_(state) {}
 
-  [[nodiscard]] auto Generations() const { return std::views::keys(state_.buffers); }
+  [[nodiscard]] auto Generations() const { return std::views::keys(state_.steps); }
   // Null if the step has been freed, or this replica has yet to hear of it.
-  [[nodiscard]] const core::Buffer* Find(Generation generation) const {
-    return state_.FindBuffer(generation);
+  [[nodiscard]] const core::StagedStep* Find(Generation generation) const {
+    return state_.FindStep(generation);
   }
   [[nodiscard]] bool HeardOf(Generation generation) const {
     return generation <= state_.last_generation;
   }
   // The next of its stream, if there is one.
-  [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
+  [[nodiscard]] const core::StagedStep* After(const core::StagedStep& staged) const;
   // These three are about a step whose catalog is not here. The first gives the sum of the
   // FragmentMarks of what is placed on the node.
-  [[nodiscard]] std::uint64_t MarksOn(const core::Buffer& buffer, NodeId node) const;
-  [[nodiscard]] bool MayNeedMoves(const core::Buffer& buffer) const;
-  [[nodiscard]] bool CatalogIsLost(const core::Buffer& buffer) const;
+  [[nodiscard]] std::uint64_t MarksOn(const core::StagedStep& staged, NodeId node) const;
+  [[nodiscard]] bool MayNeedMoves(const core::StagedStep& staged) const;
+  [[nodiscard]] bool CatalogIsLost(const core::StagedStep& staged) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
   // How much this node may be taking over at once, if that is `bytes` of another's share, and its

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/periods.h"
-#include "core/overview.h"
+#include "core/records/overview.h"
 
 namespace sluice::node {
 

@@ -11,12 +11,12 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/buffer_commands.h"
 #include "protocol/history_commands.h"
 #include "protocol/import_commands.h"
 #include "protocol/node_commands.h"
 #include "protocol/put_commands.h"
 #include "protocol/read_commands.h"
+#include "protocol/step_commands.h"
 #include "protocol/stream_commands.h"
 #include "protocol/subscription_commands.h"
 #include "protocol/writer_commands.h"
@@ -58,7 +58,7 @@ struct StateHash {
   Standing standing = Standing::kOwn;
 };
 
-// See core/membership/disputes.h.
+// See core/recovery/disputes.h.
 struct EndDispute {
   LogIndex settled_at = 0;  // The entry with which the votes came to a verdict.
 };
@@ -71,7 +71,7 @@ struct SetQuota {
 };
 
 using Command =
-    std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
+    std::variant<Barrier, StreamCommand, StepCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
                  CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota, EndDispute,
                  AddEarlierEntry, GiveUpWithheld>;

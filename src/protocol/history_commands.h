@@ -6,7 +6,7 @@
 
 namespace sluice::core {
 
-// How far the ledger had got when it answered a client. See core/membership/lineage.h.
+// How far the ledger had got when it answered a client. See core/recovery/lineage.h.
 struct Landmark {
   Era era = 0;
   std::uint64_t reign = 0;
@@ -28,7 +28,7 @@ struct MeetFounding {
   FoundingId other = 0;
 };
 
-// See core/membership/withheld_steps.h for these two.
+// See core/recovery/withheld_steps.h for these two.
 // One of a returned disk's entries for the kept ledger. They take effect together, or not at all.
 struct AddEarlierEntry {
   LogIndex version = 0;  // Of that ledger.

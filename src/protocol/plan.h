@@ -10,7 +10,7 @@
 
 namespace sluice::core {
 
-// Where the wanted boxes of a buffer are stored. It names only the puts that they touch.
+// Where the wanted boxes of a step are stored. It names only the puts that they touch.
 struct Plan {
   struct Match {
     std::uint32_t wanted = 0;  // index into the wanted layout
@@ -32,7 +32,7 @@ struct Plan {
   // Of each put, if they have so many boxes that the reader should keep `matches` for next time.
   std::vector<Digest> layouts{};
   bool as_before = false;  // The puts have the layouts that the reader named. No matches are sent.
-  bool on_flash = false;   // Some of the buffer has left memory.
+  bool on_flash = false;   // Some of the step has left memory.
   std::optional<Rest> rest{};  // If this is not the last page.
   bool afresh =
       false;  // The bookmark no longer holds, so the first patch has all its matches again.

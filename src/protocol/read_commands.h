@@ -17,7 +17,7 @@ struct Pin {
   std::uint32_t serial = 0;
   SessionId session{};
   LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
-  bool takes = false;             // A worker's open. See core/streams/workers.h.
+  bool takes = false;             // A worker's open. See core/steps/workers.h.
   bool early = false;             // Its step may be undeclared. See core/streams/early_pins.h.
   NodeId gateway = kNoNode;       // Where the reader waits, if it expects few bytes.
 };

@@ -6,14 +6,14 @@
 // |------------------|------------------------------|------------------------------------------|
 // | What it is about | An Epoch, for a stream       | That was rewound or salvaged since       |
 // |                  | A Life, for a stream         | That was forgotten since                 |
-// |                  | A Generation, for a buffer   | That was freed                           |
+// |                  | A Generation, for a step   | That was freed                           |
 // |                  | An Incarnation, for a node   | That has restarted                       |
 // | Who sent it      | A Token, drawn for one call  | That call was applied or withdrawn       |
 // | When it was sent | `as_of`, a LogIndex          | What it would end or undo began later    |
 //
 // A writer's `opened_at` is the `as_of` of its open, and its later commands name its Tenure. A few
 // commands are judged by more than any one record shows, and name a counter of changes instead: the
-// `map_version` of all nodes, or a buffer's `progress`.
+// `map_version` of all nodes, or a step's `progress`.
 #pragma once
 
 #include <limits>

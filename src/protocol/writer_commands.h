@@ -13,7 +13,7 @@ enum class Attachment : std::uint8_t { kAttached, kDetached, kClosed };
 // Counts the opens of one rank in one epoch, from 1. Only the writer of the last one may write.
 using Tenure = std::uint32_t;
 
-// The copy of a model that a writer belongs to. See core/streams/runs.h.
+// The copy of a model that a writer belongs to. See core/steps/runs.h.
 struct RunName {
   std::string name;  // Empty if it has none.
   // How many processes the launcher started under that name. 0 if the user gave the name.

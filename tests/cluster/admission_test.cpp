@@ -3,7 +3,7 @@
 #include <numeric>
 #include <random>
 
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "cluster/harness/flow_test.h"
 
 namespace sluice::test {
@@ -51,7 +51,8 @@ class Admission : public FlowTest {
   // It has a client of its own, so that it waits behind no other put, and it fences none.
   Status PutAsAScript(const FlowSpec& spec, Step step, Rank rank) {
     const Flow own = NewFlow(spec);
-    return Must(client::Porter(own.client()).OpenWithoutLease(spec.stream, rank, {}, kPatience))
+    return Must(client::ArchiveCalls(own.client())
+                    .OpenWithoutLease(spec.stream, rank, {}, kPatience))
         .Put(step, spec.declaration(), Slice::Produced(spec, step, rank).Sources(),
              {.timeout = kPatience});
   }

@@ -1,12 +1,13 @@
 // Commands applied to a founded ledger, and the questions that gateways ask of it. A second
 // replica is restored from snapshots along the way, and must end up the same.
+#include "core/admission/waits.h"
 #include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
-#include "core/steps/views.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
+#include "core/views.h"
 #include "fuzz/target.h"
 #include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
@@ -87,7 +88,7 @@ class Replicas {
     const Stream* stream = state().FindStream(locate.stream);
     if (stream == nullptr) return false;
     const auto found =
-        BufferToRead(state(), locate.stream, *stream, locate.pin.step, locate.pin.consumer);
+        StepToRead(state(), locate.stream, *stream, locate.pin.step, locate.pin.consumer);
     return found && Matches(locate.wanted, (*found)->declaration()) &&
            !PlanFor(**found, locate.wanted).matches.empty();
   }
@@ -106,8 +107,8 @@ class Replicas {
     Check(first_.Snapshot() == second_.Snapshot(), "replicas hold the same state");
     for (NodeId node = 0; node < state().nodes.size(); ++node) {
       std::uint64_t stored = 0;
-      for (const auto& [generation, buffer] : state().buffers) {
-        const Share share = buffer.ShareOf(node);
+      for (const auto& [generation, staged] : state().steps) {
+        const Share share = staged.ShareOf(node);
         Check(share.evicted <= share.spilled && share.spilled <= share.bytes, "shares are ordered");
         stored += share.bytes;
       }
@@ -143,8 +144,8 @@ Declaration TwoArrays() {
 Command On(StreamCommand::Action action, Epoch epoch = 0) {
   return StreamCommand{"s", epoch, std::move(action)};
 }
-Command OnFirstBuffer(BufferCommand::Action action) {
-  return BufferCommand{Generation{1}, std::move(action)};
+Command OnFirstStep(StepCommand::Action action) {
+  return StepCommand{Generation{1}, std::move(action)};
 }
 
 Declare Declaring(Step step, Declaration declaration = TwoArrays()) {
@@ -189,8 +190,8 @@ Script GiveUpAndRewind() {
           On(Declaring(0)),
           On(Putting(0, 0)),
           On(SetLost{1, Token{1}}),
-          OnFirstBuffer(Fence{PutId{2}}),
-          OnFirstBuffer(Expire{2}),
+          OnFirstStep(Fence{PutId{2}}),
+          OnFirstStep(Expire{2}),
           On(Release{0, {"g", 0}}),
           RestoreReplica{},
           On(Declaring(1)),
@@ -204,7 +205,7 @@ Script GiveUpAndRewind() {
 Script ImportARewoundStream() {
   Stream record;
   NoteGroups(record, TwoArrays());
-  record.groups.at("g").reached = 3;
+  record.news.groups.at("g").reached = 3;
   NoteRewind(record, {0});
   NoteLoss(record, {.first = 4});
   const auto importing = [](Step step) {
@@ -232,26 +233,26 @@ Script SpillAndRepair() {
   return {On(Declaring(0)),
           On(Putting(0, 0)),
           On(Putting(0, 1)),
-          OnFirstBuffer(StartSpill{}),
-          OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
+          OnFirstStep(StartSpill{}),
+          OnFirstStep(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
           On(Declaring(1, large)),
           On(Declaring(2, large)),
           Command(DeclareDead{ReceiptOf(0)}),
-          OnFirstBuffer(Adopt{ReceiptOf(2), PutId{1}, 0, kFounders + 1}),
+          OnFirstStep(Adopt{ReceiptOf(2), PutId{1}, 0, kFounders + 1}),
           Command(Join{InfoOf(kFounders)}),
           Command(Recovered{ReceiptOf(kFounders)}),
           RestoreReplica{},
           Command(Drain{1, kFounders + 3}),
           Command(Remove{0, kFounders + 4}),
-          OnFirstBuffer(EndPins{})};
+          OnFirstStep(EndPins{})};
 }
 
 Script EvictForARepair() {
   return {On(Declaring(0)),
           On(Putting(0, 0)),
           On(Putting(0, 1)),
-          OnFirstBuffer(CopyAhead{}),
-          OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
+          OnFirstStep(CopyAhead{}),
+          OnFirstStep(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
           Command(ReportRepair{ReceiptOf(0), {UINT64_MAX, true}})};
 }
 

@@ -3,10 +3,11 @@
 
 #include <fstream>
 
-#include "core/membership/withheld_steps.h"
+#include "core/budget/dormancy.h"
+#include "core/recovery/withheld_steps.h"
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
-#include "core/streams/streams.h"
+#include "core/sums.h"
 #include "ledger3/core/ledger.h"
 #include "ledger3/core/streams/streams.h"
 #include "ledger3/migration/migration.h"
@@ -50,17 +51,18 @@ std::vector<std::string> NamesInLogs() {
   return names;
 }
 
-void ExpectSameStep(const core::Buffer& buffer, const v1::Buffer& old) {
-  EXPECT_EQ(std::tie(buffer.stream, buffer.step, buffer.epoch, buffer.reservation, buffer.expired),
+void ExpectSameStep(const core::StagedStep& staged, const v1::Buffer& old) {
+  EXPECT_EQ(std::tie(staged.stream, staged.step, staged.epoch, staged.room.reservation,
+                     staged.fill.expired),
             std::tie(old.stream, old.step, old.epoch, old.reservation, old.expired));
-  EXPECT_EQ(buffer.sealed.members, old.sealed.members);
-  EXPECT_EQ(buffer.written_bytes, old.written_bytes);
-  ExpectSame(buffer.shares, old.shares);
-  ExpectSame(buffer.groups, old.groups);
+  EXPECT_EQ(staged.sealed.members, old.sealed.members);
+  EXPECT_EQ(staged.contents.written_bytes, old.written_bytes);
+  ExpectSame(staged.storage.shares, old.shares);
+  ExpectSame(staged.holders.groups, old.groups);
 
   core::Layout whole;
-  core::Append(whole, 0, 1, {{0}, buffer.declaration().arrays[0].shape});
-  const core::Plan plan = core::PlanFor(buffer, whole);
+  core::Append(whole, 0, 1, {{0}, staged.declaration().arrays[0].shape});
+  const core::Plan plan = core::PlanFor(staged, whole);
   ASSERT_EQ(plan.puts.size(), old.puts.size());
   for (const Placement& put : plan.puts) {
     const std::uint64_t first =
@@ -70,8 +72,8 @@ void ExpectSameStep(const core::Buffer& buffer, const v1::Buffer& old) {
   }
 }
 
-void ExpectSameGroups(const core::Buffer& is, const migration::old::core::Buffer& was) {
-  std::vector<core::GroupProgress> groups = is.groups;
+void ExpectSameGroups(const core::StagedStep& is, const migration::old::core::Buffer& was) {
+  std::vector<core::GroupProgress> groups = is.holders.groups;
   std::uint64_t handed_to = 0;
   for (std::size_t place = 0; place < groups.size(); ++place) {
     const core::Contact contact = std::exchange(groups[place].contact, core::Contact::kNone);
@@ -161,6 +163,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     EXPECT_FALSE(v3::Ledger(migration::old::migration::Open).Restore(ledger.Snapshot()));
 
     const core::State& state = ledger.state();
+    EXPECT_EQ(core::WrongSums(state), "");
     const std::size_t withheld_before = withheld;
     for (const auto& [generation, was] : old.state().buffers) {
       if (old.state().FindStream(was.stream)->withheld_at != 0) {
@@ -169,21 +172,22 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
         EXPECT_TRUE(FailsWith(core::CheckServed(state, was.stream), Code::kUnavailable));
         // Once they are given up.
         const auto read =
-            core::BufferToRead(state, was.stream, *state.FindStream(was.stream), was.step, {});
+            core::StepToRead(state, was.stream, *state.FindStream(was.stream), was.step, {});
         EXPECT_TRUE(FailsWith(read, Code::kDataLost));
         continue;
       }
-      const core::Buffer& is = state.buffers.at(Generation(generation));
-      EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.sealed.members),
-                std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
+      const core::StagedStep& is = state.steps.at(Generation(generation));
+      EXPECT_EQ(
+          std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes, is.sealed.members),
+          std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
       EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
-      ExpectSame(is.placements, was.placements);
+      ExpectSame(is.contents.placements, was.placements);
       ExpectSameGroups(is, was);
       ExpectSameStage(is.flash, was);
       on_flash += is.flash.sent() ? 1 : 0;
     }
-    EXPECT_EQ(state.buffers.size() + withheld - withheld_before, old.state().buffers.size());
-    steps += state.buffers.size();
+    EXPECT_EQ(state.steps.size() + withheld - withheld_before, old.state().buffers.size());
+    steps += state.steps.size();
 
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
@@ -191,8 +195,8 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream* const kept = state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
-      ExpectSame(is.freed, was.freed);
-      ExpectSame(is.groups, was.groups);
+      ExpectSame(is.history.freed, was.freed);
+      ExpectSame(is.news.groups, was.groups);
       dormant += state.dormant.Find(name) != nullptr ? 1 : 0;
     }
   }
@@ -222,17 +226,18 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
 
     const core::State& state = ledger.state();
-    ASSERT_EQ(state.buffers.size(), old.state().buffers.size());
+    EXPECT_EQ(core::WrongSums(state), "");
+    ASSERT_EQ(state.steps.size(), old.state().buffers.size());
     for (const auto& [generation, was] : old.state().buffers) {
-      const core::Buffer& is = state.buffers.at(Generation(generation));
-      EXPECT_EQ(
-          std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.lost, is.sealed.members),
-          std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
-                   was.sealed.members));
-      ExpectSame(is.placements, was.placements);
-      ExpectSame(is.groups, was.groups);
+      const core::StagedStep& is = state.steps.at(Generation(generation));
+      EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes, is.storage.lost,
+                         is.sealed.members),
+                std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
+                         was.sealed.members));
+      ExpectSame(is.contents.placements, was.placements);
+      ExpectSame(is.holders.groups, was.groups);
     }
-    steps += state.buffers.size();
+    steps += state.steps.size();
 
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
@@ -240,10 +245,10 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream* const kept = state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(is.epoch(), was.epoch()) << name;
-      EXPECT_EQ(is.freed.intervals, was.freed.intervals) << name;
-      ASSERT_EQ(is.groups.size(), was.groups.size()) << name;
+      EXPECT_EQ(is.history.freed.intervals, was.freed.intervals) << name;
+      ASSERT_EQ(is.news.groups.size(), was.groups.size()) << name;
       for (const auto& [named, group] : was.groups) {
-        ExpectSameGroup(is.groups.at(named), group);
+        ExpectSameGroup(is.news.groups.at(named), group);
         (kept != nullptr ? behind : dormant_behind) += group.ranks_behind;
       }
     }
@@ -268,19 +273,20 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
     core::Ledger converted(migration::Open);
     ASSERT_TRUE(Must(converted.Restore(ledger.Snapshot())));
     const core::State& state = converted.state();
-    ASSERT_EQ(state.buffers.size(), old.buffers.size());
-    for (const auto& [generation, buffer] : old.buffers) {
-      ExpectSameStep(state.buffers.at(Generation(generation)), buffer);
+    EXPECT_EQ(core::WrongSums(state), "");
+    ASSERT_EQ(state.steps.size(), old.buffers.size());
+    for (const auto& [generation, staged] : old.buffers) {
+      ExpectSameStep(state.steps.at(Generation(generation)), staged);
     }
     for (const auto& [name, stream] : old.streams) {
       EXPECT_EQ(state.streams.at(name).epoch(), stream.epoch());
-      EXPECT_EQ(state.streams.at(name).freed.intervals, stream.freed.intervals);
+      EXPECT_EQ(state.streams.at(name).history.freed.intervals, stream.freed.intervals);
     }
-    for (const auto& [generation, buffer] : state.remembered) {
-      EXPECT_EQ(buffer.puts.size(),
+    for (const auto& [generation, staged] : state.remembered) {
+      EXPECT_EQ(staged.contents.puts.size(),
                 old.remembered.at(migration::old::Generation(generation)).puts.size());
     }
-    steps += state.buffers.size();
+    steps += state.steps.size();
     freed += state.remembered.size();
 
     // One replica followed the log, and the other had a snapshot of its end.

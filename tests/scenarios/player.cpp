@@ -35,10 +35,10 @@ SessionId SessionNamed(const std::string& process) {
   return SessionId{ChecksumOf(Encode(process))};
 }
 
-std::string_view WhereIs(const core::Buffer& buffer) {
+std::string_view WhereIs(const core::StagedStep& staged) {
   bool in_memory = false;
   bool on_flash = false;
-  for (const auto& [node, share] : buffer.shares) {
+  for (const auto& [node, share] : staged.storage.shares) {
     in_memory |= share.resident() > 0;
     on_flash |= share.spilled > 0;
   }
@@ -88,13 +88,13 @@ std::string Player::Node(Line& line) {
 }
 
 std::string Player::Adopt(Line& line) {
-  const core::Buffer& buffer = *rig_->Find(line.stream(), line.step());
-  const Placement placement = buffer.placements[0].Copy();
+  const core::StagedStep& staged = *rig_->Find(line.stream(), line.step());
+  const Placement placement = staged.contents.placements[0].Copy();
   const auto fragment = std::ranges::find(placement.nodes, line.Number("from", 0));
   const core::Adopt adopt{rig_->ReceiptOf(line.Number("to", 0)), placement.put,
                           static_cast<std::uint32_t>(fragment - placement.nodes.begin()),
                           rig_->state().map_version};
-  return Send(line, core::BufferCommand{buffer.generation, adopt});
+  return Send(line, core::StepCommand{staged.generation, adopt});
 }
 
 std::string Player::Writer(Line& line) {
@@ -139,13 +139,13 @@ std::string Player::Write(Line& line) {
 std::string Player::Open(Line& line) {
   std::string pinned = Tell(line, PinOf(line));
   if (pinned != "ok") return pinned;
-  const core::Buffer& buffer = *rig_->Find(line.stream(), line.step());
-  if (!buffer.complete()) return Describe(core::WhyUnfinished(rig_->state(), buffer));
-  return fmt::format("{} bytes", buffer.written_bytes);
+  const core::StagedStep& staged = *rig_->Find(line.stream(), line.step());
+  if (!staged.complete()) return Describe(core::WhyUnfinished(rig_->state(), staged));
+  return fmt::format("{} bytes", staged.contents.written_bytes);
 }
 
 std::string Player::Next(Line& line) {
-  const Result<const core::Buffer*> next = core::NextToRead(
+  const Result<const core::StagedStep*> next = core::NextToRead(
       rig_->state(), line.stream(), rig_->StreamOf(line.stream()), ConsumerOf(line), {}, {});
   return next ? fmt::format("step {}", (*next)->step) : Describe(next.error());
 }
@@ -186,14 +186,14 @@ std::string Player::Advance(Line& line) {
 std::string Player::Again(Line& line) { return Send(line, labelled_.at(line.subject)); }
 
 std::string Player::Show(Line& line) {
-  const core::Buffer* buffer = rig_->Find(line.stream(), line.step());
-  if (buffer == nullptr) {
-    return rig_->StreamOf(line.stream()).freed.Has(line.step()) ? "freed" : "unknown";
+  const core::StagedStep* staged = rig_->Find(line.stream(), line.step());
+  if (staged == nullptr) {
+    return rig_->StreamOf(line.stream()).history.freed.Has(line.step()) ? "freed" : "unknown";
   }
-  if (buffer->state() == BufferState::kWaiting) {
-    return "waiting: " + core::Waits(rig_->state()).Of(*buffer).words;
+  if (staged->state() == BufferState::kWaiting) {
+    return "waiting: " + core::Waits(rig_->state()).Of(*staged).words;
   }
-  return fmt::format("{}{}", StateName(buffer->state()), WhereIs(*buffer));
+  return fmt::format("{}{}", StateName(staged->state()), WhereIs(*staged));
 }
 
 std::string Player::Send(Line& line, core::Command command) {

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 #include "core/membership/membership.h"
+#include "core/sums.h"
 #include "protocol/declaration.h"
 
 namespace sluice::test {
@@ -65,7 +66,7 @@ const core::Stream& Rig::StreamOf(const std::string& name) const {
   return stream != nullptr ? *stream : kUnknown;
 }
 
-const core::Buffer* Rig::Find(const std::string& stream, Step step) const {
+const core::StagedStep* Rig::Find(const std::string& stream, Step step) const {
   return state().FindLive(StreamOf(stream), step);
 }
 
@@ -79,9 +80,9 @@ core::Command Rig::About(const std::string& stream, core::StreamCommand::Action 
 
 core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   core::Commit commit{slice.step, slice.rank, slice.seal};
-  if (const core::Buffer* buffer = Find(stream, slice.step)) {
-    commit.generation = buffer->generation;
-    commit.declared = buffer->declared.low;
+  if (const core::StagedStep* staged = Find(stream, slice.step)) {
+    commit.generation = staged->generation;
+    commit.declared = staged->declared.low;
   }
   if (slice.first == slice.end) return commit;
   core::Layout layout;
@@ -108,6 +109,12 @@ core::Outcome Rig::Apply(std::vector<core::Command> commands) {
   const core::Batch batch{kOrigin, state().index, std::move(commands)};
   const Bytes entry = core::EntryOf({Encode(batch)});
   const core::Applied applied = ledger_.ApplyEntry(entry, kOrigin);
+  // A larger ledger is counted less often, so that no test's time grows with its square.
+  const std::size_t records = state().streams.size() + state().steps.size() + state().nodes.size();
+  if (state().index % (1 + records / 32) == 0) {
+    const std::string wrong = core::WrongSums(state());
+    Check(wrong.empty(), wrong);
+  }
   if (on_applied) on_applied(batch.commands, entry, applied);
   return applied.answered.at(0).outcomes.back();
 }
@@ -127,13 +134,13 @@ void Rig::Advance(Duration time) {
 
 void Rig::CopyToFlash() {
   std::vector<core::Command> reports;
-  for (const auto& [generation, buffer] : state().buffers) {
-    if (!buffer.flash.sent() || !buffer.MayLeaveMemory()) continue;
-    for (const auto& [node, share] : buffer.shares) {
+  for (const auto& [generation, staged] : state().steps) {
+    if (!staged.flash.sent() || !staged.MayLeaveMemory()) continue;
+    for (const auto& [node, share] : staged.storage.shares) {
       if (share.spilled == share.bytes || silent.contains(node) || slow_to_spill.contains(node))
         continue;
       reports.emplace_back(
-          core::BufferCommand{generation, core::Spilled{ReceiptOf(node), share.bytes}});
+          core::StepCommand{generation, core::Spilled{ReceiptOf(node), share.bytes}});
     }
   }
   if (!reports.empty()) Apply(std::move(reports));

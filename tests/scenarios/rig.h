@@ -41,7 +41,7 @@ class Rig {
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
   // An empty stream if the ledger has none of that name.
   [[nodiscard]] const core::Stream& StreamOf(const std::string& name) const;
-  [[nodiscard]] const core::Buffer* Find(const std::string& stream, Step step) const;
+  [[nodiscard]] const core::StagedStep* Find(const std::string& stream, Step step) const;
   [[nodiscard]] Receipt ReceiptOf(NodeId node) const;
 
   // A command in the stream's present epoch.

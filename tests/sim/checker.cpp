@@ -4,13 +4,13 @@
 
 #include <ranges>
 
-#include "core/admission/room.h"
-#include "core/budget/loan.h"
+#include "core/budget/dormancy.h"
+#include "core/cluster/disk_copies.h"
+#include "core/cluster/domains.h"
+#include "core/cluster/room.h"
 #include "core/ledger.h"
-#include "core/membership/disk_copies.h"
-#include "core/membership/membership.h"
 #include "core/steps/moves.h"
-#include "core/streams/streams.h"
+#include "core/sums.h"
 #include "node/replication/disk_copy.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"
@@ -24,16 +24,17 @@ namespace {
 // Replicas that differ go on differing, so comparing them at some indices is enough.
 constexpr LogIndex kCompareEvery = 3;
 
-std::uint64_t EvictedBytes(const core::Buffer& buffer) {
+std::uint64_t EvictedBytes(const core::StagedStep& staged) {
   std::uint64_t bytes = 0;
-  for (const auto& [node, share] : buffer.shares) bytes += share.evicted;
+  for (const auto& [node, share] : staged.storage.shares) bytes += share.evicted;
   return bytes;
 }
 
 // In its own view. It may also have an old copy of a fragment that has moved.
 bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
-  const core::Buffer* buffer = machine.node->ledger().state().FindBuffer(id.generation);
-  const auto placement = buffer != nullptr ? buffer->placements.Find(id.put) : std::nullopt;
+  const core::StagedStep* staged = machine.node->ledger().state().FindStep(id.generation);
+  const auto placement =
+      staged != nullptr ? staged->contents.placements.Find(id.put) : std::nullopt;
   return !placement || placement->nodes[id.index] == machine.id;
 }
 
@@ -46,9 +47,9 @@ bool HasYetToRead(const Machine& machine, Generation generation) {
 std::uint64_t FreeOrEvictable(const core::State& state, const Machine& machine) {
   const NodeUsage usage = machine.node->Usage();
   std::uint64_t room = usage.memory_capacity - usage.memory_used;
-  for (const core::Buffer& buffer : std::views::values(state.buffers)) {
-    const core::Share share = buffer.ShareOf(machine.id);
-    if (buffer.MayLeaveMemory()) room += share.spilled - share.evicted;
+  for (const core::StagedStep& staged : std::views::values(state.steps)) {
+    const core::Share share = staged.ShareOf(machine.id);
+    if (staged.MayLeaveMemory()) room += share.spilled - share.evicted;
   }
   return room;
 }
@@ -123,40 +124,40 @@ void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
            sightings_[node].on_flash.contains(id);
   };
   // Until its holder has synced a fragment, the copy of an earlier holder stands in for it.
-  const auto kept = [&](const core::Buffer& buffer, NodeId holder, const FragmentId& id) {
+  const auto kept = [&](const core::StagedStep& staged, NodeId holder, const FragmentId& id) {
     if (sightings_[holder].on_flash.contains(id)) return on_flash(holder, id);
-    return buffer.flash.owed.contains(holder) &&
+    return staged.flash.owed.contains(holder) &&
            std::ranges::any_of(cluster_.machines(),
                                [&](const Machine& one) { return on_flash(one.id, id); });
   };
-  for (const auto& [name, buffer] : buffers_) {
-    bool lasts = buffer.complete() && evicted_.contains(buffer.generation);
-    for (const core::PlacementView placement : buffer.placements) {
+  for (const auto& [name, staged] : steps_) {
+    bool lasts = staged.complete() && evicted_.contains(staged.generation);
+    for (const core::PlacementView placement : staged.contents.placements) {
       std::uint32_t missing = 0;
       for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
         if (fragment % placement.striping.width() == 0) missing = 0;
         const NodeId node = placement.nodes[fragment];
-        if (node == kNoNode || kept(buffer, node, {buffer.generation, placement.put, fragment}))
+        if (node == kNoNode || kept(staged, node, {staged.generation, placement.put, fragment}))
           continue;
         if (++missing > placement.striping.parity) lasts = false;
       }
     }
     if (!lasts) continue;
-    report_.Count("reached: evicted step meets a reboot", buffer.Name());
+    report_.Count("reached: evicted step meets a reboot", staged.Name());
     lasting_.insert(name);
   }
 }
 
 void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
-  for (const auto& [name, buffer] : buffers_) {
-    const auto said = [&, &held = buffer](const BufferStatus& step) {
+  for (const auto& [name, staged] : steps_) {
+    const auto said = [&, &held = staged](const BufferStatus& step) {
       return step.stream == held.stream && step.step == held.step &&
              step.attempt == core::AttemptOf(held.epoch) &&
-             (step.durable || step.flash_bytes == held.stored_bytes) &&
+             (step.durable || step.flash_bytes == held.contents.stored_bytes) &&
              (step.state == BufferState::kReady || step.state == BufferState::kReading);
     };
-    if (buffer.stored_bytes == 0 || std::ranges::none_of(status.buffers, said)) continue;
-    report_.Count("reached: step said to be on flash meets a reboot", buffer.Name());
+    if (staged.contents.stored_bytes == 0 || std::ranges::none_of(status.buffers, said)) continue;
+    report_.Count("reached: step said to be on flash meets a reboot", staged.Name());
     lasting_.insert(name);
   }
 }
@@ -202,25 +203,27 @@ void Checker::EnterEra(const core::State& state) {
     if (consented) lasting_.clear();
   }
   history_.survivors = lasting_;
-  for (const core::Buffer& buffer : std::views::values(state.buffers)) {
-    const StepName name = NameOf(buffer);
-    report_.Count("reached: step survives a salvage", buffer.Name());
+  for (const core::StagedStep& staged : std::views::values(state.steps)) {
+    const StepName name = NameOf(staged);
+    report_.Count("reached: step survives a salvage", staged.Name());
     report_.Require(name.step < history_.RewoundTo(name.stream, name.epoch),
-                    "{} came back after it was rewound", buffer.Name());
+                    "{} came back after it was rewound", staged.Name());
     report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
-                    buffer.Name());
-    report_.Require(!UndoesRelease(buffer, history_.steps.at(name)),
-                    "{} came back after it was released", buffer.Name());
+                    staged.Name());
+    report_.Require(!UndoesRelease(staged, history_.steps.at(name)),
+                    "{} came back after it was released", staged.Name());
     history_.survivors.insert(name);
   }
   for (const StreamPlan& stream : plan_.streams) history_.Begin(stream.name, era_, kMaxStep);
 }
 
-StepName Checker::NameOf(const core::Buffer& buffer) const {
-  return history_.NameOf(buffer.stream, buffer.step, history_.Count(buffer.stream, buffer.epoch));
+StepName Checker::NameOf(const core::StagedStep& staged) const {
+  return history_.NameOf(staged.stream, staged.step, history_.Count(staged.stream, staged.epoch));
 }
 
 void Checker::Advance(const core::State& state) {
+  const std::string wrong = core::WrongSums(state);
+  report_.Require(wrong.empty(), "sums at index {}: {}", state.index, wrong);
   for (const core::Node& node : state.nodes) {
     const bool stuck = node.repair.unspilled_bytes > 0;
     if (stuck && node.repair_reported_at > index_) report_.Count("reached: repair awaits flash");
@@ -234,58 +237,61 @@ void Checker::Advance(const core::State& state) {
     if (state.dormant.Find(stream.name) == nullptr) continue;
     NoteRewinds(stream.name, core::Recall(state, stream.name));
   }
-  const auto earlier = std::exchange(buffers_, {});
-  for (const auto& [generation, recorded] : state.buffers) {
+  const auto earlier = std::exchange(steps_, {});
+  for (const auto& [generation, recorded] : state.steps) {
     const StepName name = NameOf(recorded);
-    const core::Buffer& buffer = buffers_.emplace(name, WithCatalog(state, recorded)).first->second;
-    if (buffer.flash.needs_left_copies()) rescued_.insert(generation);
-    for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
+    const core::StagedStep& staged =
+        steps_.emplace(name, WithCatalog(state, recorded)).first->second;
+    if (staged.flash.needs_left_copies()) rescued_.insert(generation);
+    for (const core::PlacementView placement : staged.contents.placements)
+      CheckStriping(staged, placement);
     // A salvaged state follows from some copy on disk, and not from the one that was seen last.
     if (const auto before = earlier.find(name);
         before != earlier.end() && state.index != state.era_began_at) {
-      CheckEviction(before->second, buffer, state.index == index_ + 1);
+      CheckEviction(before->second, staged, state.index == index_ + 1);
     }
-    if (EvictedBytes(buffer) > 0 && evicted_.insert(generation).second) {
-      report_.Count("reached: buffer evicted", buffer.Name());
+    if (EvictedBytes(staged) > 0 && evicted_.insert(generation).second) {
+      report_.Count("reached: buffer evicted", staged.Name());
     }
   }
-  for (const auto& [name, buffer] : earlier) {
-    report_.Require(buffers_.contains(name) || history_.MayBeGone(name),
-                    "promise 3: {} was freed before all its consumers released it", buffer.Name());
+  for (const auto& [name, staged] : earlier) {
+    report_.Require(steps_.contains(name) || history_.MayBeGone(name),
+                    "promise 3: {} was freed before all its consumers released it", staged.Name());
   }
   index_ = state.index;
   disks_covered_ = core::DisksThatMayBeLost(state);
 }
 
-core::Buffer Checker::WithCatalog(const core::State& state, core::Buffer buffer) {
-  if (buffer.catalog.returned_at > index_) report_.Count("reached: catalog returns", buffer.Name());
-  if (buffer.moved_at > std::max(index_, buffer.catalog.returned_at) &&
-      buffer.catalog.returned_at > 0) {
+core::StagedStep Checker::WithCatalog(const core::State& state, core::StagedStep staged) {
+  if (staged.catalog.returned_at > index_) report_.Count("reached: catalog returns", staged.Name());
+  if (staged.storage.moved_at > std::max(index_, staged.catalog.returned_at) &&
+      staged.catalog.returned_at > 0) {
     report_.Count("reached: fragment moves in a returned catalog");
   }
-  const core::Edition* edition = state.catalogs.FindEdition(buffer.generation);
-  if (edition == nullptr) return buffer;
-  const core::Buffer& whole =
-      editions_.try_emplace({buffer.generation, edition->cut_at}, buffer).first->second;
-  report_.Require(whole.catalog.present(), "the catalog of {} left unseen", buffer.Name());
-  if (buffer.catalog.present()) {
-    report_.Require(Encode(buffer.placements) == Encode(whole.placements),
-                    "the placements of {} are not those of its edition", buffer.Name());
-    return buffer;
+  const core::Edition* edition = state.catalogs.FindEdition(staged.generation);
+  if (edition == nullptr) return staged;
+  const core::StagedStep& whole =
+      editions_.try_emplace({staged.generation, edition->cut_at}, staged).first->second;
+  report_.Require(whole.catalog.present(), "the catalog of {} left unseen", staged.Name());
+  if (staged.catalog.present()) {
+    report_.Require(Encode(staged.contents.placements) == Encode(whole.contents.placements),
+                    "the placements of {} are not those of its edition", staged.Name());
+    return staged;
   }
-  if (state.catalogs.Find(buffer.generation)->left_at > index_)
-    report_.Count("reached: catalog put away", buffer.Name());
+  if (state.catalogs.Find(staged.generation)->left_at > index_)
+    report_.Count("reached: catalog put away", staged.Name());
   if (state.index == state.era_began_at) report_.Count("reached: catalog is away at a salvage");
-  buffer.puts = whole.puts;
-  buffer.placements = whole.placements;
-  buffer.lookups = whole.lookups;
-  return buffer;
+  staged.contents.puts = whole.contents.puts;
+  staged.contents.placements = whole.contents.placements;
+  staged.lookups = whole.lookups;
+  return staged;
 }
 
 void Checker::NoteRewinds(const std::string& name, const core::Stream& stream) {
-  core::Epoch epoch = stream.era + stream.attempt_at_era;
+  core::Epoch epoch = stream.epochs.era + stream.epochs.attempt_at_era;
   for (const core::PastRewind& rewind :
-       std::span(stream.rewinds).last(stream.attempt - stream.attempt_at_era)) {
+       std::span(stream.epochs.rewinds)
+           .last(stream.epochs.attempt - stream.epochs.attempt_at_era)) {
     history_.Begin(name, ++epoch, rewind.first);
   }
 }
@@ -298,24 +304,25 @@ void Checker::CheckWriters(const std::string& name, const core::Stream& stream) 
   }
 }
 
-// Unless `after` is the very next state, the buffer may have been at rest in between.
-void Checker::CheckEviction(const core::Buffer& before, const core::Buffer& after,
+// Unless `after` is the very next state, the step may have been at rest in between.
+void Checker::CheckEviction(const core::StagedStep& before, const core::StagedStep& after,
                             bool next_entry) {
   if (EvictedBytes(after) <= EvictedBytes(before)) return;
-  const bool read = after.complete() && std::ranges::any_of(after.pins, [&](const auto& pin) {
-                      return next_entry || (before.complete() && before.pins.contains(pin.first));
-                    });
+  const bool read =
+      after.complete() && std::ranges::any_of(after.opens.pins, [&](const auto& pin) {
+        return next_entry || (before.complete() && before.opens.pins.contains(pin.first));
+      });
   report_.Require(!read && after.complete(), "eviction rule: {} was evicted while it was being {}",
                   after.Name(), read ? "read" : "filled");
 }
 
-void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement) {
+void Checker::CheckStriping(const core::StagedStep& staged, const core::PlacementView& placement) {
   const Striping& striping = placement.striping;
   bool sound = striping.parity == plan_.policy.parity;
   for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
     sound = (node == kNoNode) == (striping.Span(fragment) == 0);
-    if (node == kNoNode || rescued_.contains(buffer.generation)) continue;
+    if (node == kNoNode || rescued_.contains(staged.generation)) continue;
     for (std::size_t other = fragment - fragment % striping.width(); other < fragment; ++other) {
       const NodeId neighbour = placement.nodes[other];
       sound = sound && (neighbour == kNoNode ||
@@ -323,7 +330,7 @@ void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementVie
     }
   }
   if (sound) return;
-  report_.Require(false, "promise 2: a put of {} would not survive a host's loss", buffer.Name());
+  report_.Require(false, "promise 2: a put of {} would not survive a host's loss", staged.Name());
 }
 
 void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restarted) {
@@ -338,8 +345,8 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
       if (held.unverified) seen.unverified.insert(held.id);
       if (held.in_memory || restarted || evicted_.contains(generation)) continue;
       const auto was = before.find(held.id);
-      const bool live = std::ranges::count(std::views::values(buffers_), generation,
-                                           &core::Buffer::generation) > 0;
+      const bool live = std::ranges::count(std::views::values(steps_), generation,
+                                           &core::StagedStep::generation) > 0;
       if (!live || was == before.end() || !was->second || !IsPlacedOn(machine, held.id)) continue;
       report_.Require(
           unverified_before.contains(held.id) && ++seen.found_bad <= machine.arena_flips,
@@ -366,44 +373,45 @@ void Checker::CheckFragments() {
       loss_allowed_ || std::ranges::any_of(cluster_.machines(), [](const Machine& one) {
         return one.data_losses > 0 || one.flash_has_failed;
       });
-  for (const auto& [name, buffer] : buffers_) {
-    for (const core::PlacementView placement : buffer.placements) {
-      CheckStripes(buffer, placement);
+  for (const auto& [name, staged] : steps_) {
+    for (const core::PlacementView placement : staged.contents.placements) {
+      CheckStripes(staged, placement);
       if (flash_harmed_) continue;
-      CheckSynced(buffer, placement);
-      if (buffer.flash.was_whole()) CheckStaysOnFlash(buffer, placement);
+      CheckSynced(staged, placement);
+      if (staged.flash.was_whole()) CheckStaysOnFlash(staged, placement);
     }
   }
 }
 
-void Checker::CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement) {
+void Checker::CheckSynced(const core::StagedStep& staged, const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
-    if (node == kNoNode || buffer.flash.PartOf(node) != core::PartOnFlash::kSynced ||
-        sightings_[node].on_flash.contains({buffer.generation, placement.put, fragment})) {
+    if (node == kNoNode || staged.flash.PartOf(node) != core::PartOnFlash::kSynced ||
+        sightings_[node].on_flash.contains({staged.generation, placement.put, fragment})) {
       continue;
     }
     report_.Require(false, "n{}'s part of {} is recorded as synced, but is not all on its flash",
-                    node, buffer.Name());
+                    node, staged.Name());
   }
 }
 
 // As if every host rebooted after each event, whatever has been drained, paused or repaired.
-void Checker::CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement) {
+void Checker::CheckStaysOnFlash(const core::StagedStep& staged,
+                                const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const auto has_it = [&](const Machine& machine) {
       return !machine.gone &&
-             sightings_[machine.id].on_flash.contains({buffer.generation, placement.put, fragment});
+             sightings_[machine.id].on_flash.contains({staged.generation, placement.put, fragment});
     };
     if (placement.nodes[fragment] == kNoNode || std::ranges::any_of(cluster_.machines(), has_it)) {
       continue;
     }
     report_.Require(false, "{} was on flash, but fragment {} of a put is on none any more",
-                    buffer.Name(), fragment);
+                    staged.Name(), fragment);
   }
 }
 
-void Checker::CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement) {
+void Checker::CheckStripes(const core::StagedStep& staged, const core::PlacementView& placement) {
   std::uint32_t missing = 0;
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     if (fragment % placement.striping.width() == 0) missing = 0;
@@ -411,15 +419,15 @@ void Checker::CheckStripes(const core::Buffer& buffer, const core::PlacementView
     if (node == kNoNode) continue;
     const Machine& machine = cluster_.machines()[node];
     const bool held =
-        sightings_[node].in_memory.contains({buffer.generation, placement.put, fragment});
+        sightings_[node].in_memory.contains({staged.generation, placement.put, fragment});
     if (held && !(machine.gone && machine.data_losses > 0)) continue;
     report_.Require(machine.data_losses + machine.reboots > 0,
                     "promise 2: {} lacks fragment {} of a put of {}", machine.address, fragment,
-                    buffer.Name());
+                    staged.Name());
     if (++missing <= placement.striping.parity) continue;
-    report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", buffer.Name(),
+    report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", staged.Name(),
                     missing);
-    lost_.insert(NameOf(buffer));
+    lost_.insert(NameOf(staged));
   }
 }
 
@@ -432,8 +440,8 @@ void Checker::CheckHistory() {
     report_.Require(!step.reported_lost || !lasting_.contains(name),
                     "step {} of {} had left memory, but was lost in a reboot", name.step,
                     name.stream);
-    if (const auto buffer = buffers_.find(name); buffer != buffers_.end()) {
-      CheckStep(step, buffer->second);
+    if (const auto staged = steps_.find(name); staged != steps_.end()) {
+      CheckStep(step, staged->second);
     } else if (step.IsDeclared() && !history_.MayBeGone(name)) {
       report_.Require(false, "promise 2: {} was acknowledged, but is not in the ledger",
                       core::NameOf(name.stream, name.step));
@@ -441,22 +449,23 @@ void Checker::CheckHistory() {
   }
 }
 
-void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
+void Checker::CheckStep(const StepHistory& step, const core::StagedStep& staged) {
   const StreamPlan& stream = *step.stream;
-  const std::string name = buffer.Name();
-  report_.Require(!buffer.complete() || step.MayBeComplete(),
+  const std::string name = staged.Name();
+  report_.Require(!staged.complete() || step.MayBeComplete(),
                   "promise 1: {} is complete before every participant has sealed", name);
   std::vector<std::uint64_t> recorded(step.producers.size());
-  for (std::size_t put = 0; put < buffer.puts.size(); ++put) {
-    const core::Tiling& tiles = buffer.tiles();
+  for (std::size_t put = 0; put < staged.contents.puts.size(); ++put) {
+    const core::Tiling& tiles = staged.tiles();
     const std::uint64_t table =
-        tiles.Find(tiles.DigestAt(buffer.puts[put].slot)).value().table_bytes;
-    recorded[buffer.puts[put].participant] += buffer.placements[put].striping.bytes - table;
+        tiles.Find(tiles.DigestAt(staged.contents.puts[put].slot)).value().table_bytes;
+    recorded[staged.contents.puts[put].participant] +=
+        staged.contents.placements[put].striping.bytes - table;
   }
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
     const auto [attempted, acknowledged] = step.producers[rank];
     report_.Require(recorded[rank] >= BytesPut(stream, rank, acknowledged) &&
-                        (acknowledged < stream.puts_per_rank || buffer.sealed.Has(rank)),
+                        (acknowledged < stream.puts_per_rank || staged.sealed.Has(rank)),
                     "promise 2: {} lacks an acknowledged put of rank {}", name, rank);
     report_.Require(recorded[rank] <= BytesPut(stream, rank, attempted),
                     "promise 3: {} holds more of rank {} than it put", name, rank);
@@ -464,14 +473,14 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
 }
 
 // Repair leaves admitted steps their room. What it brings `off_flash` into memory also leaves the
-// next step of each stream that has no backlog on flash. See core/admission/grants.h.
+// next step of each stream that has no backlog on flash. See core/windows/grants.h.
 std::uint64_t Checker::RoomBesideNextSteps(const core::State& state, bool off_flash) const {
   std::uint64_t kept = 0;
   for (const auto& [name, stream] : state.streams) {
     std::size_t evicted = 0;
-    for (const Generation generation : std::views::values(stream.live)) {
-      kept += state.buffers.at(generation).promised_bytes;
-      evicted += state.buffers.at(generation).evicted() ? 1 : 0;
+    for (const Generation generation : std::views::values(stream.steps.live)) {
+      kept += state.steps.at(generation).room.promised_bytes;
+      evicted += state.steps.at(generation).evicted() ? 1 : 0;
     }
     if (off_flash && evicted <= 1 && !stream.closed()) {
       kept += core::ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
@@ -493,15 +502,15 @@ void Checker::CheckRepairIsStarved() {
   for (const Machine& machine : cluster_.machines()) {
     if (!machine.node || !machine.node->Leading()) continue;
     const core::State& state = machine.node->ledger().state();
-    for (const auto& [generation, recorded] : state.buffers) {
-      const core::Buffer buffer = WithCatalog(state, recorded);
-      for (const core::PlacementView placement : buffer.placements)
-        CheckStarved(state, buffer, placement);
+    for (const auto& [generation, recorded] : state.steps) {
+      const core::StagedStep staged = WithCatalog(state, recorded);
+      for (const core::PlacementView placement : staged.contents.placements)
+        CheckStarved(state, staged, placement);
     }
   }
 }
 
-void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
+void Checker::CheckStarved(const core::State& state, const core::StagedStep& staged,
                            const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const bool misplaced = core::Misplaced(state, placement, fragment);
@@ -511,21 +520,21 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
       const bool could_take = misplaced ? core::CanAdopt(state, placement, fragment, machine.id)
                                         : placement.nodes[fragment] == machine.id &&
                                               !sightings_[machine.id].in_memory.contains(
-                                                  {buffer.generation, placement.put, fragment});
+                                                  {staged.generation, placement.put, fragment});
       const NodeUsage usage = machine.node->Usage();
       std::uint64_t room = FreeOrEvictable(state, machine);
       // What is on a draining node's flash moves only to flash, where it takes a file of its own.
-      if (misplaced && core::MovesOnFlash(state, buffer, placement.nodes[fragment])) {
+      if (misplaced && core::MovesOnFlash(state, staged, placement.nodes[fragment])) {
         const std::uint64_t taken = usage.flash_used + store::SegmentBytesFor(1);
         room = std::min(room, usage.flash_capacity - std::min(usage.flash_capacity, taken));
       }
       if (misplaced && could_take) {
-        const bool off_flash = buffer.ShareOf(placement.nodes[fragment]).evicted > 0 &&
+        const bool off_flash = staged.ShareOf(placement.nodes[fragment]).evicted > 0 &&
                                !core::HasFlashFor(state.nodes[machine.id], bytes);
         room = std::min(room, RoomBesideNextSteps(state, off_flash));
       }
       report_.Require(!could_take || room < bytes, "repair of {} is stuck, though {} has room",
-                      buffer.Name(), machine.address);
+                      staged.Name(), machine.address);
     }
   }
 }
@@ -538,14 +547,14 @@ void Checker::LogState() const {
                  sightings_[machine.id].index, usage.memory_used, usage.memory_capacity,
                  usage.flash_used);
   }
-  for (const auto& [name, buffer] : buffers_) {
+  for (const auto& [name, staged] : steps_) {
     std::string shares;
-    for (const auto& [node, share] : buffer.shares) {
+    for (const auto& [node, share] : staged.storage.shares) {
       shares += fmt::format(" n{} {}/{}/{}", node, share.bytes, share.spilled, share.evicted);
     }
     spdlog::info("= {} is {}, reserved {}, spill order {}; stored/spilled/evicted:{}",
-                 buffer.Name(), StateName(buffer.state()), buffer.reservation.value_or(0),
-                 buffer.flash.order, shares);
+                 staged.Name(), StateName(staged.state()), staged.room.reservation.value_or(0),
+                 staged.flash.order, shares);
   }
 }
 
@@ -556,7 +565,7 @@ std::string Checker::Leftovers() const {
 std::string Checker::LeftoversOfThisEra() const { return LeftoversBut(HasOnlyFilesOfEarlierEras); }
 
 std::string Checker::LeftoversBut(bool (*excused)(const Machine&)) const {
-  if (!buffers_.empty()) return buffers_.begin()->second.Name() + " is not freed";
+  if (!steps_.empty()) return steps_.begin()->second.Name() + " is not freed";
   for (const Machine& machine : cluster_.machines()) {
     if (!machine.node || machine.gone) continue;
     if (sightings_[machine.id].index != index_) return machine.address + " is behind";

@@ -1,7 +1,7 @@
 // Holds the nodes' ledgers and stores against the promises, and against what ranks were told.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "sim/cluster.h"
 #include "sim/history.h"
 #include "sim/one_history.h"
@@ -65,27 +65,28 @@ class Checker {
   };
 
   [[nodiscard]] static Files FilesOf(Machine& machine);
-  [[nodiscard]] StepName NameOf(const core::Buffer& buffer) const;
+  [[nodiscard]] StepName NameOf(const core::StagedStep& staged) const;
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
   void EnterEra(const core::State& state);
-  void CheckSynced(const core::Buffer& buffer, const core::PlacementView& placement);
-  void CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement);
+  void CheckSynced(const core::StagedStep& staged, const core::PlacementView& placement);
+  void CheckStaysOnFlash(const core::StagedStep& staged, const core::PlacementView& placement);
   void NoteRewinds(const std::string& name, const core::Stream& stream);
   // A copy, with its catalog as that was when its edition was cut.
-  core::Buffer WithCatalog(const core::State& state, core::Buffer buffer);
+  core::StagedStep WithCatalog(const core::State& state, core::StagedStep staged);
   void CheckWriters(const std::string& name, const core::Stream& stream);
-  void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
-  void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);
+  void CheckEviction(const core::StagedStep& before, const core::StagedStep& after,
+                     bool next_entry);
+  void CheckStriping(const core::StagedStep& staged, const core::PlacementView& placement);
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
   void CheckFragments();
-  void CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement);
+  void CheckStripes(const core::StagedStep& staged, const core::PlacementView& placement);
   [[nodiscard]] std::uint64_t RoomBesideNextSteps(const core::State& state, bool off_flash) const;
-  void CheckStarved(const core::State& state, const core::Buffer& buffer,
+  void CheckStarved(const core::State& state, const core::StagedStep& staged,
                     const core::PlacementView& placement);
   [[nodiscard]] std::string LeftoversBut(bool (*excused)(const Machine&)) const;
   void CheckHistory();
-  void CheckStep(const StepHistory& step, const core::Buffer& buffer);
+  void CheckStep(const StepHistory& step, const core::StagedStep& staged);
 
   const Plan& plan_;
   Cluster& cluster_;
@@ -107,8 +108,8 @@ class Checker {
   Era era_ = 0;
   LogIndex index_ = 0;
   std::size_t disks_covered_ = 1;
-  std::map<StepName, core::Buffer> buffers_;
-  std::map<std::pair<Generation, LogIndex>, core::Buffer> editions_;
+  std::map<StepName, core::StagedStep> steps_;
+  std::map<std::pair<Generation, LogIndex>, core::StagedStep> editions_;
   std::set<Generation> rescued_;  // From a loss, at the price of two fragments on one host.
   std::set<Generation> evicted_;
   std::set<StepName> lost_;

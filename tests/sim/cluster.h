@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 #include "node/node.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"

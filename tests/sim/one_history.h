@@ -1,7 +1,7 @@
 // Checks that whatever any replica has reported on disk belongs to one history of the ledger.
 #pragma once
 
-#include "core/membership/lineage.h"
+#include "core/recovery/lineage.h"
 
 namespace sluice::sim {
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 #include "core/membership/membership.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "protocol/declaration.h"
@@ -35,17 +35,17 @@ Status Feed::Join() {
 }
 
 Result<StepLog::Source> Feed::Identify(const StepLog& log, const std::string& cluster) const {
-  const client::Porter porter(client_);
-  const auto image = porter.Read({recipe_.stream}, options_.patience);
+  const client::ArchiveCalls calls(client_);
+  const auto image = calls.Read({recipe_.stream}, options_.patience);
   if (!image) return Fail(image.error());
   const Result<core::Stream> record =
       image->record.empty() ? core::Stream() : core::OpenRecord(image->record);
   if (!record) return Fail(record.error());
-  return porter.LifeOf(recipe_.stream, options_.patience).map([&](core::Life life) {
+  return calls.LifeOf(recipe_.stream, options_.patience).map([&](core::Life life) {
     StepLog::Source source = log.source();
     const core::Epoch era = core::EraOf(image->epoch);
     const bool is_same = source.stream.cluster == cluster && source.stream.life == life &&
-                         (source.stream.era == era || !record->groups_lost_in);
+                         (source.stream.era == era || !record->news.groups_lost_in);
     if (!is_same) source.unproven = log.steps().size();
     source.stream = {cluster, life, era};
     return source;
@@ -53,19 +53,19 @@ Result<StepLog::Source> Feed::Identify(const StepLog& log, const std::string& cl
 }
 
 Result<bool> Feed::MayContinue(const StepLog::Source& source, const std::string& cluster) const {
-  const auto image = client::Porter(client_).Read({recipe_.stream}, options_.patience);
+  const auto image = client::ArchiveCalls(client_).Read({recipe_.stream}, options_.patience);
   if (!image) return Fail(image.error());
   if (image->record.empty()) return false;
   return core::OpenRecord(image->record).map([&](const core::Stream& record) {
-    const auto group = record.groups.find(group_);
-    if (group == record.groups.end()) return false;
+    const auto group = record.news.groups.find(group_);
+    if (group == record.news.groups.end()) return false;
     const std::optional<core::Behind> behind = group->second.behind.Find(0);
     if (group->second.reached == 0 && !behind) return false;
     if (cluster == source.stream.cluster) return true;
     // An import has brought that progress, unless a loss has left only a guess at it. An export
     // that is older than the log would tell of a rewind again, after the steps that followed it.
-    const bool is_guessed = record.loss || record.groups_lost_in;
-    return !is_guessed && (behind ? behind->heard : record.attempt) >= source.attempt;
+    const bool is_guessed = record.loss || record.news.groups_lost_in;
+    return !is_guessed && (behind ? behind->heard : record.epochs.attempt) >= source.attempt;
   });
 }
 
@@ -179,9 +179,9 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
     case Code::kNotYet:
       return ReleaseSpared().map([] { return News(); });
     case Code::kUnavailable:  // The wait may only have ended during an election.
-      return client::Porter(client_).Read({recipe_.stream, 0}, options_.patience).map([](auto&&) {
-        return News();
-      });
+      return client::ArchiveCalls(client_)
+          .Read({recipe_.stream, 0}, options_.patience)
+          .map([](auto&&) { return News(); });
     case Code::kIncomplete:
       return MeetUnfinished(error);
     case Code::kProducerLost:
@@ -201,18 +201,18 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
 }
 
 Result<Feed::News> Feed::MeetRewind(Step first) const {
-  return client::Porter(client_)
+  return client::ArchiveCalls(client_)
       .Read({recipe_.stream}, options_.patience)
       .and_then([](const wire::StreamImage& image) { return core::OpenRecord(image.record); })
       .map([&](const core::Stream& record) -> News {
-        return Rewound{first, record.attempt};
+        return Rewound{first, record.epochs.attempt};
       });
 }
 
 // A step is given up only if nobody can finish it any more.
 Result<Feed::News> Feed::MeetUnfinished(const Error& error) {
   const Step step = error.step.value();
-  const auto image = client::Porter(client_).Read({recipe_.stream}, options_.patience);
+  const auto image = client::ArchiveCalls(client_).Read({recipe_.stream}, options_.patience);
   if (!image) return Fail(image.error());
   const auto found = std::ranges::find(image->steps, step, &wire::StepImage::step);
   if (found != image->steps.end() && !found->complete) {

@@ -2,7 +2,7 @@
 
 #include "archive/series/share.h"
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "launch/readiness.h"
 
 namespace sluice::archive {
@@ -108,9 +108,11 @@ Status Help(const std::filesystem::path& folder, const Recipe& recipe, const Opt
 }
 
 Result<std::uint64_t> NameOfEnd(const Client& client, const std::string& stream, Timeout patience) {
-  return client::Porter(client).Read({stream}, patience).map([](const wire::StreamImage& image) {
-    return HashOf(image.epoch, image.end, image.has_live_writer);
-  });
+  return client::ArchiveCalls(client)
+      .Read({stream}, patience)
+      .map([](const wire::StreamImage& image) {
+        return HashOf(image.epoch, image.end, image.has_live_writer);
+      });
 }
 
 }  // namespace sluice::archive

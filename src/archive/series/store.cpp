@@ -9,7 +9,7 @@
 #include "archive/series/restart_points.h"
 #include "archive/zarr.h"
 #include "base/text.h"
-#include "client/porter.h"
+#include "client/archive_calls.h"
 #include "core/streams/portable.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
@@ -70,13 +70,13 @@ Status SeriesStore::EndPeriod() {
 
 // An archive that joins a running stream has the same periods as one that was there from the start.
 Status SeriesStore::Begin(const SourceStep& first) {
-  const auto image = client::Porter(context_.connected.client)
+  const auto image = client::ArchiveCalls(context_.connected.client)
                          .Read({catalog_.recipe.stream}, context_.options.patience);
   if (!image) return Fail(image.error());
   Step lowest = first.live().step;
   if (!image->steps.empty()) lowest = std::min(lowest, image->steps.front().step);
   return core::OpenRecord(image->record).map([&](const core::Stream& record) {
-    lowest = std::min(lowest, record.freed.FirstFrom(0).value_or(lowest));
+    lowest = std::min(lowest, record.history.freed.FirstFrom(0).value_or(lowest));
     catalog_.first_step = first.live().step;
     catalog_.period_start = catalog_.recipe.period_start.value_or(lowest);
     catalog_.mark = DrawMark(first.live().fingerprint);

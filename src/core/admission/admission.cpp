@@ -3,47 +3,47 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/admission/grants.h"
-#include "core/admission/line.h"
-#include "core/admission/promise.h"
-#include "core/admission/quotas.h"
-#include "core/admission/room.h"
 #include "core/admission/shortfall.h"
 #include "core/admission/victims.h"
 #include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
+#include "core/cluster/room.h"
+#include "core/steps/line.h"
+#include "core/steps/skips.h"
 #include "core/streams/order.h"
-#include "core/streams/skips.h"
+#include "core/windows/grants.h"
+#include "core/windows/promise.h"
+#include "core/windows/quotas.h"
 
 namespace sluice::core {
 namespace {
 
-bool IsUnused(const Buffer& buffer) {
-  return buffer.reservation && buffer.puts.empty() && !buffer.complete();
+bool IsUnused(const StagedStep& staged) {
+  return staged.room.reservation && staged.contents.puts.empty() && !staged.complete();
 }
 
 // Once readers have got as far as an evicted step, the nodes need free room to fetch one while they
 // work on another. A cluster that holds under three steps cannot spare it.
 std::int64_t RoomToReadAhead(const State& state, const Stream& stream) {
-  const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
-  if (stream.freed_steps == 0 || !oldest.lasting() || !oldest.evicted()) return 0;
-  const auto bytes = static_cast<std::int64_t>(oldest.written_bytes);
+  const StagedStep& oldest = state.steps.at(stream.steps.live.begin()->second);
+  if (stream.history.freed_steps == 0 || !oldest.lasting() || !oldest.evicted()) return 0;
+  const auto bytes = static_cast<std::int64_t>(oldest.contents.written_bytes);
   return 3 * bytes < EmptyRoom(state).all ? bytes : 0;
 }
 
 // What a cluster holds depends on the order in which it came: a stream that begins last has its
 // first step in the reserve for a host's loss. An import puts that step first, so its last ones go
 // there.
-bool RestoresFullCluster(const State& state, const Buffer& buffer, std::int64_t need) {
+bool RestoresFullCluster(const State& state, const StagedStep& staged, std::int64_t need) {
   const auto flash_is_full = [&](const Node& node) {
     return TakesPuts(node.state()) && !HasFlashFor(node, need);
   };
-  return buffer.origin && buffer.origin->export_may_fit &&
+  return staged.origin && staged.origin->export_may_fit &&
          std::ranges::any_of(state.nodes, flash_is_full);
 }
 
-// Offers room to the waiting buffers, for one entry. What it learns from a search of the whole
+// Offers room to the waiting steps, for one entry. What it learns from a search of the whole
 // ledger holds for the rest of them, so thousands may wait at little cost.
 class Admission {
  public:
@@ -65,22 +65,22 @@ class Admission {
  private:
   // Whether any was admitted.
   bool OfferToAll() {
-    std::vector<Buffer*> line = InLine(state_);
+    std::vector<StagedStep*> line = InLine(state_);
     // One that needs more nodes must hold nobody up, and nothing is evicted for it.
     const std::int64_t most = line.empty() ? 0 : EmptyLiveRoom(state_).all;
-    std::erase_if(line, [&](const Buffer* buffer) {
-      return IsDue(state_, *buffer) && LeastRoomFor(state_, *buffer) > most;
+    std::erase_if(line, [&](const StagedStep* staged) {
+      return IsDue(state_, *staged) && LeastRoomFor(state_, *staged) > most;
     });
     bool admitted = false;
     due_waits_ = false;
-    for (Buffer* buffer : line) {
+    for (StagedStep* staged : line) {
       // An expired step would only lose the room again to the one that waits, without end.
-      if (!IsDue(state_, *buffer) || (due_waits_ && buffer->expired)) continue;
-      admitted = Offer(*buffer) || admitted;
+      if (!IsDue(state_, *staged) || (due_waits_ && staged->fill.expired)) continue;
+      admitted = Offer(*staged) || admitted;
     }
     if (!admitted) {
-      for (Buffer* buffer : line)
-        admitted = (!IsDue(state_, *buffer) && Offer(*buffer)) || admitted;
+      for (StagedStep* staged : line)
+        admitted = (!IsDue(state_, *staged) && Offer(*staged)) || admitted;
     }
     if (std::exchange(dealt_, false)) {
       if (admitted) grants_.reset();
@@ -91,26 +91,26 @@ class Admission {
     return admitted;
   }
 
-  bool Offer(Buffer& buffer) {
-    const bool due = IsDue(state_, buffer);
-    if (IsSuspended(buffer)) {
+  bool Offer(StagedStep& staged) {
+    const bool due = IsDue(state_, staged);
+    if (staged.suspended()) {
       due_waits_ = due_waits_ || due;
       return false;
     }
-    const std::int64_t need = RoomToAdmit(state_, buffer);
+    const std::int64_t need = RoomToAdmit(state_, staged);
     LendForBacklogs();
-    if (TryAdmit(buffer, need)) return true;
+    if (TryAdmit(staged, need)) return true;
     // A step that readers need does without its margin for a host's loss, if that is all it lacks.
-    if (due || FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
-      const std::int64_t least = RoomWithNoFurtherLoss(state_, buffer);
-      if (least < need && need == ReservationFor(state_, buffer) &&
+    if (due || FollowsOpenSteps(state_, state_.streams.at(staged.stream), staged.step)) {
+      const std::int64_t least = RoomWithNoFurtherLoss(state_, staged);
+      if (least < need && need == ReservationFor(state_, staged) &&
           least <= std::min(FreeRoom(state_).all - BytesToBringOver(state_),
-                            grants().InWindow(buffer, FreeRoom(state_))) &&
-          TryAdmit(buffer, least)) {
+                            grants().InWindow(staged, FreeRoom(state_))) &&
+          TryAdmit(staged, least)) {
         return true;
       }
     }
-    due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(buffer, need) == nullptr);
+    due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(staged, need) == nullptr);
     return false;
   }
 
@@ -137,109 +137,111 @@ class Admission {
   }
 
   // A step's records and its fragments are admitted together, or neither is.
-  bool TryAdmit(Buffer& buffer, std::int64_t need) {
+  bool TryAdmit(StagedStep& staged, std::int64_t need) {
     const std::uint64_t before = state_.loan_bytes;
     const std::size_t streams = state_.streams.size();
-    SetLoan(state_, LoanToFill(state_, buffer, need));
+    SetLoan(state_, LoanToFill(state_, staged, need));
     if (state_.streams.size() != streams) grants_.reset();  // Finished ones made way.
     raised_loan_ = state_.loan_bytes > before;
-    const bool due = IsDue(state_, buffer);
-    if ((!due && !HasMetadataRoomToFill(state_, buffer)) || !FindRoom(buffer, need, due)) {
+    const bool due = IsDue(state_, staged);
+    if ((!due && !HasMetadataRoomToFill(state_, staged)) || !FindRoom(staged, need, due)) {
       SetLoan(state_, std::min(before, state_.loan_bytes));
       if (raised_loan_) grants_.reset();
       return false;
     }
-    Stream& stream = state_.streams.at(buffer.stream);
-    if (grants_) grants_->Take(buffer, need);
+    Stream& stream = state_.streams.at(staged.stream);
+    if (grants_) grants_->Take(staged, need);
     // Newer steps that were only declared must not fill the room of one that may come before.
-    if (due && FollowsGap(stream, buffer.step)) {
-      for (const Generation generation : std::views::values(stream.live)) {
-        Buffer& newer = state_.buffers.at(generation);
+    if (due && FollowsGap(stream, staged.step)) {
+      for (const Generation generation : std::views::values(stream.steps.live)) {
+        StagedStep& newer = state_.steps.at(generation);
         if (IsUnused(newer)) Revoke(newer);
       }
     }
-    SetReservation(state_, buffer, need);
-    state_.PromiseMetadata(buffer, MetadataToFill(state_, buffer));
+    SetReservation(state_, staged, need);
+    state_.PromiseMetadata(staged, MetadataToFill(state_, staged));
     return true;
   }
 
-  bool FindRoom(const Buffer& buffer, std::int64_t need, bool due) {
-    if (!dealt_ && HasPlenty(buffer, need)) {
-      Stream& stream = state_.streams.at(buffer.stream);
+  bool FindRoom(const StagedStep& staged, std::int64_t need, bool due) {
+    if (!dealt_ && HasPlenty(staged, need)) {
+      Stream& stream = state_.streams.at(staged.stream);
       stream.room.granted_bytes = WindowSteps(stream) * need;
       return true;
     }
     Victims& victims = due ? vital_ : offered_;
-    for (std::size_t evicted = 0; !Fits(buffer, need, FreeRoom(state_)); grants_.reset()) {
+    for (std::size_t evicted = 0; !Fits(staged, need, FreeRoom(state_)); grants_.reset()) {
       // What leaves memory may have filled a window, which only a new deal shows.
       const std::size_t enough = evicted + 1 + evicted / 4;
       const std::size_t before = evicted;
-      while (evicted < enough && EvictFor(buffer, need, victims)) {
-        if (++evicted < enough && Fits(buffer, need, FreeRoom(state_))) break;
+      while (evicted < enough && EvictFor(staged, need, victims)) {
+        if (++evicted < enough && Fits(staged, need, FreeRoom(state_))) break;
       }
-      if (evicted > before || (due && RevokeFor(buffer, need))) continue;
+      if (evicted > before || (due && RevokeFor(staged, need))) continue;
       Room free = FreeRoom(state_);
       free.safe = free.all - BytesToBringOver(state_);
-      return RestoresFullCluster(state_, buffer, need) && Fits(buffer, need, free);
+      return RestoresFullCluster(state_, staged, need) && Fits(staged, need, free);
     }
     return true;
   }
 
   // Then every window has its room, and no deal is needed.
-  [[nodiscard]] bool HasPlenty(const Buffer& buffer, std::int64_t need) const {
-    const std::int64_t steps = WindowSteps(state_.streams.at(buffer.stream));
-    return !due_waits_ && !MemoryCapOf(state_, buffer.stream) && !LoanIsUncovered() &&
+  [[nodiscard]] bool HasPlenty(const StagedStep& staged, std::int64_t need) const {
+    const std::int64_t steps = WindowSteps(state_.streams.at(staged.stream));
+    return !due_waits_ && !MemoryCapOf(state_, staged.stream) && !LoanIsUncovered() &&
            FreeRoom(state_).safe - MostKeptForWindows(state_) >= steps * need + need;
   }
 
   // The rule.
-  bool Fits(const Buffer& buffer, std::int64_t need, Room free) {
-    if (LoanIsUncovered() || grants().AwaitsDeclaredWindow(buffer) ||
-        grants().QuotaThatHolds(buffer, need) != nullptr) {
+  bool Fits(const StagedStep& staged, std::int64_t need, Room free) {
+    if (LoanIsUncovered() || grants().AwaitsDeclaredWindow(staged) ||
+        grants().QuotaThatHolds(staged, need) != nullptr) {
       return false;
     }
-    if (need <= grants().InWindow(buffer, free)) return true;
-    free.all -= RoomToReadAhead(state_, state_.streams.at(buffer.stream));
-    return !due_waits_ && need <= grants().BeyondWindow(buffer, need, free);
+    if (need <= grants().InWindow(staged, free)) return true;
+    free.all -= RoomToReadAhead(state_, state_.streams.at(staged.stream));
+    return !due_waits_ && need <= grants().BeyondWindow(staged, need, free);
   }
 
   // Only steps under the same quota can make room under it.
-  bool EvictFor(const Buffer& buffer, std::int64_t need, Victims& victims) {
-    const std::string* quota = grants().QuotaThatHolds(buffer, need);
+  bool EvictFor(const StagedStep& staged, std::int64_t need, Victims& victims) {
+    const std::string* quota = grants().QuotaThatHolds(staged, need);
     return quota != nullptr ? victims.EvictOne(*quota) : victims.EvictOne();
   }
 
   // Takes back the newest reservation that holds nothing yet, and lies in no other stream's window.
   // An oldest step gives way only once it has expired, and only to one that has not, or the two
   // would take turns for ever.
-  bool RevokeFor(const Buffer& claimant, std::int64_t need) {
+  bool RevokeFor(const StagedStep& claimant, std::int64_t need) {
     const std::string* quota = grants().QuotaThatHolds(claimant, need);
     for (auto unused = Unused().rbegin(); unused != unused_->rend(); ++unused) {
-      Buffer& buffer = **unused;
-      if (!buffer.reservation || (quota != nullptr && !Matches(*quota, buffer.stream))) continue;
-      const bool gives_way = IsOldest(state_, buffer) ? buffer.expired && !claimant.expired
-                                                      : buffer.stream == claimant.stream ||
-                                                            grants().IsBeyondWindow(buffer);
+      StagedStep& staged = **unused;
+      if (!staged.room.reservation || (quota != nullptr && !Matches(*quota, staged.stream)))
+        continue;
+      const bool gives_way =
+          IsOldest(state_, staged)
+              ? staged.fill.expired && !claimant.fill.expired
+              : staged.stream == claimant.stream || grants().IsBeyondWindow(staged);
       if (!gives_way) continue;
       unused_->erase(std::next(unused).base());
-      Revoke(buffer);
+      Revoke(staged);
       return true;
     }
     return false;
   }
 
   // As they were when first needed. None is revoked twice, so admission comes to an end.
-  std::vector<Buffer*>& Unused() {
+  std::vector<StagedStep*>& Unused() {
     if (unused_) return *unused_;
     unused_.emplace();
-    for (Buffer& buffer : std::views::values(state_.buffers)) {
-      if (IsUnused(buffer)) unused_->push_back(&buffer);
+    for (StagedStep& staged : std::views::values(state_.steps)) {
+      if (IsUnused(staged)) unused_->push_back(&staged);
     }
     return *unused_;
   }
 
-  void Revoke(Buffer& buffer) {
-    SetReservation(state_, buffer, std::nullopt);
+  void Revoke(StagedStep& staged) {
+    SetReservation(state_, staged, std::nullopt);
     grants_.reset();
   }
 
@@ -253,7 +255,7 @@ class Admission {
   State& state_;
   Victims vital_;
   Victims offered_;
-  std::optional<std::vector<Buffer*>> unused_;
+  std::optional<std::vector<StagedStep*>> unused_;
   std::optional<Grants> grants_;
   bool dealt_ = false;      // Memory has been short in this pass over the line,
   bool due_waits_ = false;  // and some stream's oldest step has found none.
@@ -263,14 +265,14 @@ class Admission {
 // A step that waits takes the room of those that only lag: in its own stream, and then in others,
 // unless it may be waiting for a quota.
 bool SkipForWaitingStep(State& state) {
-  std::vector<Buffer*> waiting = InLine(state);
+  std::vector<StagedStep*> waiting = InLine(state);
   for (const Generation generation : state.short_of_metadata) {
-    waiting.push_back(&state.buffers.at(generation));
+    waiting.push_back(&state.steps.at(generation));
   }
-  std::erase_if(waiting, [](const Buffer* buffer) { return buffer->expired; });
-  const auto in_own = [&](const Buffer* buffer) { return SkipForRoom(state, buffer->stream); };
-  const auto uncapped = [&](const Buffer* buffer) {
-    return IsDue(state, *buffer) || !MemoryCapOf(state, buffer->stream);
+  std::erase_if(waiting, [](const StagedStep* staged) { return staged->fill.expired; });
+  const auto in_own = [&](const StagedStep* staged) { return SkipForRoom(state, staged->stream); };
+  const auto uncapped = [&](const StagedStep* staged) {
+    return IsDue(state, *staged) || !MemoryCapOf(state, staged->stream);
   };
   return std::ranges::any_of(waiting, in_own) ||
          (std::ranges::any_of(waiting, uncapped) && SkipInAnyStream(state));

@@ -1,7 +1,7 @@
-// Which waiting buffers get their room, and which buffers leave memory to make it.
+// Which waiting steps get their room, and which steps leave memory to make it.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 

@@ -4,14 +4,11 @@
 // steps are of unknown size is only noted by its name, so that a reader alone creates no stream.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
 [[nodiscard]] Status Apply(State& state, const AwaitStream& await);
 [[nodiscard]] Status Apply(State& state, const EndAwait& end);
-
-// Whether a reader waits for a stream whose steps are of unknown size.
-[[nodiscard]] bool UnknownStreamIsAwaited(const State& state);
 
 }  // namespace sluice::core

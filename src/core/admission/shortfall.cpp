@@ -4,10 +4,10 @@
 #include <ranges>
 #include <tuple>
 
-#include "core/admission/line.h"
-#include "core/admission/promise.h"
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
+#include "core/steps/line.h"
 #include "core/streams/order.h"
+#include "core/windows/promise.h"
 
 namespace sluice::core {
 namespace {
@@ -16,12 +16,12 @@ struct Claimant {
   bool abandoned = false;  // It expired with no put.
   std::size_t place = 0;   // Among its stream's.
   bool due = false;
-  Buffer* buffer = nullptr;
+  StagedStep* staged = nullptr;
   std::int64_t reservation = 0;
   std::int64_t need = 0;
 
   [[nodiscard]] auto order() const {
-    return std::tuple(abandoned, place, !due, buffer->generation);
+    return std::tuple(abandoned, place, !due, staged->generation);
   }
 };
 
@@ -29,14 +29,14 @@ std::vector<Claimant> Claimants(State& state) {
   std::vector<Claimant> claimants;
   for (const Stream& stream : std::views::values(state.streams)) {
     std::size_t place = 0;
-    for (const Step step : stream.unfinished) {
-      Buffer& buffer = *state.FindLive(stream, step);
-      if (!buffer.reservation && !IsSuspended(buffer)) continue;
+    for (const Step step : stream.steps.unfinished) {
+      StagedStep& staged = *state.FindLive(stream, step);
+      if (!staged.room.reservation && !staged.suspended()) continue;
       const std::uint64_t reservation =
-          buffer.reservation ? *buffer.reservation : RoomToResume(state, buffer);
-      claimants.push_back({IsAbandoned(buffer), place++, IsDue(state, buffer), &buffer,
+          staged.room.reservation ? *staged.room.reservation : RoomToResume(state, staged);
+      claimants.push_back({IsAbandoned(staged), place++, IsDue(state, staged), &staged,
                            static_cast<std::int64_t>(reservation),
-                           static_cast<std::int64_t>(RoomToFill(buffer, reservation))});
+                           static_cast<std::int64_t>(RoomToFill(staged, reservation))});
     }
   }
   std::ranges::sort(claimants, {}, &Claimant::order);
@@ -45,14 +45,15 @@ std::vector<Claimant> Claimants(State& state) {
 
 }  // namespace
 
-std::uint64_t RoomToResume(const State& state, const Buffer& buffer) {
-  const Buffer* model = ModelFor(state, buffer);
-  return std::max<std::uint64_t>(ReservationFor(state, buffer),
-                                 model != nullptr && model->complete() ? model->stored_bytes : 0);
+std::uint64_t RoomToResume(const State& state, const StagedStep& staged) {
+  const StagedStep* model = ModelFor(state, staged);
+  return std::max<std::uint64_t>(
+      ReservationFor(state, staged),
+      model != nullptr && model->complete() ? model->contents.stored_bytes : 0);
 }
 
 bool ShareOutShortfall(State& state, Victims& victims) {
-  const auto suspended = [&](Generation waiting) { return IsSuspended(state.buffers.at(waiting)); };
+  const auto suspended = [&](Generation waiting) { return state.steps.at(waiting).suspended(); };
   if (!Overpromised(state) && std::ranges::none_of(state.line.value, suspended)) return false;
 
   const std::vector<Claimant> claimants = Claimants(state);
@@ -65,18 +66,18 @@ bool ShareOutShortfall(State& state, Victims& victims) {
   }
 
   const bool due_waits = std::ranges::any_of(state.line.value, [&](Generation waiting) {
-    const Buffer& buffer = state.buffers.at(waiting);
-    return !buffer.expired && !IsSuspended(buffer) && IsDue(state, buffer);
+    const StagedStep& staged = state.steps.at(waiting);
+    return !staged.fill.expired && !staged.suspended() && IsDue(state, staged);
   });
   bool changed = false;
   std::int64_t room = unfilled();
   std::set<std::string_view> held;
   for (const Claimant& claimant : claimants) {
-    Buffer& buffer = *claimant.buffer;
+    StagedStep& staged = *claimant.staged;
     // A need is only foreseen, and nothing comes before this step, so it may as well try.
     const bool first = &claimant == &claimants.front() && claimant.due;
     const auto fits = [&](std::int64_t bytes) {
-      return !held.contains(buffer.stream) && bytes <= std::max<std::int64_t>(room, 0);
+      return !held.contains(staged.stream) && bytes <= std::max<std::int64_t>(room, 0);
     };
     bool goes_on = first || fits(claimant.need);
     if (goes_on) {
@@ -84,15 +85,16 @@ bool ShareOutShortfall(State& state, Victims& victims) {
     } else {
       // Only further puts can correct a forecast, so a backlog may still fill its reservation.
       // Nothing is admitted meanwhile, so it gives way to any step that a reader needs.
-      const auto left = claimant.reservation - static_cast<std::int64_t>(buffer.stored_bytes);
+      const auto left =
+          claimant.reservation - static_cast<std::int64_t>(staged.contents.stored_bytes);
       goes_on = !claimant.due && !due_waits && left > 0 && fits(left);
       if (goes_on) room -= left;
-      held.insert(buffer.stream);
+      held.insert(staged.stream);
     }
-    if (goes_on == buffer.reservation.has_value()) continue;
-    SetReservation(state, buffer,
+    if (goes_on == staged.room.reservation.has_value()) continue;
+    SetReservation(state, staged,
                    goes_on ? std::optional<std::uint64_t>(claimant.reservation) : std::nullopt);
-    buffer.gave_way = !goes_on && claimant.due && !claimant.abandoned;
+    staged.room.gave_way = !goes_on && claimant.due && !claimant.abandoned;
     changed = true;
   }
   return changed;

@@ -6,18 +6,12 @@
 #pragma once
 
 #include "core/admission/victims.h"
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
-// It lost its reservation after some puts, or while it was due. Only ShareOutShortfall gives that
-// back.
-[[nodiscard]] inline bool IsSuspended(const Buffer& buffer) {
-  return !buffer.reservation && (!buffer.puts.empty() || (buffer.gave_way && !buffer.expired));
-}
-
 // The reservation that it gets back: no less than a finished step like it took.
-[[nodiscard]] std::uint64_t RoomToResume(const State& state, const Buffer& buffer);
+[[nodiscard]] std::uint64_t RoomToResume(const State& state, const StagedStep& staged);
 
 // Evicts what it can, and then deals the room out to the steps that were admitted: each stream's
 // first unfinished one before any second one, and otherwise the oldest first. Whether any gained or

@@ -1,28 +1,28 @@
-// The order in which buffers that are on flash leave memory.
+// The order in which steps that are on flash leave memory.
 #pragma once
 
 #include <set>
 #include <string>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
-// Repair, an admitted step and a step that is read next may take the room of any buffer that is on
+// Repair, an admitted step and a step that is read next may take the room of any step that is on
 // flash.
 enum class Need : std::uint8_t { kBacklog, kVital };
 
-// It remembers where it has found none, so it lasts only while no buffer is freed or pinned.
+// It remembers where it has found none, so it lasts only while no step is freed or pinned.
 class Victims {
  public:
   Victims(State& state, Need need) : state_(state), need_(need) {}
 
-  // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
+  // Takes the step that will be read last out of memory, on the nodes that have it on flash.
   // False if there is none among the streams that the pattern names.
   bool EvictOne(std::string_view streams = "*");
 
  private:
-  [[nodiscard]] Buffer* Find(std::string_view streams) const;
+  [[nodiscard]] StagedStep* Find(std::string_view streams) const;
 
   State& state_;
   Need need_;

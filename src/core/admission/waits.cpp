@@ -4,15 +4,16 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/line.h"
-#include "core/admission/promise.h"
-#include "core/admission/quotas.h"
-#include "core/admission/room.h"
 #include "core/admission/shortfall.h"
-#include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
+#include "core/steps/line.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/holders.h"
 #include "core/streams/order.h"
-#include "core/streams/skips.h"
+#include "core/windows/promise.h"
+#include "core/windows/quotas.h"
 
 namespace sluice::core {
 namespace {
@@ -41,8 +42,8 @@ void List(std::vector<Holder> holders, Describe describe, std::vector<std::strin
 }
 
 std::string DescribeSteps(const Holder& holder) {
-  const Step first = holder.stream->live.begin()->first;
-  const Step last = holder.stream->live.rbegin()->first;
+  const Step first = holder.stream->steps.live.begin()->first;
+  const Step last = holder.stream->steps.live.rbegin()->first;
   return fmt::format(
       "stream {} holds {} in {}", Quoted(holder.name), FormatSize(holder.bytes),
       first == last ? fmt::format("step {}", first) : fmt::format("steps {} to {}", first, last));
@@ -74,10 +75,10 @@ std::string HoldersOfMemory(const State& state, const Grants& grants) {
 }
 
 // With its part of a declaration that it shares.
-std::int64_t RecordsOf(const State& state, const Buffer& buffer) {
-  const Interned<Declaration>& declared = state.declarations.at(buffer.pooled_as());
-  return static_cast<std::int64_t>(buffer.metadata_bytes + buffer.puts_metadata +
-                                   buffer.promised_metadata +
+std::int64_t RecordsOf(const State& state, const StagedStep& staged) {
+  const Interned<Declaration>& declared = state.declarations.at(staged.pooled_as());
+  return static_cast<std::int64_t>(staged.metadata.own + staged.metadata.puts +
+                                   staged.metadata.promised +
                                    declared.metadata_bytes / declared.references);
 }
 
@@ -91,8 +92,8 @@ std::string WhyLedgerIsFull(const State& state) {
   std::vector<Holder> holders;
   for (const auto& [name, stream] : state.streams) {
     Holder& holder = holders.emplace_back(Holder{0, name, &stream});
-    for (const Generation generation : std::views::values(stream.live)) {
-      holder.bytes += RecordsOf(state, state.buffers.at(generation));
+    for (const Generation generation : std::views::values(stream.steps.live)) {
+      holder.bytes += RecordsOf(state, state.steps.at(generation));
     }
   }
   std::vector<std::string> parts{fmt::format("{} of its {} are taken",
@@ -102,68 +103,70 @@ std::string WhyLedgerIsFull(const State& state) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
-Wait Waits::Of(const Buffer& buffer) {
-  if (!PutsWait(buffer)) {
+Wait Waits::Of(const StagedStep& staged) {
+  if (!PutsWait(staged)) {
     if (!overpromised_) overpromised_ = Overpromised(state_);
-    if (buffer.complete() || !*overpromised_) return {};
+    if (staged.complete() || !*overpromised_) return {};
     return {WaitCause::kMemory, WithHolders(fmt::format("it may need {} more memory than is free",
                                                         FormatSize(-FreeRoom(state_).all)))};
   }
-  const Step oldest = state_.streams.at(buffer.stream).live.begin()->first;
-  if (buffer.short_of && oldest == buffer.step) {
+  const Step oldest = state_.streams.at(staged.stream).steps.live.begin()->first;
+  if (staged.metadata.short_of && oldest == staged.step) {
     return {WaitCause::kLedger,
             "the ledger is full; release other steps, or raise the nodes' --memory"};
   }
-  if (OverQueueLimit(state_, buffer)) {
-    const auto counts = [&](const auto& live) { return !OnlyLags(state_.buffers.at(live.second)); };
-    const Step first = std::ranges::find_if(state_.streams.at(buffer.stream).live, counts)->first;
+  if (OverQueueLimit(state_, staged)) {
+    const auto counts = [&](const auto& live) { return !OnlyLags(state_.steps.at(live.second)); };
+    const Step first =
+        std::ranges::find_if(state_.streams.at(staged.stream).steps.live, counts)->first;
     return {WaitCause::kQueueLimit,
             fmt::format("the queue limit of {} is reached; step {} must be released first",
-                        buffer.declaration().queue_limit, first)};
+                        staged.declaration().queue_limit, first)};
   }
-  if (buffer.short_of ||
-      (oldest != buffer.step && !IsSuspended(buffer) && !HasMetadataRoomToFill(state_, buffer))) {
+  if (staged.metadata.short_of ||
+      (oldest != staged.step && !staged.suspended() && !HasMetadataRoomToFill(state_, staged))) {
     return {WaitCause::kLedger,
             fmt::format("the ledger is full; step {} must be released first", oldest)};
   }
-  return ForMemory(buffer);
+  return ForMemory(staged);
 }
 
-WaitCause Waits::CauseFor(const State& state, const Buffer& buffer) {
-  const Stream& stream = state.streams.at(buffer.stream);
-  const auto place = stream.unfinished.find(buffer.step);
-  if (place != stream.unfinished.begin() && PutsWait(*state.FindLive(stream, *std::prev(place)))) {
+WaitCause Waits::CauseFor(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  const auto place = stream.steps.unfinished.find(staged.step);
+  if (place != stream.steps.unfinished.begin() &&
+      PutsWait(*state.FindLive(stream, *std::prev(place)))) {
     return WaitCause::kOlderStep;
   }
   Waits waits(state);
   waits.holders_ = "";
-  return waits.Of(buffer).cause;
+  return waits.Of(staged).cause;
 }
 
-Wait Waits::ForMemory(const Buffer& buffer) {
-  const Stream& stream = state_.streams.at(buffer.stream);
-  const Step oldest = stream.live.begin()->first;
-  const bool due = IsDue(state_, buffer);
-  const bool suspended = IsSuspended(buffer);
+Wait Waits::ForMemory(const StagedStep& staged) {
+  const Stream& stream = state_.streams.at(staged.stream);
+  const Step oldest = stream.steps.live.begin()->first;
+  const bool due = IsDue(state_, staged);
+  const bool suspended = staged.suspended();
   std::int64_t need =
-      suspended ? static_cast<std::int64_t>(RoomToFill(buffer, RoomToResume(state_, buffer)))
-                : RoomToAdmit(state_, buffer);
+      suspended ? static_cast<std::int64_t>(RoomToFill(staged, RoomToResume(state_, staged)))
+                : RoomToAdmit(state_, staged);
   std::string why =
       fmt::format("it needs {} {} memory", FormatSize(need), suspended ? "more" : "of");
-  if (grants().AwaitsDeclaredWindow(buffer)) {
+  if (grants().AwaitsDeclaredWindow(staged)) {
     need *= stream.room.open_steps;
     why = fmt::format("its window of {} steps needs {} of memory", stream.room.open_steps,
                       FormatSize(need));
   }
   const std::string behind =
-      oldest != buffer.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
-  if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(buffer, need)) {
+      oldest != staged.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
+  if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(staged, need)) {
     return {
         WaitCause::kQuota,
         fmt::format("{}, and the quota of {} has too little left of its {}{}", why, Quoted(*quota),
                     FormatSize(*state_.quotas.at(*quota).memory_bytes), behind)};
   }
-  if (oldest == buffer.step && !due) {
+  if (oldest == staged.step && !due) {
     return {WaitCause::kMemory,
             "later steps fill memory, and the rest is kept for the step that a reader opens"};
   }
@@ -172,8 +175,8 @@ Wait Waits::ForMemory(const Buffer& buffer) {
   why =
       WithHolders(fmt::format("{} and {} is free{}{}", why, FormatSize(free),
                               need <= free ? ", but kept for steps that come first" : "", behind));
-  if (due && !suspended && stream.room.granted_bytes == 0 && stream.freed_steps == 0 &&
-      state_.buffers.size() > stream.live.size()) {
+  if (due && !suspended && stream.room.granted_bytes == 0 && stream.history.freed_steps == 0 &&
+      state_.steps.size() > stream.steps.live.size()) {
     why +=
         "; no room was kept for this new stream: declare its first step before a backlog "
         "grows, or cap the backlog with `sluice quota`";
@@ -181,26 +184,26 @@ Wait Waits::ForMemory(const Buffer& buffer) {
   return {WaitCause::kMemory, std::move(why)};
 }
 
-std::optional<Error> Waits::WhatToDeclare(const Buffer& buffer) {
-  const Stream& stream = state_.streams.at(buffer.stream);
-  if (stream.room.in_line.value != buffer.generation) return {};
-  if (!buffer.reservation && MemoryCapOf(state_, buffer.stream)) {
-    const Status fits = CheckWindowFits(state_, buffer.stream, buffer.step, buffer.declaration());
+std::optional<Error> Waits::WhatToDeclare(const StagedStep& staged) {
+  const Stream& stream = state_.streams.at(staged.stream);
+  if (stream.room.in_line.value != staged.generation) return {};
+  if (!staged.room.reservation && MemoryCapOf(state_, staged.stream)) {
+    const Status fits = CheckWindowFits(state_, staged.stream, staged.step, staged.declaration());
     if (!fits) return fits.error();
   }
-  const std::uint32_t open = OpenBefore(state_, stream, buffer.step);
-  if (open < std::max(stream.room.open_steps, 2U) || IsSuspended(buffer) ||
-      !HasMetadataRoomToFill(state_, buffer))
+  const std::uint32_t open = OpenBefore(state_, stream, staged.step);
+  if (open < std::max(stream.room.open_steps, 2U) || staged.suspended() ||
+      !HasMetadataRoomToFill(state_, staged))
     return {};
-  const std::int64_t need = RoomToAdmit(state_, buffer);
+  const std::int64_t need = RoomToAdmit(state_, staged);
   const auto may_spill = [&](const Node& node) {
     return TakesPuts(node.state()) && node.info.flash_bytes > 0 &&
            HasFlashFor(node, need / Members(state_));
   };
   const bool would_fit = stream.room.open_steps > 0
                              ? (open + 1) * need <= TotalRoom(state_) &&
-                                   grants().QuotaThatHolds(buffer, need) == nullptr
-                             : need <= grants().OwedTo(buffer.stream);
+                                   grants().QuotaThatHolds(staged, need) == nullptr
+                             : need <= grants().OwedTo(staged.stream);
   if (!would_fit || std::ranges::any_of(state_.nodes, may_spill)) {
     return {};
   }
@@ -208,12 +211,20 @@ std::optional<Error> Waits::WhatToDeclare(const Buffer& buffer) {
                WithHolders(fmt::format(
                    "{} has no room: a reader keeps {} steps open, which is more than was foreseen. "
                    "Declare open_steps of {} or more, so that backlogs leave the stream that room",
-                   buffer.Name(), open, open + 1))};
+                   staged.Name(), open, open + 1))};
 }
 
 std::string Waits::WithHolders(const std::string& why) {
   if (!holders_) holders_ = HoldersOfMemory(state_, grants());
   return holders_->empty() ? why : fmt::format("{}; {}", why, *holders_);
+}
+
+Error WhyUnfinished(const State& state, const StagedStep& staged) {
+  if (staged.has_room() || IsOverdue(state.streams.at(staged.stream), staged)) {
+    return WhyUnsealed(state, staged);
+  }
+  return {Code::kNotYet,
+          fmt::format("{} is waiting for room: {}", staged.Name(), Waits(state).Of(staged).words)};
 }
 
 }  // namespace sluice::core

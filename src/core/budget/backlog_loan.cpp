@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
-#include "core/steps/pools.h"
+#include "core/budget/pools.h"
+#include "core/records/metadata.h"
 
 namespace sluice::core {
 namespace {
@@ -17,26 +17,28 @@ constexpr std::uint64_t kMostReplicatedOnLoan = kSnapshotCopies * kGiB;
 
 }  // namespace
 
-std::uint64_t GainFromLeaving(const State& state, const Buffer& buffer) {
-  if (buffer.whole_metadata < kLeastCatalogGain) return 0;
-  const auto& declaration = state.declarations.at(buffer.declared);
-  const SharedTiling& tiling = state.tilings.at(buffer.tiling);
-  const std::uint64_t users = tiling.references - (declaration.tiling == buffer.tiling ? 1 : 0);
-  const std::uint64_t gain = buffer.puts_metadata - buffer.index_bytes +
+std::uint64_t GainFromLeaving(const State& state, const StagedStep& staged) {
+  if (staged.metadata.whole < kLeastCatalogGain) return 0;
+  const auto& declaration = state.declarations.at(staged.declared);
+  const SharedTiling& tiling = state.tilings.at(staged.contents.tiling);
+  const std::uint64_t users =
+      tiling.references - (declaration.tiling == staged.contents.tiling ? 1 : 0);
+  const std::uint64_t gain = staged.metadata.puts - staged.metadata.index +
                              tiling.metadata_bytes / users +
                              declaration.metadata_bytes / declaration.references;
   // Its pages hold what it shares with other steps too.
   const std::uint64_t most_bytes =
-      (buffer.whole_metadata - buffer.index_bytes) / (kSnapshotCopies + 1);
+      (staged.metadata.whole - staged.metadata.index) / (kSnapshotCopies + 1);
   return gain >= kLeastCatalogGain + PagesMetadata(state, most_bytes) ? gain : 0;
 }
 
-void ReckonSettled(State& state, Buffer& buffer) {
-  const bool settled = buffer.complete() && buffer.freed_as == 0 &&
-                       (!buffer.catalog.present() || GainFromLeaving(state, buffer) == 0);
-  if (settled != buffer.settled()) CountPooledAsSettled(state, buffer, settled);
-  const std::uint64_t bytes = settled ? buffer.metadata_bytes + buffer.puts_metadata : 0;
-  state.settled_metadata += bytes - std::exchange(buffer.settled_metadata, bytes);
+void ReckonSettled(State& state, StagedStep& staged) {
+  const bool settled = staged.complete() && staged.freed_as == 0 &&
+                       (!staged.catalog.present() || GainFromLeaving(state, staged) == 0);
+  if (settled != staged.settled()) CountPooledAsSettled(state, staged, settled);
+  const std::uint64_t bytes = settled ? staged.metadata.own + staged.metadata.puts : 0;
+  Check(staged.metadata.settled <= state.settled_metadata, "each settled step is in their sum");
+  state.settled_metadata += bytes - std::exchange(staged.metadata.settled, bytes);
   RepayBacklogLoan(state);
 }
 

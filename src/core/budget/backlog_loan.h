@@ -6,15 +6,15 @@
 // step gets no such loan, since its catalog can leave.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
 // What the ledger would save if the catalog left, or 0 if that is not worth some writes to disk.
-[[nodiscard]] std::uint64_t GainFromLeaving(const State& state, const Buffer& buffer);
+[[nodiscard]] std::uint64_t GainFromLeaving(const State& state, const StagedStep& staged);
 
 // After any change to what the step's own records cost, and when it is freed.
-void ReckonSettled(State& state, Buffer& buffer);
+void ReckonSettled(State& state, StagedStep& staged);
 // After any other fall in `settled_metadata`.
 void RepayBacklogLoan(State& state);
 

@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/promise.h"
-#include "core/admission/room.h"
-#include "core/budget/metadata.h"
+#include "core/budget/dormancy.h"
 #include "core/budget/metadata_room.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "core/streams/order.h"
-#include "core/streams/streams.h"
+#include "core/windows/promise.h"
 
 namespace sluice::core {
 namespace {
@@ -17,19 +17,19 @@ namespace {
 bool IsAffordable(const State& state) { return FreeRoom(state).all >= 0 && LoanIsCovered(state); }
 
 // By how much the ledger's own share falls short.
-std::uint64_t Shortfall(const State& state, const Buffer& buffer) {
-  const Stream& stream = state.streams.at(buffer.stream);
-  const std::uint64_t puts = MetadataToFill(state, buffer);
-  const std::uint64_t tiled = state.tilings.at(buffer.tiling).metadata_bytes;
-  const std::uint64_t layouts = std::max(tiled, LeastLayoutsMetadata(buffer.declaration()));
-  const std::uint64_t whole = stream.metadata_bytes + buffer.whole_metadata + puts + layouts;
+std::uint64_t Shortfall(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  const std::uint64_t puts = MetadataToFill(state, staged);
+  const std::uint64_t tiled = state.tilings.at(staged.contents.tiling).metadata_bytes;
+  const std::uint64_t layouts = std::max(tiled, LeastLayoutsMetadata(staged.declaration()));
+  const std::uint64_t whole = stream.metadata_bytes + staged.metadata.whole + puts + layouts;
   const std::uint64_t total = state.metadata_bytes + puts + layouts - tiled;
   // Behind a gap, a smaller step gets its room when earlier steps' catalogs leave.
   const std::uint64_t eighths =
-      puts > OwnBudget(state) / 16 ? BacklogEighths(stream, buffer.step) : 7;
+      puts > OwnBudget(state) / 16 ? BacklogEighths(stream, staged.step) : 7;
   return std::max(
       Excess(whole, StepMetadataLimit(state) - state.loan_bytes),
-      Excess(IsDue(state, buffer) ? total : (total + state.promised_metadata) / eighths * 8 + 8,
+      Excess(IsDue(state, staged) ? total : (total + state.promised_metadata) / eighths * 8 + 8,
              OwnBudget(state)));
 }
 
@@ -41,9 +41,9 @@ std::uint64_t BacklogEighths(const Stream& stream, Step step) {
 
 bool MayBorrow(const State& state, const Stream& stream, Step step) {
   if (state.lent_bytes() >= state.lendable_bytes) {
-    return stream.live.size() < 2 || step <= std::next(stream.live.begin())->first;
+    return stream.steps.live.size() < 2 || step <= std::next(stream.steps.live.begin())->first;
   }
-  const std::set<Step>& steps = stream.with_catalogs.value;
+  const std::set<Step>& steps = stream.steps.with_catalogs.value;
   return steps.size() < 2 || step <= *std::next(steps.begin());
 }
 
@@ -54,27 +54,27 @@ std::uint64_t MostLoan(const State& state, std::int64_t need) {
                                  static_cast<std::uint64_t>(spare) / Members(state));
 }
 
-std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) {
+std::uint64_t LoanToFill(State& state, const StagedStep& staged, std::int64_t need) {
   if (state.lendable_bytes == 0 && state.loan_bytes == 0) return 0;
-  const Stream& stream = state.streams.at(buffer.stream);
-  if (!MayBorrow(state, stream, buffer.step)) {
-    return Shortfall(state, buffer) == 0 && state.promised_bytes == 0 ? 0 : state.loan_bytes;
+  const Stream& stream = state.streams.at(staged.stream);
+  if (!MayBorrow(state, stream, staged.step)) {
+    return Shortfall(state, staged) == 0 && state.promised_bytes == 0 ? 0 : state.loan_bytes;
   }
-  const std::uint64_t most = Shortfall(state, buffer) > 0 ? MostLoan(state, need) : 0;
+  const std::uint64_t most = Shortfall(state, staged) > 0 ? MostLoan(state, need) : 0;
   // The last step that was freed is kept to judge retries by, unless its room is needed.
   const auto forget_unawaited = [&](std::size_t keep) {
     return ForgetUnawaited(state, keep) || ShedFinishedStreams(state, stream);
   };
-  while (Shortfall(state, buffer) > 0 && forget_unawaited(1)) {
+  while (Shortfall(state, staged) > 0 && forget_unawaited(1)) {
   }
-  while (Shortfall(state, buffer) > most &&
-         (forget_unawaited(0) || (IsDue(state, buffer) && ForgetSpare(state, stream)))) {
+  while (Shortfall(state, staged) > most &&
+         (forget_unawaited(0) || (IsDue(state, staged) && ForgetSpare(state, stream)))) {
   }
   // Steps that are filling count on the present loan.
   const std::uint64_t in_use =
       state.promised_bytes > 0 ? state.loan_bytes : Excess(state.metadata_bytes, OwnBudget(state));
-  const std::uint64_t wanted = Shortfall(state, buffer);
-  const bool in_vain = wanted > most && !IsDue(state, buffer);
+  const std::uint64_t wanted = Shortfall(state, staged);
+  const bool in_vain = wanted > most && !IsDue(state, staged);
   return std::max(std::min(in_use, state.loan_bytes), in_vain ? 0 : std::min(wanted, most));
 }
 
@@ -99,9 +99,9 @@ Status FitLedgerTo(State& state, const NodeInfo& joining) {
     return {};
   }
   std::uint64_t records = state.metadata_bytes;
-  for (const Buffer& buffer : std::views::values(state.buffers)) {
-    if (buffer.complete()) continue;
-    records += std::max(buffer.promised_metadata, ForeseenRest(buffer, buffer.added_metadata));
+  for (const StagedStep& staged : std::views::values(state.steps)) {
+    if (staged.complete()) continue;
+    records += std::max(staged.metadata.promised, ForeseenRest(staged, staged.metadata.added));
   }
   // A step may not have the last quarter of the ledger's own share.
   const std::uint64_t needed = Excess(records, OwnBudget(smaller) / 4 * 3);

@@ -8,13 +8,9 @@
 
 #include <algorithm>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
-
-[[nodiscard]] inline std::uint64_t Excess(std::uint64_t bytes, std::uint64_t limit) {
-  return bytes - std::min(bytes, limit);
-}
 
 // How much of the budget a backlog may use: less if an earlier step may yet turn up.
 [[nodiscard]] std::uint64_t BacklogEighths(const Stream& stream, Step step);
@@ -23,9 +19,9 @@ namespace sluice::core {
 [[nodiscard]] bool MayBorrow(const State& state, const Stream& stream, Step step);
 // The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
 [[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);
-// The loan with which the ledger should have room to fill this buffer, whose fragments take `need`.
+// The loan with which the ledger should have room to fill this step, whose fragments take `need`.
 // It first forgets what it can do without.
-[[nodiscard]] std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need);
+[[nodiscard]] std::uint64_t LoanToFill(State& state, const StagedStep& staged, std::int64_t need);
 void SetLoan(State& state, std::uint64_t bytes);
 // After a change to any of the loans.
 void TellNodesOfLoans(State& state);

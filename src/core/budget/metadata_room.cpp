@@ -4,14 +4,14 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/promise.h"
-#include "core/admission/room.h"
+#include "core/budget/dormancy.h"
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
-#include "core/steps/buffers.h"
-#include "core/steps/pools.h"
+#include "core/budget/pools.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "core/streams/order.h"
-#include "core/streams/streams.h"
+#include "core/windows/promise.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -23,10 +23,10 @@ std::uint64_t AheadLimit(const State& state) { return OwnBudget(state) / 4; }
 
 std::uint64_t HeldAhead(const State& state, const Stream& stream) {
   std::uint64_t bytes = 0;
-  for (auto live = stream.live.upper_bound(*stream.unfinished.begin()); live != stream.live.end();
-       ++live) {
-    const Buffer& buffer = state.buffers.at(live->second);
-    bytes += buffer.whole_metadata + buffer.promised_metadata;
+  for (auto live = stream.steps.live.upper_bound(*stream.steps.unfinished.begin());
+       live != stream.steps.live.end(); ++live) {
+    const StagedStep& staged = state.steps.at(live->second);
+    bytes += staged.metadata.whole + staged.metadata.promised;
   }
   return bytes;
 }
@@ -35,31 +35,32 @@ std::uint64_t HeldAhead(const State& state, const Stream& stream) {
 // for steps that other ranks have put far ahead. So each has room of its own: 1/2, 1/6, 1/12 and so
 // on of the limit, which add up to the limit once more.
 bool FitsJustAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  if (stream.unfinished.empty() || step <= *stream.unfinished.begin()) return false;
-  const Buffer* buffer = state.FindLive(stream, step);
-  const std::uint64_t whole = growth.whole + (buffer != nullptr ? buffer->whole_metadata : 0);
+  if (stream.steps.unfinished.empty() || step <= *stream.steps.unfinished.begin()) return false;
+  const StagedStep* staged = state.FindLive(stream, step);
+  const std::uint64_t whole = growth.whole + (staged != nullptr ? staged->metadata.whole : 0);
   const std::uint64_t limit = AheadLimit(state);
-  auto live = stream.live.upper_bound(*stream.unfinished.begin());
+  auto live = stream.steps.live.upper_bound(*stream.steps.unfinished.begin());
   for (std::uint64_t place = 1; whole * place * (place + 1) <= limit; ++place, ++live) {
-    if (live == stream.live.end() || live->first >= step) return true;
+    if (live == stream.steps.live.end() || live->first >= step) return true;
   }
   return false;
 }
 
 bool ComesFirst(const State& state, const Stream& stream, Step step) {
-  if (const Buffer* buffer = state.FindLive(stream, step)) return IsDue(state, *buffer);
-  const Buffer* const oldest = OldestInWindow(state, stream);
+  if (const StagedStep* staged = state.FindLive(stream, step)) return IsDue(state, *staged);
+  const StagedStep* const oldest = OldestInWindow(state, stream);
   return oldest == nullptr || step < oldest->step;
 }
 
 // The ledger's records, with those that are promised to other steps, once this one has grown so.
-std::uint64_t TotalWith(const State& state, const Buffer* buffer, std::uint64_t added) {
-  const std::uint64_t own = buffer != nullptr ? buffer->promised_metadata : 0;
+std::uint64_t TotalWith(const State& state, const StagedStep* staged, std::uint64_t added) {
+  const std::uint64_t own = staged != nullptr ? staged->metadata.promised : 0;
   return state.metadata_bytes + state.promised_metadata - own + added;
 }
 
-bool IsNextToFinish(const Stream& stream, const Buffer* buffer) {
-  return buffer != nullptr && buffer->reservation && *stream.unfinished.begin() == buffer->step;
+bool IsNextToFinish(const Stream& stream, const StagedStep* staged) {
+  return staged != nullptr && staged->room.reservation &&
+         *stream.steps.unfinished.begin() == staged->step;
 }
 
 // How far a stream's first unfinished step may fill the ledger, if it is not the oldest.
@@ -67,18 +68,18 @@ std::uint64_t FinishingLimit(const State& state) { return MetadataBudget(state) 
 
 // A stream's second step may borrow too, if that leaves the first all that it is likely to need.
 bool FitsBesideOldest(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  const Buffer* second = state.FindLive(stream, step);
+  const StagedStep* second = state.FindLive(stream, step);
   if (second == nullptr || !MayBorrow(state, stream, step)) return false;
-  const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  const StagedStep& oldest = state.steps.at(stream.steps.live.begin()->second);
   const std::uint64_t larger =
-      std::max(second->whole_metadata + growth.whole,
-               oldest.whole_metadata + ForeseenRest(oldest, oldest.whole_metadata));
+      std::max(second->metadata.whole + growth.whole,
+               oldest.metadata.whole + ForeseenRest(oldest, oldest.metadata.whole));
   const std::int64_t need = ReservationFor(state, oldest) + ReservationFor(state, *second);
   return stream.metadata_bytes + 2 * larger <= MostLoan(state, need) / 8 * 7;
 }
 
 bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  return !stream.unfinished.empty() && *stream.unfinished.begin() < step &&
+  return !stream.steps.unfinished.empty() && *stream.steps.unfinished.begin() < step &&
          !FitsJustAhead(state, stream, step, growth) &&
          HeldAhead(state, stream) + growth.whole > AheadLimit(state) &&
          !FitsBesideOldest(state, stream, step, growth);
@@ -89,10 +90,10 @@ bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Gr
 bool IsNoBacklogYet(const State& state, const Stream& stream, Step step, const Growth& growth) {
   std::uint64_t own = stream.metadata_bytes + growth.whole;
   std::size_t unopened = 0;
-  for (const auto& [number, generation] : stream.live) {
-    const Buffer& buffer = state.buffers.at(generation);
-    own += buffer.whole_metadata + (number != step ? buffer.promised_metadata : 0);
-    if (number < step && buffer.state() != BufferState::kReading) ++unopened;
+  for (const auto& [number, generation] : stream.steps.live) {
+    const StagedStep& staged = state.steps.at(generation);
+    own += staged.metadata.whole + (number != step ? staged.metadata.promised : 0);
+    if (number < step && staged.state() != BufferState::kReading) ++unopened;
     if (unopened > 1 || own > MetadataBudget(state) / 2) return false;
   }
   return true;
@@ -104,21 +105,21 @@ bool LeavesRoomForGap(const State& state, const Stream& stream, Step step, const
                       std::uint64_t total) {
   if (!FollowsGap(stream, step) && FollowsOpenSteps(state, stream, step)) return true;
   std::uint64_t largest = growth.whole;
-  for (const auto& [number, generation] : stream.live) {
-    const Buffer& buffer = state.buffers.at(generation);
-    const std::uint64_t to_come = number == step ? growth.whole : buffer.promised_metadata;
-    largest = std::max(largest, buffer.whole_metadata + to_come);
+  for (const auto& [number, generation] : stream.steps.live) {
+    const StagedStep& staged = state.steps.at(generation);
+    const std::uint64_t to_come = number == step ? growth.whole : staged.metadata.promised;
+    largest = std::max(largest, staged.metadata.whole + to_come);
   }
   return total + largest + largest / 8 <= FinishingLimit(state);
 }
 
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t budget = MetadataBudget(state);
-  const Buffer* buffer = state.FindLive(stream, step);
-  if (buffer != nullptr && growth.added <= buffer->promised_metadata) {
+  const StagedStep* staged = state.FindLive(stream, step);
+  if (staged != nullptr && growth.added <= staged->metadata.promised) {
     return state.metadata_bytes + growth.added <= budget;
   }
-  const std::uint64_t total = TotalWith(state, buffer, growth.added);
+  const std::uint64_t total = TotalWith(state, staged, growth.added);
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
   if (total > budget / 2 && HasGapBefore(stream, step) &&
@@ -126,7 +127,7 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
         LeavesRoomForGap(state, stream, step, growth, total))) {
     return false;
   }
-  if (IsNextToFinish(stream, buffer) || FollowsOpenSteps(state, stream, step)) {
+  if (IsNextToFinish(stream, staged) || FollowsOpenSteps(state, stream, step)) {
     return total <= FinishingLimit(state);
   }
   if (total <= budget / 64 * 58 && FitsJustAhead(state, stream, step, growth)) return true;
@@ -135,23 +136,23 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
 
 // Its late ranks may start again from some steps back.
 bool AwaitsRepeats(const State& state, const Stream& stream) {
-  if (stream.unfinished.empty()) return false;
+  if (stream.steps.unfinished.empty()) return false;
   // Nothing tells a rank that has just died from one that is a moment behind the others.
-  const Buffer& first = *state.FindLive(stream, *stream.unfinished.begin());
-  return first.sealed.count > 0 || stream.unfinished.size() > 2 || !stream.writers.lost.empty() ||
-         first.expired;
+  const StagedStep& first = *state.FindLive(stream, *stream.steps.unfinished.begin());
+  return first.sealed.count > 0 || stream.steps.unfinished.size() > 2 ||
+         !stream.writers.lost.empty() || first.fill.expired;
 }
 
 // What the step would cost, with all that it refers to and its stream's writers. One that is not
 // yet declared has been judged by its declaration.
 std::uint64_t WholeOf(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  const Buffer* buffer = state.FindLive(stream, step);
-  return buffer != nullptr ? stream.metadata_bytes + buffer->whole_metadata + growth.whole : 0;
+  const StagedStep* staged = state.FindLive(stream, step);
+  return staged != nullptr ? stream.metadata_bytes + staged->metadata.whole + growth.whole : 0;
 }
 
 std::int64_t NeedOf(const State& state, const Stream& stream, Step step) {
-  const Buffer* buffer = state.FindLive(stream, step);
-  return buffer != nullptr ? ReservationFor(state, *buffer) : 0;
+  const StagedStep* staged = state.FindLive(stream, step);
+  return staged != nullptr ? ReservationFor(state, *staged) : 0;
 }
 
 // Far fewer than the ledger's own share can hold. So it is not they that have filled it.
@@ -161,32 +162,32 @@ bool StreamsAreFew(const State& state) {
 
 // The small first steps of ever more streams are not.
 bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  const bool begun = !stream.live.empty() || stream.freed_steps > 0;
+  const bool begun = !stream.steps.live.empty() || stream.history.freed_steps > 0;
   return MayBorrow(state, stream, step) &&
          (begun || StreamsAreFew(state) || growth.added > OwnBudget(state) / 16);
 }
 
 // For a step that costs `whole`, which is past the limit with the present loan.
-Error Overgrown(const State& state, const Stream& stream, const Buffer& buffer,
+Error Overgrown(const State& state, const Stream& stream, const StagedStep& staged,
                 std::uint64_t whole) {
-  const std::int64_t need = ReservationFor(state, buffer);
+  const std::int64_t need = ReservationFor(state, staged);
   // Its stream's later steps cannot be freed first, so it does not wait for their memory.
   const bool others_hold_room =
-      state.buffers.size() > stream.live.size() || !IsOldest(state, buffer);
+      state.steps.size() > stream.steps.live.size() || !IsOldest(state, staged);
   if (whole <= MostStepMetadata(state, need) && others_hold_room) {
     return {Code::kBackpressure,
             fmt::format("{} must wait: the ledger is full, and other steps hold the memory that it "
                         "could borrow",
-                        buffer.Name())};
+                        staged.Name())};
   }
   // The ranks that are still to come probably cut theirs as finely.
-  const std::uint64_t ranks = buffer.declaration().participants;
+  const std::uint64_t ranks = staged.declaration().participants;
   const std::uint64_t likely =
-      whole / std::min<std::uint64_t>(buffer.puts.size() + 1, ranks) * ranks;
+      whole / std::min<std::uint64_t>(staged.contents.puts.size() + 1, ranks) * ranks;
   return {Code::kTooLarge,
           fmt::format("{} is cut into more pieces than nodes can track in {}; put fewer and larger "
                       "boxes, or index lists. Otherwise {}",
-                      buffer.Name(), FormatSize(StepMetadataLimit(state)),
+                      staged.Name(), FormatSize(StepMetadataLimit(state)),
                       MemoryThatWouldDo(state, std::max(whole, likely), need))};
 }
 
@@ -218,11 +219,11 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
   if (!ComesFirst(state, stream, step)) {
     if (BacklogMayAdd(state, stream, step, growth)) return {};
     return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
-                NameOf(name, step), stream.live.begin()->first);
+                NameOf(name, step), stream.steps.live.begin()->first);
   }
   // Streams that have begun must be able to go on, however many more want to.
   const std::uint64_t budget = MetadataBudget(state);
-  const bool begun = !stream.live.empty() || stream.freed_steps > 0;
+  const bool begun = !stream.steps.live.empty() || stream.history.freed_steps > 0;
   if (state.metadata_bytes + growth.added <= budget - (begun ? 0 : budget / 16)) return {};
   return Fail(Code::kBackpressure,
               "{} must wait: the ledger is full of other steps; release some, or raise the nodes' "
@@ -231,10 +232,10 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
 }
 
 bool NextStepAwaitsMetadata(const State& state, const std::string& name, const Stream& stream) {
-  if (stream.closed() || stream.live.size() < 2) return false;
-  const Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
+  if (stream.closed() || stream.steps.live.size() < 2) return false;
+  const StagedStep& newest = state.steps.at(stream.steps.live.rbegin()->second);
   const Interned<Declaration>& declared = state.declarations.at(newest.pooled_as());
-  const std::uint64_t own = EmptyBufferMetadata(newest.declaration()) + EmptyTilingMetadata();
+  const std::uint64_t own = EmptyStepMetadata(newest.declaration()) + EmptyTilingMetadata();
   const Growth growth{own + (declared.references > 1 ? 0 : declared.metadata_bytes),
                       own + declared.metadata_bytes};
   return !CheckMetadataRoom(state, name, stream, stream.End(), growth);
@@ -244,30 +245,30 @@ bool NewStreamsAwaitMetadata(const State& state) {
   return !StreamsAreFew(state) && state.metadata_bytes > MetadataBudget(state) / 8 * 7;
 }
 
-std::uint64_t MetadataToFill(const State& state, const Buffer& buffer) {
-  const Buffer* model = ModelFor(state, buffer);
+std::uint64_t MetadataToFill(const State& state, const StagedStep& staged) {
+  const StagedStep* model = ModelFor(state, staged);
   std::uint64_t like_model = 0;
   if (model != nullptr) {
-    const std::uint64_t so_far = model->puts_metadata + model->catalog.puts_metadata;
+    const std::uint64_t so_far = model->metadata.puts + model->catalog.puts_metadata;
     like_model = so_far + ForeseenRest(*model, so_far);
   }
   // An eighth more, for uneven puts and for the readers that pin it meanwhile.
-  return std::max(FillingMetadata(state, buffer), like_model) / 8 * 9;
+  return std::max(FillingMetadata(state, staged), like_model) / 8 * 9;
 }
 
-bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
-  const std::uint64_t puts = MetadataToFill(state, buffer);
-  return BacklogMayAdd(state, state.streams.at(buffer.stream), buffer.step, {puts, puts});
+bool HasMetadataRoomToFill(const State& state, const StagedStep& staged) {
+  const std::uint64_t puts = MetadataToFill(state, staged);
+  return BacklogMayAdd(state, state.streams.at(staged.stream), staged.step, {puts, puts});
 }
 
-void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added) {
-  buffer.added_metadata += added;
-  std::uint64_t promise = Excess(buffer.promised_metadata, added);
-  if (IsNextToFinish(stream, &buffer)) {
-    const std::uint64_t free = Excess(FinishingLimit(state), TotalWith(state, &buffer, 0));
-    promise = std::max(promise, std::min(ForeseenRest(buffer, buffer.added_metadata), free));
+void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::uint64_t added) {
+  staged.metadata.added += added;
+  std::uint64_t promise = Excess(staged.metadata.promised, added);
+  if (IsNextToFinish(stream, &staged)) {
+    const std::uint64_t free = Excess(FinishingLimit(state), TotalWith(state, &staged, 0));
+    promise = std::max(promise, std::min(ForeseenRest(staged, staged.metadata.added), free));
   }
-  state.PromiseMetadata(buffer, promise);
+  state.PromiseMetadata(staged, promise);
 }
 
 Status MakeRoomForWriter(State& state, const Stream& stream) {
@@ -284,8 +285,8 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   }
   while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
     if (ForgetSpare(state, stream)) continue;
-    const bool awaited =
-        !stream.unfinished.empty() && stream.writers.leases.size() < stream.newest.participants;
+    const bool awaited = !stream.steps.unfinished.empty() &&
+                         stream.writers.leases.size() < stream.newest.participants;
     if ((awaited || StreamsAreFew(state)) && borrow()) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "
@@ -294,13 +295,13 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   return {};
 }
 
-Status MakeRoomForPin(State& state, const Buffer& buffer) {
+Status MakeRoomForPin(State& state, const StagedStep& staged) {
   const std::uint64_t over = Excess(state.metadata_bytes, MetadataBudget(state) + OwnBudget(state));
-  if (over == 0 || Borrow(state, over, ReservationFor(state, buffer))) return {};
+  if (over == 0 || Borrow(state, over, ReservationFor(state, staged))) return {};
   return Fail(Code::kBackpressure,
               "{} cannot be opened yet: the ledger is full of readers' open steps; release some, "
               "or raise the nodes' --memory",
-              buffer.Name());
+              staged.Name());
 }
 
 bool BorrowForNewStream(State& state) {
@@ -318,8 +319,8 @@ bool ForgetUnawaited(State& state, std::size_t keep) {
   // So that a search in vain is short, however many streams have late ranks.
   constexpr std::size_t kMostLooks = 64;
   const std::size_t looks = std::min(Excess(state.remembered.size(), keep), kMostLooks);
-  for (const auto& [generation, buffer] : std::views::take(state.remembered, looks)) {
-    if (AwaitsRepeats(state, state.streams.at(buffer.stream))) continue;
+  for (const auto& [generation, staged] : std::views::take(state.remembered, looks)) {
+    if (AwaitsRepeats(state, state.streams.at(staged.stream))) continue;
     ForgetRemembered(state, generation);
     return true;
   }
@@ -345,44 +346,44 @@ bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growt
   return ForgetUnawaited(state, 1) || (full && borrow());
 }
 
-bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {
+bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth) {
   const std::uint64_t budget = MetadataBudget(state);
-  const Buffer* last = state.FindBuffer(state.overdrawn_by);
-  const bool taken = last != nullptr && last != &buffer && !last->complete() && !last->expired;
-  const Stream& stream = state.streams.at(buffer.stream);
-  if (taken || !IsDue(state, buffer) ||
-      WholeOf(state, stream, buffer.step, growth) > StepMetadataLimit(state) ||
+  const StagedStep* last = state.FindStep(state.overdrawn_by);
+  const bool taken = last != nullptr && last != &staged && !last->complete() && !last->fill.expired;
+  const Stream& stream = state.streams.at(staged.stream);
+  if (taken || !IsDue(state, staged) ||
+      WholeOf(state, stream, staged.step, growth) > StepMetadataLimit(state) ||
       state.metadata_bytes + growth.added > budget + OwnBudget(state) / 3) {
     return false;
   }
-  state.overdrawn_by = buffer.generation;
+  state.overdrawn_by = staged.generation;
   return true;
 }
 
 bool AwaitsLoan(const State& state) {
   return std::ranges::any_of(state.short_of_metadata, [&](Generation generation) {
-    const Buffer& buffer = state.buffers.at(generation);
-    return IsDue(state, buffer) && state.loan_bytes + buffer.short_of.value().added <=
-                                       MostLoan(state, ReservationFor(state, buffer));
+    const StagedStep& staged = state.steps.at(generation);
+    return IsDue(state, staged) && state.loan_bytes + staged.metadata.short_of.value().added <=
+                                       MostLoan(state, ReservationFor(state, staged));
   });
 }
 
 void RelieveShortages(State& state) {
   for (const Generation generation : std::set(state.short_of_metadata)) {
-    Buffer& buffer = state.buffers.at(generation);
-    const Stream& stream = state.streams.at(buffer.stream);
-    const Growth growth = buffer.short_of.value();
+    StagedStep& staged = state.steps.at(generation);
+    const Stream& stream = state.streams.at(staged.stream);
+    const Growth growth = staged.metadata.short_of.value();
     Status room;
     do {
-      room = CheckMetadataRoom(state, buffer.stream, stream, buffer.step, growth);
-    } while (!room && FindMetadataRoom(state, stream, buffer.step, growth));
+      room = CheckMetadataRoom(state, staged.stream, stream, staged.step, growth);
+    } while (!room && FindMetadataRoom(state, stream, staged.step, growth));
     // A put that has nothing more to wait for goes on, to be refused.
     const bool waits = !room && room.error().code == Code::kBackpressure;
-    if (waits && !TryOverdraw(state, buffer, growth)) continue;
-    buffer.short_of.reset();
-    ++buffer.progress;
-    state.Reckon(buffer);
-    state.Touch(buffer);
+    if (waits && !TryOverdraw(state, staged, growth)) continue;
+    staged.metadata.short_of.reset();
+    ++staged.fill.progress;
+    ReckonStep(state, staged);
+    state.Touch(staged);
   }
 }
 

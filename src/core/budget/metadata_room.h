@@ -15,7 +15,7 @@
 //                                        step may instead borrow as much as its first.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
@@ -35,17 +35,17 @@ namespace sluice::core {
 [[nodiscard]] bool NextStepAwaitsMetadata(const State& state, const std::string& name,
                                           const Stream& stream);
 [[nodiscard]] bool NewStreamsAwaitMetadata(const State& state);
-// What a buffer is promised for its puts when it is admitted,
-[[nodiscard]] std::uint64_t MetadataToFill(const State& state, const Buffer& buffer);
+// What a step is promised for its puts when it is admitted,
+[[nodiscard]] std::uint64_t MetadataToFill(const State& state, const StagedStep& staged);
 // and whether a backlog may promise that.
-[[nodiscard]] bool HasMetadataRoomToFill(const State& state, const Buffer& buffer);
+[[nodiscard]] bool HasMetadataRoomToFill(const State& state, const StagedStep& staged);
 // For a put that has been recorded. If the step's puts cost more than was foreseen, it keeps more
 // for the rest of them, as far as that is free.
-void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added);
+void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::uint64_t added);
 [[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
 // Pins go before all else, since only reading frees anything. They are counted at over twice what
 // they take, so they may pass the budget by the ledger's own share, and then borrow.
-[[nodiscard]] Status MakeRoomForPin(State& state, const Buffer& buffer);
+[[nodiscard]] Status MakeRoomForPin(State& state, const StagedStep& staged);
 // For a ledger that is past its budget. Whether it no longer is.
 [[nodiscard]] bool BorrowForNewStream(State& state);
 
@@ -56,14 +56,14 @@ bool ForgetSpare(State& state, const Stream& stream);
 // repeat their puts of it. False if there is none.
 bool ForgetUnawaited(State& state, std::size_t keep);
 // Does one thing that brings the step nearer to having room: it forgets, borrows or prunes. False
-// if nothing is left to do. No live buffer is freed, and `stream` stays.
+// if nothing is left to do. No live step is freed, and `stream` stays.
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth);
 // The last resort for a put. Steps of several streams can fill the budget between them, with none
 // finished. So one at a time may go on into the part of the ledger's memory that queues share.
-[[nodiscard]] bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth);
+[[nodiscard]] bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth);
 // Whether a stream's oldest step is short of metadata that it could borrow, if memory were free.
 [[nodiscard]] bool AwaitsLoan(const State& state);
-// Lets the puts go on of every buffer that was short of metadata, and would not be now.
+// Lets the puts go on of every step that was short of metadata, and would not be now.
 void RelieveShortages(State& state);
 
 }  // namespace sluice::core

@@ -9,18 +9,18 @@
 // only when its end is on disk, since a salvage may go on from any entry after that one.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
 // A larger ledger would lengthen the nodes' timeouts.
 inline constexpr std::uint64_t kMostRecalledForRepair = 64 * kMiB;
 
-void Apply(State& state, Buffer& buffer, const CutCatalog& cut);
-void Apply(State& state, Buffer& buffer, const ReportPages& report);
-void Apply(State& state, Buffer& buffer, const PutCatalogAway& command);
-void Apply(State& state, Buffer& buffer, const WantCatalog& want);
-void Apply(State& state, Buffer& buffer, const ReturnPage& returned);
+void Apply(State& state, StagedStep& staged, const CutCatalog& cut);
+void Apply(State& state, StagedStep& staged, const ReportPages& report);
+void Apply(State& state, StagedStep& staged, const PutCatalogAway& command);
+void Apply(State& state, StagedStep& staged, const WantCatalog& want);
+void Apply(State& state, StagedStep& staged, const ReturnPage& returned);
 
 // Lets wanted catalogs return while they fit the ledger's budget, calls' before repairs'. Only
 // reading frees anything, and repair must not wait for readers, so each may always have one.
@@ -29,17 +29,17 @@ void RecallCatalogs(State& state);
 // For a call that needs the catalog. If that is not here, it is wanted, and the call may retry.
 [[nodiscard]] Status NeedCatalog(State& state, Generation generation);
 // Of one that is not here: kDataLost if a page is gone, and otherwise kUnavailable.
-[[nodiscard]] Error WhyNoCatalog(const State& state, const Buffer& buffer);
-[[nodiscard]] bool CatalogIsLost(const State& state, const Buffer& buffer);
+[[nodiscard]] Error WhyNoCatalog(const State& state, const StagedStep& staged);
+[[nodiscard]] bool CatalogIsLost(const State& state, const StagedStep& staged);
 // Of one that is not here: whether the ledger alone shows that a fragment or a page may have to
 // move.
-[[nodiscard]] bool MayNeedMoves(const State& state, const Buffer& buffer);
+[[nodiscard]] bool MayNeedMoves(const State& state, const StagedStep& staged);
 // Whether the catalog is not here, and the node holds some of its pages.
-[[nodiscard]] bool KeepsPagesOf(const State& state, const Buffer& buffer, NodeId node);
+[[nodiscard]] bool KeepsPagesOf(const State& state, const StagedStep& staged, NodeId node);
 
 // The catalog is here, and has just changed.
-void EndEdition(State& state, const Buffer& buffer);
+void EndEdition(State& state, const StagedStep& staged);
 // The step is being freed.
-void ForgetCatalog(State& state, const Buffer& buffer);
+void ForgetCatalog(State& state, const StagedStep& staged);
 
 }  // namespace sluice::core

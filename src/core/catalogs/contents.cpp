@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/ledger.h"
-#include "core/membership/membership.h"
-#include "core/steps/pools.h"
+#include "core/budget/pools.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/domains.h"
+#include "core/records/tags.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -30,11 +31,12 @@ Declaration WithoutAttributes(Declaration declaration) {
 
 }  // namespace
 
-Bytes EncodeCatalog(const Buffer& buffer) {
-  EncodedCatalog catalog{
-      .declaration = buffer.declaration(), .puts = buffer.puts, .placements = buffer.placements};
+Bytes EncodeCatalog(const StagedStep& staged) {
+  EncodedCatalog catalog{.declaration = staged.declaration(),
+                         .puts = staged.contents.puts,
+                         .placements = staged.contents.placements};
   for (Put& put : catalog.puts) {
-    Boxes boxes = buffer.tiles().BoxesAt(std::exchange(put.slot, catalog.outlines.size()));
+    Boxes boxes = staged.tiles().BoxesAt(std::exchange(put.slot, catalog.outlines.size()));
     for (const Cutting& cutting : boxes.cuttings) {
       if (cutting.part.list)
         catalog.box_lists.try_emplace(*cutting.part.list, cutting.list->packed);
@@ -44,14 +46,15 @@ Bytes EncodeCatalog(const Buffer& buffer) {
   return Encode(catalog);
 }
 
-bool SummariseMore(const Overview& state, const Buffer& buffer, PlacementSummary& summary) {
+bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSummary& summary) {
   constexpr std::uint64_t kFragmentsAnEntry = 1U << 18U;
   if (summary.map_version != state.map_version)
     summary = {.parts = {}, .map_version = state.map_version};
   std::vector<PlacementSummary::Part> parts(state.nodes.size());
   for (const auto& [node, part] : summary.parts) parts[node] = part;
-  for (std::uint64_t seen = 0; seen < kFragmentsAnEntry && summary.puts < buffer.puts.size();) {
-    const PlacementView placement = buffer.placements[summary.puts++];
+  for (std::uint64_t seen = 0;
+       seen < kFragmentsAnEntry && summary.puts < staged.contents.puts.size();) {
+    const PlacementView placement = staged.contents.placements[summary.puts++];
     seen += placement.nodes.size();
     const bool in_place = SurelyInPlace(state, placement);
     for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
@@ -71,42 +74,42 @@ bool SummariseMore(const Overview& state, const Buffer& buffer, PlacementSummary
     if (parts[node].widest > 0) summary.parts[node] = parts[node];
   }
   summary.parts.shrink_to_fit();
-  return summary.puts == buffer.puts.size();
+  return summary.puts == staged.contents.puts.size();
 }
 
-void DropCatalog(State& state, Buffer& buffer) {
-  CatalogPlace& place = buffer.catalog;
-  LeaveTilingForLong(state, buffer);
-  Declaration bare = WithoutAttributes(buffer.declaration());
+void DropCatalog(State& state, StagedStep& staged) {
+  CatalogPlace& place = staged.catalog;
+  LeaveTilingForLong(state, staged);
+  Declaration bare = WithoutAttributes(staged.declaration());
   place.bare = DigestOfDeclaration(bare);
-  ReplaceDeclaration(state, buffer, place.bare, std::move(bare));
+  ReplaceDeclaration(state, staged, place.bare, std::move(bare));
 
   place.stage = CatalogStage::kAway;
-  place.puts = std::exchange(buffer.puts, {}).size();
-  buffer.placements = {};
-  buffer.lookups->by_slot = {};
-  buffer.sealed.ShrinkIfFull();
-  place.puts_metadata = buffer.puts_metadata - buffer.index_bytes;
-  buffer.puts_metadata -= place.puts_metadata;
+  place.puts = std::exchange(staged.contents.puts, {}).size();
+  staged.contents.placements = {};
+  staged.lookups->by_slot = {};
+  staged.sealed.ShrinkIfFull();
+  place.puts_metadata = staged.metadata.puts - staged.metadata.index;
+  staged.metadata.puts -= place.puts_metadata;
   state.metadata_bytes -= place.puts_metadata;
-  state.streams.at(buffer.stream).with_catalogs->erase(buffer.step);
-  state.Reckon(buffer);
+  state.streams.at(staged.stream).steps.with_catalogs->erase(staged.step);
+  ReckonStep(state, staged);
 }
 
-void RestoreCatalog(State& state, Buffer& buffer, ByteView encoded) {
+void RestoreCatalog(State& state, StagedStep& staged, ByteView encoded) {
   Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(encoded);
   Check(catalog && catalog->format == kLedgerFormat, "the ledger itself encoded the catalog");
-  ReplaceDeclaration(state, buffer, buffer.declared, std::move(catalog->declaration));
+  ReplaceDeclaration(state, staged, staged.declared, std::move(catalog->declaration));
 
-  const CatalogPlace place = std::exchange(buffer.catalog, {.returned_at = state.index});
+  const CatalogPlace place = std::exchange(staged.catalog, {.returned_at = state.index});
   Check(catalog->puts.size() == place.puts, "a catalog returns with all its puts");
-  buffer.placements = std::move(catalog->placements);
-  buffer.placements.RebuildLookups();
-  ReturnToTiling(state, buffer, std::move(catalog->puts), catalog->outlines, catalog->box_lists);
-  buffer.puts_metadata += place.puts_metadata;
+  staged.contents.placements = std::move(catalog->placements);
+  staged.contents.placements.RebuildLookups();
+  ReturnToTiling(state, staged, std::move(catalog->puts), catalog->outlines, catalog->box_lists);
+  staged.metadata.puts += place.puts_metadata;
   state.metadata_bytes += place.puts_metadata;
-  state.streams.at(buffer.stream).with_catalogs->insert(buffer.step);
-  state.Reckon(buffer);
+  state.streams.at(staged.stream).steps.with_catalogs->insert(staged.step);
+  ReckonStep(state, staged);
 }
 
 }  // namespace sluice::core

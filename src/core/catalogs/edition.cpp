@@ -6,7 +6,7 @@
 
 #include <boost/container/flat_set.hpp>
 
-#include "core/membership/disk_copies.h"
+#include "core/cluster/disk_copies.h"
 
 namespace sluice::core {
 namespace {

@@ -8,39 +8,11 @@
 #include <span>
 #include <vector>
 
-#include <boost/container/flat_map.hpp>
-
-#include "base/checksum.h"
-#include "core/overview.h"
+#include "core/records/catalog_record.h"
+#include "core/records/overview.h"
 #include "protocol/catalog_commands.h"
 
 namespace sluice::core {
-
-// Each in another failure domain. That is as many as the ledger has voters, and three more than
-// any parity, for a few hundred bytes a put.
-inline constexpr std::size_t kPageCopies = 5;
-
-struct Edition {
-  struct Page {
-    Checksum checksum = 0;
-    std::vector<NodeId> holders{};  // In the order in which they return it.
-  };
-
-  LogIndex cut_at = 0;  // Names it among its step's.
-  Checksum checksum = 0;
-  std::uint64_t bytes = 0;
-  std::uint32_t page_bytes = 0;
-  std::vector<Page> pages{};
-  boost::container::flat_map<NodeId, PagesOnNode> holders{};
-  // It was cut while too few disks worked, for a catalog that could not stay. So some holders may
-  // have their pages only in memory, until their disks work again.
-  bool makeshift = false;
-
-  [[nodiscard]] std::uint64_t OffsetOf(std::size_t page) const { return page * page_bytes; }
-  [[nodiscard]] std::size_t LengthOf(std::size_t page) const {
-    return std::min<std::uint64_t>(page_bytes, bytes - OffsetOf(page));
-  }
-};
 
 // Whether enough failure domains could take pages, without the `spared` nodes.
 [[nodiscard]] bool CanHoldEdition(const Overview& state, std::span<const NodeId> spared);

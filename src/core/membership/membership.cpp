@@ -4,10 +4,11 @@
 #include <limits>
 
 #include "base/coverage.h"
-#include "core/admission/room.h"
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
-#include "core/membership/disk_copies.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/disk_copies.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "core/steps/losses.h"
 #include "core/steps/moves.h"
 
@@ -17,16 +18,6 @@ namespace {
 constexpr std::size_t kMinHostDomains = 3;
 // Far above any arena. Sums over all nodes stay within a signed 64-bit number.
 constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
-
-bool IsMember(const Node& node) { return !node.removed; }
-
-std::size_t CountDomains(const Overview& state, const auto& counts) {
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (counts(node)) domains.insert(node.domain);
-  }
-  return domains.size();
-}
 
 NodeId DomainFor(const State& state, const NodeInfo& joining) {
   if (!state.domains_are_hosts) return joining.id;
@@ -117,16 +108,16 @@ Status Apply(State& state, const Join& join) {
   if (!restarted) return {};
   // What an earlier process said of its flash and its repairs no longer counts.
   state.nodes[id].repair = {};
-  for (auto& [generation, buffer] : state.buffers) {
-    const Share share = buffer.ShareOf(id);
-    state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
-    if (share.bytes == 0 || !buffer.flash.sent()) continue;
-    if (share.resident() > 0) buffer.flash.NoteUnwritten(id);
+  for (auto& [generation, staged] : state.steps) {
+    const Share share = staged.ShareOf(id);
+    state.SetShare(staged, id, {share.bytes, share.evicted, share.evicted});
+    if (share.bytes == 0 || !staged.flash.sent()) continue;
+    if (share.resident() > 0) staged.flash.NoteUnwritten(id);
     // What it had evicted was on the old disk. It is rebuilt in memory, and passed on to flash.
     if (before.info.disk != state.nodes[id].info.disk && share.evicted > 0) {
-      buffer.flash.NoteOwed(id, state.index).bytes = share.evicted;
+      staged.flash.NoteOwed(id, state.index).bytes = share.evicted;
     }
-    state.Reckon(buffer);
+    ReckonStep(state, staged);
   }
   return {};
 }
@@ -202,16 +193,6 @@ Status Apply(State& state, const ReportRepair& report) {
   return {};
 }
 
-std::uint32_t LossesCovered(const Overview& state) {
-  return LossesCoveredBy(state.policy, CountDomains(state, IsMember));
-}
-
-bool PutsDoubleUp(const Overview& state) {
-  if (state.policy.parity < 2) return false;
-  const auto live = [](const Node& node) { return TakesPuts(node.state()); };
-  return DoublesUp(state.policy, CountDomains(state, live), CountDomains(state, IsMember));
-}
-
 ClusterMap MapOf(const Overview& state) {
   ClusterMap map{.version = state.map_version,
                  .policy = PolicyInUse(state),
@@ -222,42 +203,6 @@ ClusterMap MapOf(const Overview& state) {
                          Ailment::kNone, node.info.cards});
   }
   return map;
-}
-
-bool Misplaced(const Overview& state, const PlacementView& placement, std::size_t fragment) {
-  const std::size_t width = placement.striping.width();
-  return Misplaced(state, placement.StripeAt(fragment / width), fragment % width);
-}
-
-bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
-  const PackedNodes& packed = placement.nodes.packed;
-  Stripe choices;
-  if (MayHaveDoubledUp(placement.striping)) return false;
-  if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
-  for (std::size_t place = 0; place < packed.choices(); ++place) {
-    choices.push_back(packed.Choice(place));
-    if (Misplaced(state, choices, place)) return false;
-  }
-  return true;
-}
-
-std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementView& placement) {
-  std::vector<std::uint32_t> misplaced;
-  if (SurelyInPlace(state, placement)) return misplaced;
-  for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
-    const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
-    for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
-      if (Misplaced(state, stripe, column)) misplaced.push_back(fragment);
-    }
-  }
-  return misplaced;
-}
-
-bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t fragment,
-              NodeId node) {
-  Stripe others = placement.StripeAt(fragment / placement.striping.width());
-  others[fragment % others.size()] = kNoNode;
-  return MayHold(state, state.nodes[node], {others.data(), others.size()});
 }
 
 }  // namespace sluice::core

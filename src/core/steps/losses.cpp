@@ -23,53 +23,54 @@ bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>
   return false;
 }
 
-Status CheckNoCopiesLeft(const Overview& state, const Buffer& buffer) {
-  for (const NodeId node : buffer.flash.copies_left_on) {
-    if (buffer.lost || state.nodes[node].removed) continue;
+Status CheckNoCopiesLeft(const Overview& state, const StagedStep& staged) {
+  for (const NodeId node : staged.flash.copies_left_on) {
+    if (staged.storage.lost || state.nodes[node].removed) continue;
     return Fail(Code::kUnavailable,
                 "part of {0} may be only on the flash of node {1}; start that node with its flash, "
                 "or give it up with `sluice remove {1}`",
-                buffer.Name(), node);
+                staged.Name(), node);
   }
   return {};
 }
 
-Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put) {
-  if (buffer.lost) {
+Status CheckStillHeld(const Overview& state, const StagedStep& staged, std::uint32_t put) {
+  if (staged.storage.lost) {
     return Fail(Code::kDataLost,
                 "{} has lost more than its parity covers, and a repeated put cannot mend it: "
                 "rewind the stream to that step, and put it again",
-                buffer.Name());
+                staged.Name());
   }
   std::vector<bool> present;
   present.reserve(state.nodes.size());
   for (const Node& node : state.nodes) present.push_back(HasAllItsFragments(node));
-  if (!LacksMoreThanParity(buffer.placements[put], present)) return {};
+  if (!LacksMoreThanParity(staged.contents.placements[put], present)) return {};
   return Fail(Code::kUnavailable,
               "{} has this put already, but on more dead or recovering nodes than its parity "
               "covers: `sluice status` names them",
-              buffer.Name());
+              staged.Name());
 }
 
-bool NothingWrittenOff(const Buffer& buffer) {
+bool NothingWrittenOff(const StagedStep& staged) {
   std::uint64_t held = 0;
-  for (const Share& share : std::views::values(buffer.shares)) held += share.bytes;
-  return held == buffer.stored_bytes;
+  for (const Share& share : std::views::values(staged.storage.shares)) held += share.bytes;
+  return held == staged.contents.stored_bytes;
 }
 
-void ReviewLoss(State& state, Buffer& buffer) {
+void ReviewLoss(State& state, StagedStep& staged) {
   const auto whole = [&](const auto& share) {
     return share.second.bytes == 0 || HasAllItsFragments(state.nodes[share.first]);
   };
-  if (!buffer.lost || !NothingWrittenOff(buffer) || !std::ranges::all_of(buffer.shares, whole)) {
+  if (!staged.storage.lost || !NothingWrittenOff(staged) ||
+      !std::ranges::all_of(staged.storage.shares, whole)) {
     return;
   }
-  buffer.lost = false;
-  state.Touch(buffer);
+  staged.storage.lost = false;
+  state.Touch(staged);
 }
 
 void ReviewLosses(State& state) {
-  for (Buffer& buffer : std::views::values(state.buffers)) ReviewLoss(state, buffer);
+  for (StagedStep& staged : std::views::values(state.steps)) ReviewLoss(state, staged);
 }
 
 }  // namespace sluice::core

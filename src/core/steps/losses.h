@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
@@ -13,16 +13,17 @@ namespace sluice::core {
 
 // A fragment that its holder lacks is not lost while a node that had it before may have a copy.
 // Fails with kUnavailable until each such node has looked, or is removed.
-[[nodiscard]] Status CheckNoCopiesLeft(const Overview& state, const Buffer& buffer);
+[[nodiscard]] Status CheckNoCopiesLeft(const Overview& state, const StagedStep& staged);
 
 // A repeat is acknowledged for the bytes that the first put stored, so it fails if those are gone,
-// or may be. `put` is an index into the buffer's.
-[[nodiscard]] Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put);
+// or may be. `put` is an index into the step's.
+[[nodiscard]] Status CheckStillHeld(const Overview& state, const StagedStep& staged,
+                                    std::uint32_t put);
 
 // Whether its shares leave nothing out. They do only once a node has tried all that it lacks.
-[[nodiscard]] bool NothingWrittenOff(const Buffer& buffer);
+[[nodiscard]] bool NothingWrittenOff(const StagedStep& staged);
 // A step with nothing written off is lost only while one of its holders lacks something, or may.
-void ReviewLoss(State& state, Buffer& buffer);
+void ReviewLoss(State& state, StagedStep& staged);
 void ReviewLosses(State& state);
 
 }  // namespace sluice::core

@@ -4,10 +4,10 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/room.h"
+#include "core/budget/reckoning.h"
 #include "core/catalogs/catalog_rules.h"
-#include "core/membership/membership.h"
-#include "core/rules.h"
+#include "core/cluster/domains.h"
+#include "core/cluster/room.h"
 #include "core/steps/losses.h"
 
 namespace sluice::core {
@@ -21,40 +21,41 @@ struct FlashNeed {
   std::uint64_t room = 0;
 };
 
-bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& placement,
+bool MayAdopt(const State& state, const StagedStep& staged, const PlacementView& placement,
               const Adopt& adopt) {
   const NodeId holder = placement.nodes[adopt.fragment];
-  return MustMove(state, buffer, placement, adopt.fragment) &&
-         CanTake(state, buffer, placement, adopt.fragment, adopt.node.node) &&
-         (adopt.on_flash || !MovesOnFlash(state, buffer, holder));
+  return MustMove(state, staged, placement, adopt.fragment) &&
+         CanTake(state, staged, placement, adopt.fragment, adopt.node.node) &&
+         (adopt.on_flash || !MovesOnFlash(state, staged, holder));
 }
 
-void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, std::uint64_t bytes) {
+void MoveShare(State& state, StagedStep& staged, NodeId from, const Adopt& adopt,
+               std::uint64_t bytes) {
   const NodeId to = adopt.node.node;
-  const Share left = buffer.ShareOf(from);
-  if (!adopt.on_flash && KeptOnFlash(buffer, from)) buffer.flash.copies_left_on.insert(from);
+  const Share left = staged.ShareOf(from);
+  if (!adopt.on_flash && KeptOnFlash(staged, from)) staged.flash.copies_left_on.insert(from);
   const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
-  state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
-  if (rest == 0 && !buffer.lost) buffer.flash.ClearDebt(from);
+  state.SetShare(staged, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
+  if (rest == 0 && !staged.storage.lost) staged.flash.ClearDebt(from);
   // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
   const bool passes_on = adopt.on_flash || HasFlashFor(state.nodes[to], bytes);
   const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
   const std::uint64_t spilled = adopt.on_flash ? bytes : evicted;
-  const Share taken = buffer.ShareOf(to);
-  state.SetShare(buffer, to,
+  const Share taken = staged.ShareOf(to);
+  state.SetShare(staged, to,
                  {taken.bytes + bytes, taken.spilled + spilled, taken.evicted + evicted});
-  if (!adopt.on_flash && buffer.flash.sent()) {
-    buffer.flash.NoteOwed(to, state.index).bytes += evicted;
+  if (!adopt.on_flash && staged.flash.sent()) {
+    staged.flash.NoteOwed(to, state.index).bytes += evicted;
   }
-  ForgetLeftCopiesIfSynced(buffer);
+  ForgetLeftCopiesIfSynced(staged);
 }
 
 // The most failure domains that one of its stripes with a fragment on the node needs.
-std::size_t WidestStripeOn(const State& state, const Buffer& buffer, NodeId node) {
-  if (!buffer.catalog.present())
-    return state.catalogs.Find(buffer.generation)->summary.PartOf(node).widest;
+std::size_t WidestStripeOn(const State& state, const StagedStep& staged, NodeId node) {
+  if (!staged.catalog.present())
+    return state.catalogs.Find(staged.generation)->summary.PartOf(node).widest;
   std::size_t widest = 0;
-  for (const PlacementView placement : buffer.placements) {
+  for (const PlacementView placement : staged.contents.placements) {
     if (placement.striping.width() <= widest || !placement.MayUse(node)) continue;
     for (std::uint64_t index = 0; index < placement.striping.stripes(); ++index) {
       const Stripe stripe = placement.StripeAt(index);
@@ -68,9 +69,9 @@ std::size_t WidestStripeOn(const State& state, const Buffer& buffer, NodeId node
 
 // Adds up, by domain, the node's fragments that only one of the `domains` could take. It looks at
 // no more than `stripes_left`, and at no catalog that is away, so a long backlog's sum is too low.
-void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
+void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
                       std::map<NodeId, FlashNeed>& domains, std::uint64_t& stripes_left) {
-  for (const PlacementView placement : buffer.placements) {
+  for (const PlacementView placement : staged.contents.placements) {
     const Striping& striping = placement.striping;
     if (striping.width() < domains.size() || !placement.MayUse(node)) continue;
     for (std::uint64_t index = 0; index < striping.stripes(); ++index, --stripes_left) {
@@ -92,22 +93,22 @@ void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
 }
 
 // Whether the node may have the only synced copy of a fragment that another has adopted.
-bool MayHaveOnlyCopy(const Buffer& buffer, const Node& node) {
-  return buffer.flash.copies_left_on.contains(node.info.id) ||
-         ((node.dead || node.recovering) && !buffer.flash.owed.empty());
+bool MayHaveOnlyCopy(const StagedStep& staged, const Node& node) {
+  return staged.flash.copies_left_on.contains(node.info.id) ||
+         ((node.dead || node.recovering) && !staged.flash.owed.empty());
 }
 
-// The drain of such a node waits for this buffer's fragments to reach flash: see Drained.
-Status CheckCanSync(const State& state, const Buffer& buffer, const Node& leaving) {
-  for (const NodeId holder : std::views::keys(buffer.flash.owed)) {
+// The drain of such a node waits for this step's fragments to reach flash: see Drained.
+Status CheckCanSync(const State& state, const StagedStep& staged, const Node& leaving) {
+  for (const NodeId holder : std::views::keys(staged.flash.owed)) {
     const Node& node = state.nodes[holder];
     const bool fits = node.flash_bytes_due.value <= node.info.flash_bytes;
-    if (!buffer.lost && (fits || node.dead || node.removed)) continue;
+    if (!staged.storage.lost && (fits || node.dead || node.removed)) continue;
     return Fail(Code::kBackpressure,
                 "node {0} {3}may have the only copy on flash of part of {1}, which {2}; {4} give "
                 "that copy up with `sluice remove {0}`",
-                leaving.info.id, buffer.Name(),
-                buffer.lost ? "is lost" : fmt::format("node {} has no flash for", holder),
+                leaving.info.id, staged.Name(),
+                staged.storage.lost ? "is lost" : fmt::format("node {} has no flash for", holder),
                 leaving.dead ? "is dead, and " : "",
                 leaving.dead ? "start it again, release such steps, or"
                              : "release such steps, or stop the node and");
@@ -117,49 +118,46 @@ Status CheckCanSync(const State& state, const Buffer& buffer, const Node& leavin
 
 }  // namespace
 
-std::uint64_t OnFlash(const Buffer& buffer, NodeId node) {
-  const Share share = buffer.ShareOf(node);
-  const auto debt = buffer.flash.owed.find(node);
-  if (debt == buffer.flash.owed.end()) return share.spilled;
+std::uint64_t OnFlash(const StagedStep& staged, NodeId node) {
+  const Share share = staged.ShareOf(node);
+  const auto debt = staged.flash.owed.find(node);
+  if (debt == staged.flash.owed.end()) return share.spilled;
   return share.spilled - std::min(debt->second.bytes, share.evicted);
 }
 
-Shedding SheddingOf(const Buffer& buffer, NodeId node) {
-  const auto found = buffer.shedding.find(node);
-  return found != buffer.shedding.end() ? found->second : Shedding::kNo;
-}
-
-std::vector<NodeId> Shedders(const Buffer& buffer) {
+std::vector<NodeId> Shedders(const StagedStep& staged) {
   std::vector<NodeId> nodes;
-  for (const auto& [node, how] : buffer.shedding) {
+  for (const auto& [node, how] : staged.storage.shedding) {
     if (how != Shedding::kNo) nodes.push_back(node);
   }
   return nodes;
 }
 
-bool MustMove(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+bool MustMove(const Overview& state, const StagedStep& staged, const PlacementView& placement,
               std::uint32_t fragment) {
-  return Sheds(buffer, placement.nodes[fragment]) || Misplaced(state, placement, fragment);
+  return Sheds(staged, placement.nodes[fragment]) || Misplaced(state, placement, fragment);
 }
 
-bool MustMove(const Overview& state, const Buffer& buffer, const Stripe& stripe,
+bool MustMove(const Overview& state, const StagedStep& staged, const Stripe& stripe,
               std::size_t column) {
-  return Sheds(buffer, stripe[column]) || Misplaced(state, stripe, column);
+  return Sheds(staged, stripe[column]) || Misplaced(state, stripe, column);
 }
 
-bool MayHaveToMove(const Overview& state, const Buffer& buffer, const PlacementView& placement) {
+bool MayHaveToMove(const Overview& state, const StagedStep& staged,
+                   const PlacementView& placement) {
   const auto sheds_some = [&](const auto& entry) {
     return entry.second != Shedding::kNo && placement.MayUse(entry.first);
   };
-  return std::ranges::any_of(buffer.shedding, sheds_some) || !SurelyInPlace(state, placement);
+  return std::ranges::any_of(staged.storage.shedding, sheds_some) ||
+         !SurelyInPlace(state, placement);
 }
 
-bool CanTake(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+bool CanTake(const Overview& state, const StagedStep& staged, const PlacementView& placement,
              std::uint32_t fragment, NodeId node) {
-  return !Sheds(buffer, node) && CanAdopt(state, placement, fragment, node);
+  return !Sheds(staged, node) && CanAdopt(state, placement, fragment, node);
 }
 
-NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+NodeId AdopterOf(const Overview& state, const StagedStep& staged, const PlacementView& placement,
                  std::uint32_t fragment, std::uint64_t round, bool onto_flash) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any. A node
   // may have less room than the ledger knows, so later rounds begin at each node in turn.
@@ -172,74 +170,74 @@ NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementVie
     const Node& node = state.nodes[place];
     if (node.memory_used() + bytes <= node.info.memory_bytes &&
         (!onto_flash || HasFlashFor(node, bytes)) &&
-        CanTake(state, buffer, placement, fragment, place)) {
+        CanTake(state, staged, placement, fragment, place)) {
       return place;
     }
   }
   return kNoNode;
 }
 
-bool KeptOnFlash(const Buffer& buffer, NodeId node) {
-  return buffer.flash.was_whole() || buffer.ShareOf(node).spilled > 0;
+bool KeptOnFlash(const StagedStep& staged, NodeId node) {
+  return staged.flash.was_whole() || staged.ShareOf(node).spilled > 0;
 }
 
-bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder) {
+bool MovesOnFlash(const Overview& state, const StagedStep& staged, NodeId holder) {
   const Node& node = state.nodes[holder];
-  return !node.dead && !node.removed && node.info.flash_bytes > 0 && KeptOnFlash(buffer, holder) &&
-         SheddingOf(buffer, holder) != Shedding::kInMemory;
+  return !node.dead && !node.removed && node.info.flash_bytes > 0 && KeptOnFlash(staged, holder) &&
+         SheddingOf(staged, holder) != Shedding::kInMemory;
 }
 
-bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+bool MayTakeBack(const Overview& state, const StagedStep& staged, const PlacementView& placement,
                  std::uint32_t fragment, NodeId node) {
   const Node& taker = state.nodes[node];
-  const auto holder = buffer.flash.owed.find(placement.nodes[fragment]);
-  if (holder == buffer.flash.owed.end() || holder->first == node || taker.dead || taker.removed) {
+  const auto holder = staged.flash.owed.find(placement.nodes[fragment]);
+  if (holder == staged.flash.owed.end() || holder->first == node || taker.dead || taker.removed) {
     return false;
   }
   // Its return may be older than the fragment's last move.
   const bool has_returned = taker.listed_at > holder->second.since ||
-                            buffer.shedding.contains(node) ||
-                            buffer.flash.copies_left_on.contains(node);
-  return has_returned && !Sheds(buffer, node) &&
-         !IsCrowdedOut(state, buffer, placement, fragment, node);
+                            staged.storage.shedding.contains(node) ||
+                            staged.flash.copies_left_on.contains(node);
+  return has_returned && !Sheds(staged, node) &&
+         !IsCrowdedOut(state, staged, placement, fragment, node);
 }
 
 // Two fragments in one domain are misplaced, which is better than lost.
-bool IsCrowdedOut(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+bool IsCrowdedOut(const Overview& state, const StagedStep& staged, const PlacementView& placement,
                   std::uint32_t fragment, NodeId node) {
-  if (buffer.flash.needs_left_copies() || !buffer.flash.owed.contains(placement.nodes[fragment]))
+  if (staged.flash.needs_left_copies() || !staged.flash.owed.contains(placement.nodes[fragment]))
     return false;
   Stripe others = placement.StripeAt(fragment / placement.striping.width());
   others[fragment % others.size()] = kNoNode;
   return !StandsApart(state, state.nodes[node], {others.data(), others.size()});
 }
 
-bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder) {
-  return buffer.flash.sent() &&
-         (buffer.flash.owed.contains(holder) || state.on_disk < buffer.moved_at);
+bool NeedsOldCopies(const Overview& state, const StagedStep& staged, NodeId holder) {
+  return staged.flash.sent() &&
+         (staged.flash.owed.contains(holder) || state.on_disk < staged.storage.moved_at);
 }
 
-void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
-  const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
+void Apply(State& state, StagedStep& staged, const Adopt& adopt) {
+  const std::optional<PlacementView> found = staged.contents.placements.Find(adopt.put);
   if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version ||
-      adopt.catalog_returned_at != buffer.catalog.returned_at ||
+      adopt.catalog_returned_at != staged.catalog.returned_at ||
       adopt.fragment >= found->nodes.size()) {
     return;
   }
   const PlacementView& placement = *found;
   const bool takes_back =
-      adopt.on_flash && MayTakeBack(state, buffer, placement, adopt.fragment, adopt.node.node);
-  if (!takes_back && !MayAdopt(state, buffer, placement, adopt)) return;
+      adopt.on_flash && MayTakeBack(state, staged, placement, adopt.fragment, adopt.node.node);
+  if (!takes_back && !MayAdopt(state, staged, placement, adopt)) return;
   const NodeId from = placement.nodes[adopt.fragment];
-  buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
-  buffer.moved_at = state.index;
-  EndEdition(state, buffer);
-  MoveShare(state, buffer, from, adopt, StoredBytes(placement.Length(adopt.fragment)));
-  if (takes_back) NoteRegained(buffer);
-  ReviewLoss(state, buffer);
-  if (buffer.flash.sent()) state.disk_due = state.rearranged_at = state.index;
-  state.Reckon(buffer);
-  state.changes->buffers.insert(buffer.generation);
+  staged.contents.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
+  staged.storage.moved_at = state.index;
+  EndEdition(state, staged);
+  MoveShare(state, staged, from, adopt, StoredBytes(placement.Length(adopt.fragment)));
+  if (takes_back) NoteRegained(staged);
+  ReviewLoss(state, staged);
+  if (staged.flash.sent()) state.disk_due = state.rearranged_at = state.index;
+  ReckonStep(state, staged);
+  state.changes->steps.insert(staged.generation);
   state.changes->room = true;
 }
 
@@ -263,28 +261,28 @@ Status CheckCanEmpty(const State& state, NodeId node) {
   const bool new_steps_fit =
       DataFragmentsFor(PolicyInUse(state), LiveDomains(state)) + state.policy.parity <=
       domains.size();
-  for (const Buffer& buffer : std::views::values(state.buffers)) {
-    if (state.nodes[node].dead || buffer.flash.copies_left_on.contains(node)) {
-      Status possible = CheckCanSync(state, buffer, state.nodes[node]);
+  for (const StagedStep& staged : std::views::values(state.steps)) {
+    if (state.nodes[node].dead || staged.flash.copies_left_on.contains(node)) {
+      Status possible = CheckCanSync(state, staged, state.nodes[node]);
       if (!possible) return possible;
     }
-    if (buffer.ShareOf(node).bytes == 0) continue;
-    const std::size_t width = WidestStripeOn(state, buffer, node);
+    if (staged.ShareOf(node).bytes == 0) continue;
+    const std::size_t width = WidestStripeOn(state, staged, node);
     if (width > domains.size()) {
       if (!new_steps_fit) continue;
       return Fail(Code::kBackpressure,
                   "draining node {} would leave {} failure domains, and {} is striped over {}; add "
                   "a node first, or release such steps",
-                  node, domains.size(), buffer.Name(), width);
+                  node, domains.size(), staged.Name(), width);
     }
-    for (const auto& [holder, share] : buffer.shares) {
+    for (const auto& [holder, share] : staged.storage.shares) {
       const bool leaves = holder == node || state.nodes[holder].draining;
       const bool has_flash = state.nodes[holder].info.flash_bytes > 0;
-      if (!leaves || !has_flash || !KeptOnFlash(buffer, holder)) continue;
+      if (!leaves || !has_flash || !KeptOnFlash(staged, holder)) continue;
       anywhere.bytes += share.bytes;
       if (holder != node || width != domains.size()) continue;
       if (domains.contains(own_domain)) at_home.bytes += share.bytes;
-      CountForcedMoves(state, buffer, node, domains, stripes_left);
+      CountForcedMoves(state, staged, node, domains, stripes_left);
     }
   }
   std::vector<FlashNeed> needs{anywhere, at_home};
@@ -300,22 +298,22 @@ Status CheckCanEmpty(const State& state, NodeId node) {
 }
 
 bool Drained(const State& state, const Node& node) {
-  const auto needs_it = [&](const Buffer& buffer) {
-    return MayHaveOnlyCopy(buffer, node) || KeepsPagesOf(state, buffer, node.info.id);
+  const auto needs_it = [&](const StagedStep& staged) {
+    return MayHaveOnlyCopy(staged, node) || KeepsPagesOf(state, staged, node.info.id);
   };
   return node.draining && node.stored_bytes == 0 &&
-         std::ranges::none_of(std::views::values(state.buffers), needs_it);
+         std::ranges::none_of(std::views::values(state.steps), needs_it);
 }
 
-void ForgetLeftCopiesIfSynced(Buffer& buffer) {
-  if (!buffer.flash.owed.empty()) return;
-  buffer.flash.copies_left_on = {};
-  buffer.flash.left_copies = LeftCopies::kSpare;
+void ForgetLeftCopiesIfSynced(StagedStep& staged) {
+  if (!staged.flash.owed.empty()) return;
+  staged.flash.copies_left_on = {};
+  staged.flash.left_copies = LeftCopies::kSpare;
 }
 
 // A node that still has proof of a loss will write it off again.
-void NoteRegained(Buffer& buffer) {
-  if (NothingWrittenOff(buffer)) buffer.lost = false;
+void NoteRegained(StagedStep& staged) {
+  if (NothingWrittenOff(staged)) staged.storage.lost = false;
 }
 
 }  // namespace sluice::core

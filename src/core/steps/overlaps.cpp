@@ -6,7 +6,7 @@ namespace sluice::core {
 namespace {
 
 // No array has two lists, so pieces can overlap only within one. The ledger's own have passed.
-Status CheckDisjoint(const State& state, const Buffer& buffer, Rank participant,
+Status CheckDisjoint(const State& state, const StagedStep& staged, Rank participant,
                      const Boxes& boxes) {
   std::set<Digest> checked;
   for (const Cutting& cutting : boxes.cuttings) {
@@ -16,13 +16,13 @@ Status CheckDisjoint(const State& state, const Buffer& buffer, Rank participant,
     if (!pair) continue;
     const Patch first{.first_array = cutting.first_array(), .box = cutting.BoxAt(pair->first)};
     const Patch second{.first_array = cutting.first_array(), .box = cutting.BoxAt(pair->second)};
-    return Fail(Code::kOverlap, "{}: two pieces of rank {} overlap in {}", buffer.Name(),
-                participant, DescribeOverlap(first, second, buffer.declaration()));
+    return Fail(Code::kOverlap, "{}: two pieces of rank {} overlap in {}", staged.Name(),
+                participant, DescribeOverlap(first, second, staged.declaration()));
   }
   return {};
 }
 
-struct Clash {
+struct BoxClash {
   std::uint32_t put = 0;
   Patch ours;
   Patch theirs;
@@ -31,21 +31,21 @@ struct Clash {
   [[nodiscard]] auto order() const { return std::tuple(put, theirs.offset, ours.offset); }
 };
 
-Error Refusal(const Buffer& buffer, Rank participant, const Clash& clash) {
-  const std::string where = DescribeOverlap(clash.ours, clash.theirs, buffer.declaration());
-  const Rank owner = buffer.puts[clash.put].participant;
-  if (owner == participant) return Conflict(buffer, participant, "has already put " + where);
-  return {Code::kOverlap, fmt::format("{}: rank {} overlaps rank {} in {}", buffer.Name(),
+Error Refusal(const StagedStep& staged, Rank participant, const BoxClash& clash) {
+  const std::string where = DescribeOverlap(clash.ours, clash.theirs, staged.declaration());
+  const Rank owner = staged.contents.puts[clash.put].participant;
+  if (owner == participant) return Conflict(staged, participant, "has already put " + where);
+  return {Code::kOverlap, fmt::format("{}: rank {} overlaps rank {} in {}", staged.Name(),
                                       participant, owner, where)};
 }
 
-// Compares boxes with a tiling's. Its slots are the buffer's, or with `own`, the puts' places.
+// Compares boxes with a tiling's. Its slots are the step's, or with `own`, the puts' places.
 struct Comparison {
-  const Buffer& buffer;
+  const StagedStep& staged;
   const Tiling& tiles;
   bool own = false;
   bool met = false;
-  std::optional<Clash> clash{};
+  std::optional<BoxClash> clash{};
 
   // It ends after the first box that meets any.
   void Run(const Boxes& boxes) {
@@ -59,9 +59,9 @@ struct Comparison {
       const std::uint32_t end = theirs.first_array + theirs.arrays;
       cutting.ForEachPatch(box, theirs.first_array, end, [&](const Patch& ours) {
         met = true;
-        const std::optional<std::uint32_t> put = own ? slot : buffer.PutAt(slot);
+        const std::optional<std::uint32_t> put = own ? slot : staged.PutAt(slot);
         if (!put) return;
-        Clash found{*put, ours, theirs};
+        BoxClash found{*put, ours, theirs};
         if (!clash || found.order() < clash->order()) clash = std::move(found);
       });
     };
@@ -72,28 +72,29 @@ struct Comparison {
 
 }  // namespace
 
-Result<Fit> FitOf(const State& state, const Buffer& buffer, Rank participant, const Boxes& boxes) {
-  if (Status disjoint = CheckDisjoint(state, buffer, participant, boxes); !disjoint) {
+Result<Fit> FitOf(const State& state, const StagedStep& staged, Rank participant,
+                  const Boxes& boxes) {
+  if (Status disjoint = CheckDisjoint(state, staged, participant, boxes); !disjoint) {
     return Fail(disjoint.error());
   }
-  Comparison with_all{buffer, buffer.tiles()};
+  Comparison with_all{staged, staged.tiles()};
   with_all.Run(boxes);
   if (!with_all.met) return Fit::kFree;
-  if (with_all.clash) return Fail(Refusal(buffer, participant, *with_all.clash));
+  if (with_all.clash) return Fail(Refusal(staged, participant, *with_all.clash));
 
   // Each box may meet all those of a step that is cut across this one, so those are left out.
-  Tiling own(buffer.declaration());
-  for (const Put& put : buffer.puts) own.Add(buffer.tiles().BoxesAt(put.slot));
-  Comparison with_own{buffer, own, /*own=*/true};
+  Tiling own(staged.declaration());
+  for (const Put& put : staged.contents.puts) own.Add(staged.tiles().BoxesAt(put.slot));
+  Comparison with_own{staged, own, /*own=*/true};
   with_own.Run(boxes);
-  if (with_own.clash) return Fail(Refusal(buffer, participant, *with_own.clash));
+  if (with_own.clash) return Fail(Refusal(staged, participant, *with_own.clash));
   return Fit::kDisplacesOthers;
 }
 
-Error Conflict(const Buffer& buffer, Rank participant, std::string_view what) {
+Error Conflict(const StagedStep& staged, Rank participant, std::string_view what) {
   return {Code::kConflict,
           fmt::format("{}: rank {} {}; to put other data, rewind the stream to this step first",
-                      buffer.Name(), participant, what)};
+                      staged.Name(), participant, what)};
 }
 
 }  // namespace sluice::core

@@ -1,18 +1,18 @@
 // Whether a put's boxes overlap each other, or those of the step's other puts.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
-// How a layout that is not in a buffer's tiling stands to it.
+// How a layout that is not in a step's tiling stands to it.
 enum class Fit : std::uint8_t { kFree, kDisplacesOthers };
 
-// An error if the boxes overlap each other, or a put of this buffer.
-[[nodiscard]] Result<Fit> FitOf(const State& state, const Buffer& buffer, Rank participant,
+// An error if the boxes overlap each other, or a put of this step.
+[[nodiscard]] Result<Fit> FitOf(const State& state, const StagedStep& staged, Rank participant,
                                 const Boxes& boxes);
 
 // For a participant that contradicts itself.
-[[nodiscard]] Error Conflict(const Buffer& buffer, Rank participant, std::string_view what);
+[[nodiscard]] Error Conflict(const StagedStep& staged, Rank participant, std::string_view what);
 
 }  // namespace sluice::core

@@ -7,7 +7,7 @@
 #include <optional>
 #include <span>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "protocol/plan.h"
 
 namespace sluice::core {
@@ -20,9 +20,9 @@ struct Page {
   std::size_t size = kFullPage;
 };
 
-// `wanted` Matches the buffer's declaration. If the buffer has all of `past_layouts`, which the
+// `wanted` Matches the step's declaration. If the step has all of `past_layouts`, which the
 // reader knows to cover what it wants, nothing is searched.
-[[nodiscard]] Plan PlanFor(const Buffer& buffer, const Layout& wanted,
+[[nodiscard]] Plan PlanFor(const StagedStep& staged, const Layout& wanted,
                            std::span<const Digest> past_layouts = {}, const Page& page = {});
 
 }  // namespace sluice::core

@@ -8,9 +8,9 @@ void ForEachPut(const State& state, std::span<const Command> commands, const aut
     const auto* sent = std::get_if<StreamCommand>(&command);
     const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
     if (commit == nullptr || !commit->layout || !commit->placement) continue;
-    const Buffer* buffer = state.FindBuffer(commit->generation);
-    if (buffer != nullptr && buffer->catalog.present()) {
-      visit(*buffer, commit->layout->digest, commit->placement->put);
+    const StagedStep* staged = state.FindStep(commit->generation);
+    if (staged != nullptr && staged->catalog.present()) {
+      visit(*staged, commit->layout->digest, commit->placement->put);
     }
   }
 }
@@ -18,13 +18,13 @@ void ForEachPut(const State& state, std::span<const Command> commands, const aut
 }  // namespace
 
 void PrefetchCommits(const State& state, std::span<const Command> commands) {
-  ForEachPut(state, commands, [](const Buffer& buffer, const Digest& layout, PutId put) {
-    buffer.tiles().PrefetchBucket(layout);
-    buffer.placements.lookups->by_id.Prefetch(static_cast<std::uint64_t>(put));
+  ForEachPut(state, commands, [](const StagedStep& staged, const Digest& layout, PutId put) {
+    staged.tiles().PrefetchBucket(layout);
+    staged.contents.placements.lookups->by_id.Prefetch(static_cast<std::uint64_t>(put));
   });
-  ForEachPut(state, commands, [](const Buffer& buffer, const Digest& layout, PutId /*put*/) {
-    if (const auto slot = buffer.tiles().PrefetchTile(layout))
-      buffer.lookups->by_slot.Prefetch(*slot);
+  ForEachPut(state, commands, [](const StagedStep& staged, const Digest& layout, PutId /*put*/) {
+    if (const auto slot = staged.tiles().PrefetchTile(layout))
+      staged.lookups->by_slot.Prefetch(*slot);
   });
 }
 

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 

@@ -2,11 +2,11 @@
 // agree.
 #pragma once
 
-#include "core/steps/buffer.h"
+#include "core/records/staged_step.h"
 
 namespace sluice::core {
 
-// Whether the commit has a value that the buffer lacks. An error if the two disagree.
-[[nodiscard]] Result<bool> AddsSharedValues(const Buffer& buffer, const Commit& commit);
+// Whether the commit has a value that the step lacks. An error if the two disagree.
+[[nodiscard]] Result<bool> AddsSharedValues(const StagedStep& staged, const Commit& commit);
 
 }  // namespace sluice::core

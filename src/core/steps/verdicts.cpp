@@ -4,11 +4,9 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/waits.h"
 #include "core/streams/give_ups.h"
-#include "core/streams/imports.h"
 #include "core/streams/news.h"
-#include "core/streams/subscriptions.h"
+#include "core/streams/origin.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -31,10 +29,10 @@ tl::unexpected<Error> GivenUp(const std::string& name, Step step) {
 }
 
 tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step step) {
-  if (stream.aborted.contains(step)) {
+  if (stream.history.aborted.contains(step)) {
     return Fail(Code::kAborted, "{} was aborted", NameOf(name, step));
   }
-  if (step < stream.known_from) {
+  if (step < stream.history.known_from) {
     return Fail(Code::kTooLarge,
                 "{} is older than the stream remembers: it may have been released, aborted, given "
                 "up or never put. To write it, rewind the stream",
@@ -48,7 +46,7 @@ tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step s
 // Whether all that speaks for its loss is that it began late, and its writers did not say where.
 bool MayOnlyBeNew(const Stream& stream) {
   return stream.loss && stream.loss->first == 0 && stream.loss->resumed_at > Step{0} &&
-         stream.groups_lost_in && stream.attempt == 0 && !stream.first_step;
+         stream.news.groups_lost_in && stream.epochs.attempt == 0 && !stream.beginning.first_step;
 }
 
 // About one `step`, or all that are in doubt. A caller's `epoch` may show that a rewind was lost.
@@ -97,8 +95,8 @@ tl::unexpected<Error> NothingToRead(const State& state, const std::string& wante
 }
 
 Status CheckNotRetired(const std::string& name, const Stream& stream, const Consumer& consumer) {
-  if (stream.retired.contains({consumer.group, consumer.rank}) ||
-      stream.retired.contains({consumer.group, std::nullopt})) {
+  if (stream.readers.retired.contains({consumer.group, consumer.rank}) ||
+      stream.readers.retired.contains({consumer.group, std::nullopt})) {
     return Fail(Code::kAborted, "consumer {} of group {} was retired from stream {}", consumer.rank,
                 Quoted(consumer.group), Quoted(name));
   }
@@ -106,18 +104,18 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
 }
 
 // The ranks that fill an imported step are not the stream's writers.
-auto LostRanksOf(const Stream& stream, const Buffer& buffer) {
-  return stream.writers.lost | std::views::filter([&buffer](Rank rank) {
-           return !buffer.origin && buffer.sealed.Lacks(rank);
+auto LostRanksOf(const Stream& stream, const StagedStep& staged) {
+  return stream.writers.lost | std::views::filter([&staged](Rank rank) {
+           return !staged.origin && staged.sealed.Lacks(rank);
          });
 }
 
 // Thousands of ranks may be missing only because they are still putting.
-std::string WhichAreLost(const Stream& stream, const Buffer& buffer) {
+std::string WhichAreLost(const Stream& stream, const StagedStep& staged) {
   std::vector<Rank> ranks;
-  std::ranges::copy(LostRanksOf(stream, buffer), std::back_inserter(ranks));
+  std::ranges::copy(LostRanksOf(stream, staged), std::back_inserter(ranks));
   const std::size_t lost = ranks.size();
-  if (lost == 0 || lost == buffer.sealed.absent()) return {};
+  if (lost == 0 || lost == staged.sealed.absent()) return {};
   ranks.resize(std::min(lost, kMaxListedRanks));
   return fmt::format(", and {} went silent", ListRanks(stream, ranks, lost));
 }
@@ -132,32 +130,32 @@ tl::unexpected<Error> TooManyGivenUp(const std::string& name, Step step) {
 
 // A consumer may be left out of some steps. One that is in none is probably a mistake.
 std::optional<std::string> WhyUnknown(const Stream& stream, const Consumer& consumer) {
-  if (stream.groups.empty()) {
+  if (stream.news.groups.empty()) {
     if (stream.End() == 0) return std::nullopt;
     return "it has no consumers: observe it, or subscribe to it";
   }
-  const auto group = stream.groups.find(consumer.group);
-  if (group == stream.groups.end()) {
+  const auto group = stream.news.groups.find(consumer.group);
+  if (group == stream.news.groups.end()) {
     return fmt::format("it {} no consumer group {}; one that it has is {}",
-                       stream.groups.size() < kMaxGroupsNoted ? "has" : "remembers",
-                       Quoted(consumer.group), Quoted(stream.groups.begin()->first));
+                       stream.news.groups.size() < kMaxGroupsNoted ? "has" : "remembers",
+                       Quoted(consumer.group), Quoted(stream.news.groups.begin()->first));
   }
   if (consumer.rank < group->second.ranks) return std::nullopt;
   return fmt::format("it has no consumer {} in group {}: its ranks are 0 to {}", consumer.rank,
                      Quoted(consumer.group), group->second.ranks - 1);
 }
 
-bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
-  if (buffer == nullptr) return false;
-  const std::optional<std::size_t> group = FindGroup(*buffer, consumer.group);
-  return group && buffer->groups[*group].gave_up;
+bool GaveUp(const StagedStep* staged, const Consumer& consumer) {
+  if (staged == nullptr) return false;
+  const std::optional<std::size_t> group = FindGroup(*staged, consumer.group);
+  return group && staged->holders.groups[*group].gave_up;
 }
 
 }  // namespace
 
 Status CheckLife(const std::string& name, const Stream& stream, Epoch epoch,
                  std::optional<Life> life) {
-  if (!life || *life == stream.life || EraOf(epoch) != stream.era) return {};
+  if (!life || *life == stream.life || EraOf(epoch) != stream.epochs.era) return {};
   if (*life < stream.life) return Fail(Forgotten(name));
   return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was begun anew",
               Quoted(name));
@@ -166,7 +164,7 @@ Status CheckLife(const std::string& name, const Stream& stream, Epoch epoch,
 Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                   std::optional<Step> step) {
   if (epoch == stream.epoch()) return {};
-  if (EraOf(epoch) != stream.era) return Lost(name, stream, step, epoch);
+  if (EraOf(epoch) != stream.epochs.era) return Lost(name, stream, step, epoch);
   if (epoch > stream.epoch()) {
     return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was rewound",
                 Quoted(name));
@@ -189,8 +187,8 @@ Status CheckResumed(const std::string& name, const Stream& stream) {
 }
 
 bool WasLost(const Stream& stream, Step step) {
-  return stream.loss && stream.loss->Covers(step) && !stream.live.contains(step) &&
-         !stream.freed.Has(step) && !ComesByImport(stream, step);
+  return stream.loss && stream.loss->Covers(step) && !stream.steps.live.contains(step) &&
+         !stream.history.freed.Has(step) && !ComesByImport(stream, step);
 }
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
@@ -199,81 +197,83 @@ Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer&
   return Lost(name, stream);
 }
 
-Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
-                                    const Stream& stream, Step step) {
-  if (const Buffer* live = state.FindLive(stream, step)) return live;
-  if (const Buffer* remembered = state.FindRemembered(stream, step)) return remembered;
-  if (stream.given_up.contains(step))
+Result<const StagedStep*> StepToWrite(const State& state, const std::string& name,
+                                      const Stream& stream, Step step) {
+  if (const StagedStep* live = state.FindLive(stream, step)) return live;
+  if (const StagedStep* remembered = state.FindRemembered(stream, step)) return remembered;
+  if (stream.history.given_up.contains(step))
     return Fail(Code::kAborted, "{}", GivenUp(name, step).value().message);
-  if (stream.freed.Has(step)) return Gone(name, stream, step);
+  if (stream.history.freed.Has(step)) return Gone(name, stream, step);
   return Fail(Code::kNotYet, "{} is not declared yet; declare it first", NameOf(name, step));
 }
 
-Status CheckParticipant(const Buffer& buffer, Rank participant) {
-  if (participant < buffer.declaration().participants) return {};
+Status CheckParticipant(const StagedStep& staged, Rank participant) {
+  if (participant < staged.declaration().participants) return {};
   return Fail(Code::kInvalidArgument, "{} has no participant {}: its ranks are 0 to {}",
-              buffer.Name(), participant, buffer.declaration().participants - 1);
+              staged.Name(), participant, staged.declaration().participants - 1);
 }
 
-Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer) {
-  const std::optional<std::size_t> group = FindGroup(buffer, consumer.group);
-  if (buffer.groups.empty()) {
+Result<std::size_t> GroupOf(const StagedStep& staged, const Consumer& consumer) {
+  const std::optional<std::size_t> group = FindGroup(staged, consumer.group);
+  if (staged.holders.groups.empty()) {
     return Fail(Code::kInvalidArgument, "{} has no consumers: observe it, or subscribe to it",
-                buffer.Name());
+                staged.Name());
   }
   if (!group) {
     return Fail(Code::kInvalidArgument, "{} has no consumer group {}; its first is {}",
-                buffer.Name(), Quoted(consumer.group), Quoted(buffer.GroupName(0)));
+                staged.Name(), Quoted(consumer.group), Quoted(staged.GroupName(0)));
   }
-  const std::uint32_t ranks = buffer.groups[*group].released.members.size();
+  const std::uint32_t ranks = staged.holders.groups[*group].released.members.size();
   if (consumer.rank >= ranks) {
     return Fail(Code::kInvalidArgument, "{} has no consumer {} in group {}: its ranks are 0 to {}",
-                buffer.Name(), consumer.rank, Quoted(consumer.group), ranks - 1);
+                staged.Name(), consumer.rank, Quoted(consumer.group), ranks - 1);
   }
   return *group;
 }
 
-Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
-                                   const Stream& stream, Step step, const Consumer& consumer) {
+Result<const StagedStep*> StepToRead(const State& state, const std::string& name,
+                                     const Stream& stream, Step step, const Consumer& consumer) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
-  const Buffer* buffer = state.FindLive(stream, step);
-  if (IsUntold(stream, step, consumer) || GaveUp(buffer, consumer) ||
-      GaveUp(state.FindRemembered(stream, step), consumer) || stream.given_up.contains(step)) {
+  const StagedStep* staged = state.FindLive(stream, step);
+  if (IsUntold(stream, step, consumer) || GaveUp(staged, consumer) ||
+      GaveUp(state.FindRemembered(stream, step), consumer) ||
+      stream.history.given_up.contains(step)) {
     return GivenUp(name, step);
   }
   if (WasLost(stream, step)) return Lost(name, stream, step);
-  if (buffer == nullptr) {
-    return stream.freed.Has(step) ? Gone(name, stream, step)
-                                  : NothingToRead(state, NameOf(name, step), stream);
+  if (staged == nullptr) {
+    return stream.history.freed.Has(step) ? Gone(name, stream, step)
+                                          : NothingToRead(state, NameOf(name, step), stream);
   }
-  if (consumer.observes()) return buffer;
-  const Result<std::size_t> group = GroupOf(*buffer, consumer);
+  if (consumer.observes()) return staged;
+  const Result<std::size_t> group = GroupOf(*staged, consumer);
   if (!group) return Fail(group.error());
-  if (buffer->groups[*group].contact == Contact::kSkipped) {
+  if (staged->holders.groups[*group].contact == Contact::kSkipped) {
     return Fail(Code::kAlreadyFreed, "group {} has skipped {}, as its max_lag lets it",
-                Quoted(consumer.group), buffer->Name());
+                Quoted(consumer.group), staged->Name());
   }
-  if (buffer->groups[*group].released.Has(consumer.rank)) {
+  if (staged->holders.groups[*group].released.Has(consumer.rank)) {
     return Fail(Code::kAlreadyFreed, "consumer {} of group {} has already released {}",
-                consumer.rank, Quoted(consumer.group), buffer->Name());
+                consumer.rank, Quoted(consumer.group), staged->Name());
   }
-  return buffer;
+  return staged;
 }
 
-Result<const Buffer*> NextToRead(const State& state, const std::string& name, const Stream& stream,
-                                 const Consumer& consumer, const std::set<Step>& skip,
-                                 const std::set<Step>& told, bool has_read) {
+Result<const StagedStep*> NextToRead(const State& state, const std::string& name,
+                                     const Stream& stream, const Consumer& consumer,
+                                     const std::set<Step>& skip, const std::set<Step>& told,
+                                     bool has_read) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
   const std::optional<std::string> unknown = has_read ? std::nullopt : WhyUnknown(stream, consumer);
-  for (const auto& [step, generation] : stream.live) {
+  for (const auto& [step, generation] : stream.steps.live) {
     if (given_up && *given_up <= step) break;
-    const Buffer& buffer = state.buffers.at(generation);
-    if (!FindGroup(buffer, consumer.group)) continue;
-    const Result<std::size_t> group = GroupOf(buffer, consumer);
+    const StagedStep& staged = state.steps.at(generation);
+    if (!FindGroup(staged, consumer.group)) continue;
+    const Result<std::size_t> group = GroupOf(staged, consumer);
     if (!group && unknown) return Fail(group.error());
-    if (group && !buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
-      return &buffer;
+    if (group && !staged.holders.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
+      return &staged;
   }
   if (given_up) {
     const bool exact = RemembersGiveUpsFrom(stream, *given_up, consumer);
@@ -289,67 +289,64 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
   return Fail(std::move(error));
 }
 
-Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
-                                      const Stream& stream,
-                                      std::optional<std::pair<Epoch, Step>> after) {
+Result<const StagedStep*> NewestToObserve(const State& state, const std::string& name,
+                                          const Stream& stream,
+                                          std::optional<std::pair<Epoch, Step>> after) {
   // A cluster that was founded anew may have drawn a lower era.
-  if (after && EraOf(after->first) > stream.era) after.reset();
-  const Buffer* coming = nullptr;
-  for (const auto& [step, generation] : std::views::reverse(stream.live)) {
-    const Buffer& buffer = state.buffers.at(generation);
-    if (after >= std::pair(buffer.epoch, step)) break;
-    if (buffer.complete()) return &buffer;
-    if (coming == nullptr || !IsOverdue(stream, buffer)) coming = &buffer;
+  if (after && EraOf(after->first) > stream.epochs.era) after.reset();
+  const StagedStep* coming = nullptr;
+  for (const auto& [step, generation] : std::views::reverse(stream.steps.live)) {
+    const StagedStep& staged = state.steps.at(generation);
+    if (after >= std::pair(staged.epoch, step)) break;
+    if (staged.complete()) return &staged;
+    if (coming == nullptr || !IsOverdue(stream, staged)) coming = &staged;
   }
   if (coming != nullptr) return coming;
   if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
   Error error = NothingToRead(state, fmt::format("a new step of {}", Quoted(name)), stream).value();
-  if (!after && stream.freed_steps > 0) error.message += " (its steps so far have been freed)";
+  if (!after && stream.history.freed_steps > 0)
+    error.message += " (its steps so far have been freed)";
   return Fail(std::move(error));
 }
 
-bool LacksLostRank(const Stream& stream, const Buffer& buffer) {
-  return !LostRanksOf(stream, buffer).empty();
+bool LacksLostRank(const Stream& stream, const StagedStep& staged) {
+  return !LostRanksOf(stream, staged).empty();
 }
 
-bool IsOverdue(const Stream& stream, const Buffer& buffer) {
-  return buffer.expired || LacksLostRank(stream, buffer);
+bool IsOverdue(const Stream& stream, const StagedStep& staged) {
+  return staged.fill.expired || LacksLostRank(stream, staged);
 }
 
-bool IsCutOffByRewind(const Stream& stream, const Buffer& buffer) {
-  return buffer.expired && AttemptOf(buffer.epoch) < stream.attempt;
+bool IsCutOffByRewind(const Stream& stream, const StagedStep& staged) {
+  return staged.fill.expired && AttemptOf(staged.epoch) < stream.epochs.attempt;
 }
 
-bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer) {
-  return buffer.told_incomplete.contains(consumer) || ReadsOn(stream, consumer, buffer);
+bool IsNotable(const Stream& stream, const StagedStep& staged, const Consumer& consumer) {
+  return staged.opens.told_incomplete.contains(consumer) || ReadsOn(stream, consumer, staged);
 }
 
-Error WhyUnfinished(const State& state, const Buffer& buffer) {
-  const Stream& stream = state.streams.at(buffer.stream);
+Error WhyUnsealed(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
   const std::string missing =
-      ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
-  if (IsCutOffByRewind(stream, buffer)) {
+      ListRanks(stream, staged.sealed.FirstAbsent(), staged.sealed.absent());
+  if (IsCutOffByRewind(stream, staged)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal before a rewind cut the step off, so it "
                         "cannot be finished; release the step to give it up, or rewind the stream "
                         "to it and put it again",
-                        buffer.Name(), missing),
-            buffer.step};
+                        staged.Name(), missing),
+            staged.step};
   }
-  if (IsOverdue(stream, buffer)) {
+  if (IsOverdue(stream, staged)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
                         "restart what is missing, or release the step to give it up",
-                        buffer.Name(), missing, buffer.declaration().fill_timeout.count(),
-                        WhichAreLost(stream, buffer)),
-            buffer.step};
-  }
-  if (!buffer.has_room()) {
-    return {Code::kNotYet, fmt::format("{} is waiting for room: {}", buffer.Name(),
-                                       Waits(state).Of(buffer).words)};
+                        staged.Name(), missing, staged.declaration().fill_timeout.count(),
+                        WhichAreLost(stream, staged)),
+            staged.step};
   }
   return {Code::kNotYet,
-          fmt::format("{} is still waiting for {}; try again later", buffer.Name(), missing)};
+          fmt::format("{} is still waiting for {}; try again later", staged.Name(), missing)};
 }
 
 std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>& ranks) {
@@ -365,6 +362,13 @@ std::vector<Rank> FirstMissed(const Stream& stream) {
   std::copy_n(stream.writers.missed.begin(),
               std::min(stream.writers.missed.size(), kMaxListedRanks), std::back_inserter(ranks));
   return ranks;
+}
+
+Status CheckNotLeft(const std::string& name, const Stream& stream, const std::string& group) {
+  // One that steps declare too is still among the stream's groups.
+  if (!stream.subscriptions.left.contains(group) || stream.news.groups.contains(group)) return {};
+  return Fail(Code::kAborted, "group {} has unsubscribed from stream {}", Quoted(group),
+              Quoted(name));
 }
 
 }  // namespace sluice::core

@@ -2,7 +2,7 @@
 // gateways that answer from it.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
@@ -24,41 +24,47 @@ namespace sluice::core {
 [[nodiscard]] Status CheckNoGap(const std::string& name, const Stream& stream,
                                 const Consumer& consumer);
 
-// The buffer that a put belongs to: live, or recently freed. kNotYet if it is undeclared.
-[[nodiscard]] Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
-                                                  const Stream& stream, Step step);
-[[nodiscard]] Status CheckParticipant(const Buffer& buffer, Rank participant);
+// The step that a put belongs to: live, or recently freed. kNotYet if it is undeclared.
+[[nodiscard]] Result<const StagedStep*> StepToWrite(const State& state, const std::string& name,
+                                                    const Stream& stream, Step step);
+[[nodiscard]] Status CheckParticipant(const StagedStep& staged, Rank participant);
 
-// The consumer's group, as an index into Buffer::groups.
-[[nodiscard]] Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer);
-// The live buffer, complete or not, that the consumer may still read. kNotYet if that may change.
-[[nodiscard]] Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
-                                                 const Stream& stream, Step step,
-                                                 const Consumer& consumer);
+// The consumer's group, as an index into StepHolders::groups.
+[[nodiscard]] Result<std::size_t> GroupOf(const StagedStep& staged, const Consumer& consumer);
+// The live step, complete or not, that the consumer may still read. kNotYet if that may change.
+[[nodiscard]] Result<const StagedStep*> StepToRead(const State& state, const std::string& name,
+                                                   const Stream& stream, Step step,
+                                                   const Consumer& consumer);
 // The same for the consumer's oldest unreleased step that is not in `skip`. One that its group gave
 // up is kIncomplete, unless the consumer has been `told` so. One that `has_read` is of the stream.
-[[nodiscard]] Result<const Buffer*> NextToRead(const State& state, const std::string& name,
-                                               const Stream& stream, const Consumer& consumer,
-                                               const std::set<Step>& skip,
-                                               const std::set<Step>& told, bool has_read = false);
+[[nodiscard]] Result<const StagedStep*> NextToRead(const State& state, const std::string& name,
+                                                   const Stream& stream, const Consumer& consumer,
+                                                   const std::set<Step>& skip,
+                                                   const std::set<Step>& told,
+                                                   bool has_read = false);
 
 // The newest complete step, if it is newer than `after`. Otherwise the one to wait for.
-[[nodiscard]] Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
-                                                    const Stream& stream,
-                                                    std::optional<std::pair<Epoch, Step>> after);
+[[nodiscard]] Result<const StagedStep*> NewestToObserve(
+    const State& state, const std::string& name, const Stream& stream,
+    std::optional<std::pair<Epoch, Step>> after);
 
 // Whether one of the ranks that have yet to seal is lost.
-[[nodiscard]] bool LacksLostRank(const Stream& stream, const Buffer& buffer);
+[[nodiscard]] bool LacksLostRank(const Stream& stream, const StagedStep& staged);
 // Whether an unfinished step is kIncomplete to its readers. Other ranks may still be filling it.
-[[nodiscard]] bool IsOverdue(const Stream& stream, const Buffer& buffer);
+[[nodiscard]] bool IsOverdue(const Stream& stream, const StagedStep& staged);
 // Whether a rewind to a later step has left an unfinished one that no rank can put to.
-[[nodiscard]] bool IsCutOffByRewind(const Stream& stream, const Buffer& buffer);
+[[nodiscard]] bool IsCutOffByRewind(const Stream& stream, const StagedStep& staged);
 // Whether the ledger must hear of it when the consumer gets this complete step.
-[[nodiscard]] bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer);
+[[nodiscard]] bool IsNotable(const Stream& stream, const StagedStep& staged,
+                             const Consumer& consumer);
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
-[[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);
+[[nodiscard]] Error WhyUnsealed(const State& state, const StagedStep& staged);
 [[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,
                                                  const std::vector<Rank>& ranks);
 [[nodiscard]] std::vector<Rank> FirstMissed(const Stream& stream);
+
+// Refuses a group that has unsubscribed.
+[[nodiscard]] Status CheckNotLeft(const std::string& name, const Stream& stream,
+                                  const std::string& group);
 
 }  // namespace sluice::core

@@ -14,7 +14,7 @@ constexpr Step kNotBegun = kMaxStep + 1;
 // For the first step after those that an import brought.
 void NoteStepAfterRestore(const State& state, Stream& stream, Step end, Step next) {
   if (next < end) return;
-  stream.restored_to.reset();
+  stream.beginning.restored_to.reset();
   if (next == end || !state.may_lack_streams) return;
   const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
   const Step first = untold ? std::min(end, stream.loss->first) : end;
@@ -24,18 +24,22 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step end, Step nex
 }  // namespace
 
 void NoteFirstStep(Stream& stream, std::optional<Step> first) {
-  if (first) stream.first_step = std::min({*first, stream.first_step.value_or(*first), kMaxStep});
+  if (first)
+    stream.beginning.first_step =
+        std::min({*first, stream.beginning.first_step.value_or(*first), kMaxStep});
 }
 
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
   const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
   if (closed_unused && step) stream.loss->resumed_at = step;
-  if (stream.restored_to) {
-    return NoteStepAfterRestore(state, stream, *stream.restored_to, step.value_or(kNotBegun));
+  if (stream.beginning.restored_to) {
+    return NoteStepAfterRestore(state, stream, *stream.beginning.restored_to,
+                                step.value_or(kNotBegun));
   }
   if (!state.may_lack_streams || stream.loss) return;
-  const Step began = stream.first_step.value_or(0);
-  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) <= began) return;  // It was begun anew.
+  const Step began = stream.beginning.first_step.value_or(0);
+  if (stream.epochs.attempt > 0 && FirstDiscardedSince(stream, 0) <= began)
+    return;  // It was begun anew.
   // Its second step may only have overtaken the first, so it is judged by what follows it.
   if (stream.End() > began + 2 || step == began + 1) return;
   const Step first = std::min(step.value_or(kNotBegun), stream.Lowest().value_or(kNotBegun));

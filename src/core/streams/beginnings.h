@@ -4,7 +4,7 @@
 // say where it began, that is step 0: a new stream may then be doubted, but no loss is silent.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 

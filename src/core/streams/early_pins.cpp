@@ -4,15 +4,15 @@
 #include <functional>
 #include <ranges>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 
 namespace sluice::core {
 
 bool MayPinEarly(const State& state, const Stream& stream, const Consumer& consumer) {
   constexpr std::size_t kMostEarlyPins = 1024;
-  const auto group = stream.groups.find(consumer.group);
+  const auto group = stream.news.groups.find(consumer.group);
   // The pin of a subscriber that has died would keep its step from being skipped.
-  return stream.HasLiveWriter() && group != stream.groups.end() &&
+  return stream.HasLiveWriter() && group != stream.news.groups.end() &&
          consumer.rank < group->second.ranks && group->second.ranks <= kMostEarlyPins &&
          !stream.subscriptions.groups.contains(consumer.group) &&
          stream.early_pins.waiting.size() < kMostEarlyPins &&
@@ -21,7 +21,7 @@ bool MayPinEarly(const State& state, const Stream& stream, const Consumer& consu
 
 std::optional<Step> LikelyNextStep(const Stream& stream) {
   std::vector<Step> last;
-  for (const auto* steps : {&stream.live, &stream.remembered}) {
+  for (const auto* steps : {&stream.steps.live, &stream.steps.remembered}) {
     std::ranges::copy(std::views::keys(*steps) | std::views::reverse | std::views::take(2),
                       std::back_inserter(last));
   }

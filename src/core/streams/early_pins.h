@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 

@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "core/streams/stream.h"
+#include "core/records/stream.h"
 
 namespace sluice::core {
 

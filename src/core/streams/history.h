@@ -1,7 +1,7 @@
 // How a stream's steps ended, in bounded memory. What it forgets raises its `known_from`.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
@@ -13,8 +13,11 @@ inline constexpr std::size_t kMostNotesOfGaps = 2 * kMostEndingsNoted;
 void NoteFreed(Stream& stream, Step step);
 // Adds to one of the stream's lists of steps that ended in an unusual way.
 void NoteEnding(Stream& stream, std::set<Step>& steps, Step step);
-// After each entry. Nothing else can take a history's memory back, so this cuts the longest lists
-// down when the histories are what fills the ledger.
-void TrimHistories(State& state);
+
+// Forgets the others of such a list.
+void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most);
+
+// For a rewind.
+void ForgetEndingsFrom(Stream& stream, Step first);
 
 }  // namespace sluice::core

@@ -4,7 +4,7 @@
 #include <ranges>
 #include <span>
 
-#include "core/streams/imports.h"
+#include "core/streams/origin.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -25,15 +25,15 @@ std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
 // read anything.
 Group UnnamedGroup(const Stream& stream) {
   const bool imported_bare = stream.origin && stream.origin->source == 0;
-  if (!imported_bare && !stream.groups_lost_in) return {};
-  const Attempt since = imported_bare ? 0 : stream.groups_lost_in.value();
-  if (stream.attempt <= since) return {.reached = kMaxStep + 1};
+  if (!imported_bare && !stream.news.groups_lost_in) return {};
+  const Attempt since = imported_bare ? 0 : stream.news.groups_lost_in.value();
+  if (stream.epochs.attempt <= since) return {.reached = kMaxStep + 1};
   return {.reached = FirstDiscardedSince(stream, since), .newcomers = Newcomers{since}};
 }
 
 std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
-  const auto group = stream.groups.find(consumer.group);
-  if (group == stream.groups.end()) return WhereBehind(UnnamedGroup(stream), consumer.rank);
+  const auto group = stream.news.groups.find(consumer.group);
+  if (group == stream.news.groups.end()) return WhereBehind(UnnamedGroup(stream), consumer.rank);
   return WhereBehind(group->second, consumer.rank);
 }
 
@@ -62,16 +62,16 @@ void Grow(Group& group, std::uint32_t ranks) {
 
 void MakeRoomForGroup(Stream& stream) {
   auto spare =
-      stream.groups | std::views::filter([&](const auto& entry) {
+      stream.news.groups | std::views::filter([&](const auto& entry) {
         return !entry.second.IsOwedNews() && !stream.subscriptions.groups.contains(entry.first);
       });
   if (std::ranges::distance(spare) < std::ptrdiff_t{kMaxGroupsNoted}) return;
   const auto declared_at = [](const auto& entry) { return entry.second.declared_at; };
   const auto oldest = std::ranges::min_element(spare, {}, declared_at).base();
-  stream.dropped_groups_reached =
-      std::max(stream.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
+  stream.news.dropped_groups_reached =
+      std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
-  stream.groups.erase(oldest);
+  stream.news.groups.erase(oldest);
 }
 
 void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
@@ -86,13 +86,13 @@ void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
 // So that its confirmation has a place.
 void NameIfOwedNews(Stream& stream, const Consumer& consumer) {
   Group group = UnnamedGroup(stream);
-  if (!group.IsOwedNews() || stream.groups.contains(consumer.group) ||
-      stream.groups.size() >= kMaxGroupsNoted || consumer.rank >= kMaxRanks ||
+  if (!group.IsOwedNews() || stream.news.groups.contains(consumer.group) ||
+      stream.news.groups.size() >= kMaxGroupsNoted || consumer.rank >= kMaxRanks ||
       !CheckName("group", consumer.group)) {
     return;
   }
   Grow(group, consumer.rank + 1);
-  stream.groups.emplace(consumer.group, std::move(group));
+  stream.news.groups.emplace(consumer.group, std::move(group));
 }
 
 void NoteTold(Loss& loss, const Consumer& consumer) {
@@ -104,8 +104,8 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
 }
 
 Group& NoteGroup(Stream& stream, const ConsumerGroup& named) {
-  if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
-  Group& group = stream.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
+  if (!stream.news.groups.contains(named.name)) MakeRoomForGroup(stream);
+  Group& group = stream.news.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
   Grow(group, named.ranks);
   return group;
 }
@@ -119,18 +119,19 @@ void NoteGroups(Stream& stream, const Declaration& declaration) {
 }
 
 void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first) {
-  const bool is_new = !stream.groups.contains(named.name);
+  const bool is_new = !stream.news.groups.contains(named.name);
   // With no other group, the lost steps may have been waiting for this one.
-  const bool is_first = stream.groups.empty();
+  const bool is_first = stream.news.groups.empty();
   NoteGroup(stream, named);
   // Where records of groups were lost, it may only seem new.
-  if (!is_new || is_first || !stream.loss || stream.loss->Covers(first) || stream.groups_lost_in)
+  if (!is_new || is_first || !stream.loss || stream.loss->Covers(first) ||
+      stream.news.groups_lost_in)
     return;
   for (Rank rank = named.ranks; rank-- > 0;) NoteTold(*stream.loss, {named.name, rank});
 }
 
 void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
-  auto& postponed = stream.postponed;
+  auto& postponed = stream.news.postponed;
   postponed.erase(postponed.lower_bound({name, end}), postponed.upper_bound({name, kMaxRanks}));
   if (auto told =
           stream.loss ? stream.loss->told.extract(name) : decltype(Loss::told)::node_type()) {
@@ -138,51 +139,52 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
       if (rank < end) NoteTold(stream.loss.value(), {name, rank});
     }
   }
-  const auto group = stream.groups.find(name);
-  if (group == stream.groups.end()) return;
+  const auto group = stream.news.groups.find(name);
+  if (group == stream.news.groups.end()) return;
   group->second.behind.Set(end, kMaxRanks, std::nullopt);
   group->second.ranks = std::min(group->second.ranks, end);
-  if (end == 0) stream.groups.erase(group);
+  if (end == 0) stream.news.groups.erase(group);
 }
 
-void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer) {
-  const auto found = stream.groups.find(consumer.group);
-  if (found == stream.groups.end()) {
-    stream.dropped_groups_reached = std::max(stream.dropped_groups_reached, buffer.step + 1);
+void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& staged) {
+  const auto found = stream.news.groups.find(consumer.group);
+  if (found == stream.news.groups.end()) {
+    stream.news.dropped_groups_reached =
+        std::max(stream.news.dropped_groups_reached, staged.step + 1);
     return;
   }
-  found->second.reached = std::max(found->second.reached, buffer.step + 1);
+  found->second.reached = std::max(found->second.reached, staged.step + 1);
 }
 
-bool ReadsOn(const Stream& stream, const Consumer& consumer, const Buffer& buffer) {
-  const auto group = stream.groups.find(consumer.group);
-  if (group == stream.groups.end()) return false;
-  const Attempt read = AttemptOf(buffer.epoch);
+bool ReadsOn(const Stream& stream, const Consumer& consumer, const StagedStep& staged) {
+  const auto group = stream.news.groups.find(consumer.group);
+  if (group == stream.news.groups.end()) return false;
+  const Attempt read = AttemptOf(staged.epoch);
   const std::optional<Newcomers>& newcomers = group->second.newcomers;
   return LastReadIn(stream, consumer).value_or(read) < read ||
          (newcomers && newcomers->group_read < read);
 }
 
-void NoteRead(Stream& stream, const Consumer& consumer, const Buffer& buffer) {
-  NoteReached(stream, consumer, buffer);
-  const auto found = stream.groups.find(consumer.group);
-  if (found == stream.groups.end()) return;
+void NoteRead(Stream& stream, const Consumer& consumer, const StagedStep& staged) {
+  NoteReached(stream, consumer, staged);
+  const auto found = stream.news.groups.find(consumer.group);
+  if (found == stream.news.groups.end()) return;
   Group& group = found->second;
-  const Attempt read = AttemptOf(buffer.epoch);
-  CatchUp(group, consumer.rank, {.read = read}, stream.attempt);
+  const Attempt read = AttemptOf(staged.epoch);
+  CatchUp(group, consumer.rank, {.read = read}, stream.epochs.attempt);
   // A rank that joined later still, and was told, might discard what the others have read since.
-  if (read == stream.attempt) group.newcomers.reset();
+  if (read == stream.epochs.attempt) group.newcomers.reset();
   if (group.newcomers) group.newcomers->group_read = std::max(group.newcomers->group_read, read);
 }
 
 void NoteRewind(Stream& stream, const Rewind& rewind) {
-  for (Group& group : std::views::values(stream.groups)) {
+  for (Group& group : std::views::values(stream.news.groups)) {
     if (group.reached <= rewind.first) continue;
     group.reached = rewind.first;
-    LeaveBehind(group, stream.attempt);
+    LeaveBehind(group, stream.epochs.attempt);
   }
-  ++stream.attempt;
-  std::vector<PastRewind>& rewinds = stream.rewinds;
+  ++stream.epochs.attempt;
+  std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
   rewinds.push_back({rewind.first, rewind.token});
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
@@ -190,35 +192,35 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
 }
 
 void NoteUnknownProgress(Stream& stream) {
-  for (Group& group : std::views::values(stream.groups)) group.reached = kMaxStep + 1;
+  for (Group& group : std::views::values(stream.news.groups)) group.reached = kMaxStep + 1;
 }
 
 void NoteUnknownGroups(Stream& stream) {
-  if (!stream.groups_lost_in) stream.groups_lost_in = stream.attempt;
+  if (!stream.news.groups_lost_in) stream.news.groups_lost_in = stream.epochs.attempt;
 }
 
 void NoteLoss(Stream& stream, Loss loss) {
   stream.loss = std::move(loss);
-  stream.loss->era = stream.era;
+  stream.loss->era = stream.epochs.era;
   NoteUnknownProgress(stream);
 }
 
 void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now) {
   const auto& [consumer, lost_from] = postpone;
-  const auto group = stream.groups.find(consumer.group);
-  const bool named = group != stream.groups.end() && consumer.rank < group->second.ranks;
+  const auto group = stream.news.groups.find(consumer.group);
+  const bool named = group != stream.news.groups.end() && consumer.rank < group->second.ranks;
   // Any name may be told of a loss. One that is left out here is only told again.
   if (consumer.group.size() > kMaxNameBytes ||
-      (!named && stream.postponed.size() >= kMostUnnamedPostponed)) {
+      (!named && stream.news.postponed.size() >= kMostUnnamedPostponed)) {
     return;
   }
-  Postponed& noted = stream.postponed[consumer];
+  Postponed& noted = stream.news.postponed[consumer];
   if (noted.epoch != epoch || noted.lost_from != lost_from) noted = {epoch, lost_from, now};
 }
 
 void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
-  const auto postponed = stream.postponed.find(confirm.consumer);
-  const bool noted = postponed != stream.postponed.end();
+  const auto postponed = stream.news.postponed.find(confirm.consumer);
+  const bool noted = postponed != stream.news.postponed.end();
   if (confirm.postponed_by) {
     if (!noted || postponed->second.at > *confirm.postponed_by) return;
     epoch = postponed->second.epoch;
@@ -226,14 +228,15 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
   }
   if (noted && postponed->second.epoch <= epoch &&
       postponed->second.lost_from == confirm.lost_from) {
-    stream.postponed.erase(postponed);
+    stream.news.postponed.erase(postponed);
   }
-  if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
+  if (EraOf(epoch) != stream.epochs.era || epoch > stream.epoch()) return;
   NameIfOwedNews(stream, confirm.consumer);
-  if (const auto found = stream.groups.find(confirm.consumer.group); found != stream.groups.end()) {
+  if (const auto found = stream.news.groups.find(confirm.consumer.group);
+      found != stream.news.groups.end()) {
     Group& group = found->second;
     const Rank rank = confirm.consumer.rank;
-    CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.attempt);
+    CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.epochs.attempt);
     if (group.newcomers && group.ranks <= rank && rank < kMaxRanks) {
       Attempt& heard = group.newcomers->heard[rank];
       heard = std::max(heard, AttemptOf(epoch));
@@ -244,14 +247,17 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
 }
 
 Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
-  const std::size_t since = std::min<std::size_t>(stream.attempt - attempt, stream.rewinds.size());
-  return std::ranges::min(std::span(stream.rewinds).last(since), {}, &PastRewind::first).first;
+  const std::size_t since =
+      std::min<std::size_t>(stream.epochs.attempt - attempt, stream.epochs.rewinds.size());
+  return std::ranges::min(std::span(stream.epochs.rewinds).last(since), {}, &PastRewind::first)
+      .first;
 }
 
 Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer) {
   const Step first = FirstDiscardedSince(stream, attempt);
-  const auto group = stream.groups.find(consumer.group);
-  if (stream.attempt - attempt < kKeptRewinds || group == stream.groups.end()) return first;
+  const auto group = stream.news.groups.find(consumer.group);
+  if (stream.epochs.attempt - attempt < kKeptRewinds || group == stream.news.groups.end())
+    return first;
   // The oldest rewind that is kept also stands for those that the consumer heard of long ago.
   const std::optional<Behind> behind = WhereBehind(group->second, consumer.rank);
   return std::max(first, std::min(group->second.reached, behind ? behind->first : stream.End()));
@@ -265,11 +271,11 @@ std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer
 Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
   if (resume.is_new || PredatesImport(stream, epoch, resume.consumer)) {
     const std::optional<Behind> behind = WhereBehind(stream, resume.consumer);
-    return behind ? stream.era + behind->heard : stream.epoch();
+    return behind ? stream.epochs.era + behind->heard : stream.epoch();
   }
-  if (EraOf(epoch) == stream.era) return epoch;
+  if (EraOf(epoch) == stream.epochs.era) return epoch;
   // Rewinds that only the reader knows of went with the salvage.
-  return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
 }
 
 bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
@@ -279,11 +285,12 @@ bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
 }
 
 bool AllKnowOfLoss(const Stream& stream, const Loss& loss) {
-  return !stream.groups.empty() && std::ranges::all_of(stream.groups, [&](const auto& group) {
-    const auto told = loss.told.find(group.first);
-    return told != loss.told.end() && told->second.full() &&
-           told->second.count >= group.second.ranks;
-  });
+  return !stream.news.groups.empty() &&
+         std::ranges::all_of(stream.news.groups, [&](const auto& group) {
+           const auto told = loss.told.find(group.first);
+           return told != loss.told.end() && told->second.full() &&
+                  told->second.count >= group.second.ranks;
+         });
 }
 
 }  // namespace sluice::core

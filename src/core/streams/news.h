@@ -4,7 +4,7 @@
 // not. It stays owed until the consumer confirms it, which is after its program has been told.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
@@ -15,11 +15,12 @@ void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first);
 // A subscriber has no ranks from `end` on any more. With none at all, it is forgotten.
 void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
-void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer);
+void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& staged);
 // It surely has the step, or is done with it, and so has gone on to the step's attempt.
-void NoteRead(Stream& stream, const Consumer& consumer, const Buffer& buffer);
+void NoteRead(Stream& stream, const Consumer& consumer, const StagedStep& staged);
 // Whether that would be its first read in the attempt, or its group's.
-[[nodiscard]] bool ReadsOn(const Stream& stream, const Consumer& consumer, const Buffer& buffer);
+[[nodiscard]] bool ReadsOn(const Stream& stream, const Consumer& consumer,
+                           const StagedStep& staged);
 // Begins the next attempt. Every rank of a group that had reached a discarded step is owed word,
 // and so is each that it gains before it reads on.
 void NoteRewind(Stream& stream, const Rewind& rewind);

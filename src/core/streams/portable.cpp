@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "core/streams/news.h"
-#include "core/streams/subscriptions.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -30,7 +29,7 @@ bool IsSound(const Stream& stream) {
     return std::ranges::all_of(sets, [](const auto& entry) { return IsSound(entry.second); });
   };
   const auto sound_group = [&](const auto& entry) {
-    return CheckName("group", entry.first) && IsSound(entry.second, stream.attempt);
+    return CheckName("group", entry.first) && IsSound(entry.second, stream.epochs.attempt);
   };
   const auto sound_untold = [](const auto& entry) {
     return entry.second.steps.Sound() && entry.second.from.Sound();
@@ -40,11 +39,12 @@ bool IsSound(const Stream& stream) {
                              .participants = std::max(newest.participants, 1U),
                              .consumers = {{"any"}},
                              .fill_timeout = newest.fill_timeout};
-  return stream.attempt < kAttemptsPerEra && stream.rewinds.size() <= stream.attempt &&
-         stream.rewinds.empty() == (stream.attempt == 0) && stream.freed.Sound() &&
-         std::ranges::all_of(stream.untold, sound_untold) && sound_ranks(stream.giving_up) &&
-         (!stream.loss || sound_ranks(stream.loss->told)) &&
-         std::ranges::all_of(stream.groups, sound_group) && CheckDeclaration(settings) &&
+  return stream.epochs.attempt < kAttemptsPerEra &&
+         stream.epochs.rewinds.size() <= stream.epochs.attempt &&
+         stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
+         stream.history.freed.Sound() && std::ranges::all_of(stream.give_ups.older, sound_untold) &&
+         sound_ranks(stream.give_ups.newest) && (!stream.loss || sound_ranks(stream.loss->told)) &&
+         std::ranges::all_of(stream.news.groups, sound_group) && CheckDeclaration(settings) &&
          core::IsSound(stream.subscriptions);
 }
 
@@ -52,7 +52,7 @@ bool IsSound(const Stream& stream) {
 Stream RecordOf(const Stream& stream) {
   Stream record;
   CopyPortable(stream, record);
-  record.groups_lost_in = stream.groups_lost_in;
+  record.news.groups_lost_in = stream.news.groups_lost_in;
   record.subscriptions = Portable(stream.subscriptions);
   if (stream.closed()) record.ending.Close();
   return record;
@@ -61,20 +61,20 @@ Stream RecordOf(const Stream& stream) {
 }  // namespace
 
 void CopyPortable(const Stream& from, Stream& to) {
-  to.freed = from.freed;
-  to.given_up = from.given_up;
-  to.aborted = from.aborted;
-  to.known_from = from.known_from;
-  to.freed_steps = from.freed_steps;
-  to.giving_up = from.giving_up;
-  to.untold = from.untold;
-  to.groups = from.groups;
-  for (Group& group : std::views::values(to.groups)) group.declared_at = 0;
-  to.dropped_groups_reached = from.dropped_groups_reached;
-  to.retired = from.retired;
-  to.attempt = from.attempt;
-  to.rewinds = from.rewinds;
-  for (PastRewind& rewind : to.rewinds) rewind.token = {};
+  to.history.freed = from.history.freed;
+  to.history.given_up = from.history.given_up;
+  to.history.aborted = from.history.aborted;
+  to.history.known_from = from.history.known_from;
+  to.history.freed_steps = from.history.freed_steps;
+  to.give_ups.newest = from.give_ups.newest;
+  to.give_ups.older = from.give_ups.older;
+  to.news.groups = from.news.groups;
+  for (Group& group : std::views::values(to.news.groups)) group.declared_at = 0;
+  to.news.dropped_groups_reached = from.news.dropped_groups_reached;
+  to.readers.retired = from.readers.retired;
+  to.epochs.attempt = from.epochs.attempt;
+  to.epochs.rewinds = from.epochs.rewinds;
+  for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
   to.loss = from.loss;
   if (to.loss) to.loss->era = to.loss->last_epoch = 0;
   to.newest.participants = from.newest.participants;
@@ -95,14 +95,41 @@ bool HasUntoldLoss(const Stream& stream) {
   const std::optional<Loss>& loss = stream.loss;
   if (!loss || !loss->Covers(loss->first)) return false;
   // With no consumer to tell, its rewind shows that somebody knows.
-  return stream.groups.empty() ? !loss->resumed_at : !AllKnowOfLoss(stream, *loss);
+  return stream.news.groups.empty() ? !loss->resumed_at : !AllKnowOfLoss(stream, *loss);
 }
 
 bool OwesNews(const Stream& stream) {
-  const auto untold = [&](const Behind& behind) { return behind.heard < stream.attempt; };
-  return HasUntoldLoss(stream) || !stream.giving_up.empty() || !stream.untold.empty() ||
-         std::ranges::any_of(std::views::values(stream.groups),
+  const auto untold = [&](const Behind& behind) { return behind.heard < stream.epochs.attempt; };
+  return HasUntoldLoss(stream) || !stream.give_ups.newest.empty() ||
+         !stream.give_ups.older.empty() ||
+         std::ranges::any_of(std::views::values(stream.news.groups),
                              [&](const Group& group) { return group.behind.AnyValue(untold); });
+}
+
+void ForgetWhenChanged(Subscriptions& subscriptions) {
+  for (Subscriber& subscriber : std::views::values(subscriptions.groups)) subscriber.changed_at = 0;
+  for (LogIndex& left_at : std::views::values(subscriptions.left)) left_at = 0;
+  subscriptions.others_left_at = 0;
+}
+
+Subscriptions Portable(const Subscriptions& subscriptions) {
+  Subscriptions portable{.groups = subscriptions.groups, .left = {}, .sizes = subscriptions.sizes};
+  for (Subscriber& subscriber : std::views::values(portable.groups)) {
+    subscriber.lag.held.clear();
+    if (subscriber.workers) subscriber.workers = Workers{};
+  }
+  ForgetWhenChanged(portable);
+  return portable;
+}
+
+bool IsSound(const Subscriptions& portable) {
+  return std::ranges::all_of(portable.groups, [](const auto& entry) {
+    const auto& [terms, first, terms_from, changed_at, lag, workers, resized] = entry.second;
+    return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
+           first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
+           std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
+           (!workers || terms.ranks == 1);
+  });
 }
 
 }  // namespace sluice::core

@@ -2,7 +2,7 @@
 // nothing that is bound to one ledger, such as leases, eras, indices or its live steps.
 #pragma once
 
-#include "core/streams/stream.h"
+#include "core/records/stream.h"
 
 namespace sluice::core {
 
@@ -17,5 +17,11 @@ void CopyPortable(const Stream& from, Stream& to);
 [[nodiscard]] bool HasUntoldLoss(const Stream& stream);
 // Whether some consumer is yet to be told of that, of a rewind, or of a step that was given up.
 [[nodiscard]] bool OwesNews(const Stream& stream);
+
+// For a stream that goes dormant.
+void ForgetWhenChanged(Subscriptions& subscriptions);
+// What an export carries.
+[[nodiscard]] Subscriptions Portable(const Subscriptions& subscriptions);
+[[nodiscard]] bool IsSound(const Subscriptions& portable);
 
 }  // namespace sluice::core

@@ -28,7 +28,8 @@ std::optional<Attachment> StateOf(const Stream& stream, Rank rank) {
 std::uint64_t LeastToClose(const Stream& stream) {
   const std::uint32_t participants = stream.newest.participants;
   if (participants > 0) {
-    return stream.newest_discarded ? stream.writers.leases.CountBelow(participants) : participants;
+    return stream.writers.newest_discarded ? stream.writers.leases.CountBelow(participants)
+                                           : participants;
   }
   // Before the first declaration, only the writers themselves say how many there are.
   const auto& [missed, detached, closed, tenures] = stream.writers.former;
@@ -167,14 +168,14 @@ bool AllHaveClosed(const Stream& stream) {
   }
   for (Rank rank = 1; rank < stream.newest.participants; ++rank) {
     const std::optional<Attachment> state = StateOf(stream, rank);
-    if (state ? state != Attachment::kClosed : !stream.newest_discarded) return false;
+    if (state ? state != Attachment::kClosed : !stream.writers.newest_discarded) return false;
   }
   return true;
 }
 
-void NoteDiscarded(Stream& stream, const Buffer& buffer) {
-  if (buffer.declared_at != stream.newest.declared_at || buffer.complete() || buffer.origin) return;
-  stream.newest_discarded = true;
+void NoteDiscarded(Stream& stream, const StagedStep& staged) {
+  if (staged.declared_at != stream.newest.declared_at || staged.complete() || staged.origin) return;
+  stream.writers.newest_discarded = true;
   if (stream.ending.state == Ending::State::kClosing && AllHaveClosed(stream)) {
     stream.ending.Close();
   }

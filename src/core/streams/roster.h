@@ -4,7 +4,7 @@
 // gets a lease back, of no writer in particular, when a command is about it.
 #pragma once
 
-#include "core/streams/stream.h"
+#include "core/records/stream.h"
 
 namespace sluice::core {
 
@@ -38,6 +38,6 @@ void KeepOneMissed(Stream& stream);
 // Whether the writers have done what closes the stream.
 [[nodiscard]] bool AllHaveClosed(const Stream& stream);
 // For a live step that is about to be discarded. It may close the stream.
-void NoteDiscarded(Stream& stream, const Buffer& buffer);
+void NoteDiscarded(Stream& stream, const StagedStep& staged);
 
 }  // namespace sluice::core

@@ -165,7 +165,7 @@ void PageKeeper::HoldMakeshiftInMemory(Generation generation) {
   const core::Edition* edition = OwnEdition(generation);
   if (edition == nullptr || !edition->makeshift || edition->cut_at != state_.index) return;
   const PageFile pages(generation, *edition, self_.id());
-  const Bytes contents = pages.ContentsFrom(core::EncodeCatalog(*state_.FindBuffer(generation)));
+  const Bytes contents = pages.ContentsFrom(core::EncodeCatalog(*state_.FindStep(generation)));
   if (!pages.Write(folders_.memory, contents)) return;
   const PageFileName name{generation, edition->cut_at};
   File& file = FileOf(name, *edition);
@@ -175,9 +175,9 @@ void PageKeeper::HoldMakeshiftInMemory(Generation generation) {
 
 void PageKeeper::Mend(const PageFileName& name, const core::Edition& edition) {
   PageFile file(name.generation, edition, self_.id());
-  const core::Buffer& buffer = *state_.FindBuffer(name.generation);
+  const core::StagedStep& staged = *state_.FindStep(name.generation);
   std::optional<Bytes> contents;
-  if (buffer.catalog.present()) contents = file.ContentsFrom(core::EncodeCatalog(buffer));
+  if (staged.catalog.present()) contents = file.ContentsFrom(core::EncodeCatalog(staged));
   mending_ = name;
   const bool is_new = edition.makeshift || edition.holders.at(self_.id()) == PagesOnNode::kAwaited;
   const std::uint64_t room = is_new ? RoomThatPagesLeave(state_, self_.info) : 0;
@@ -212,7 +212,7 @@ void PageKeeper::OnMended(const PageFileName& name, const Status& mended) {
 void PageKeeper::Report(const PageFileName& name, const core::Edition& edition, File& file) {
   if (std::exchange(file.reporting, true)) return;
   const core::ReportPages report{self_.receipt(), edition.cut_at, edition.checksum, file.finding};
-  proposer_.Propose(core::BufferCommand{name.generation, report}, [this, name](const auto&) {
+  proposer_.Propose(core::StepCommand{name.generation, report}, [this, name](const auto&) {
     if (const auto found = files_.find(name); found != files_.end())
       found->second.reporting = false;
   });
@@ -249,7 +249,7 @@ Result<Bytes> PageKeeper::ReadPage(Generation generation, std::uint32_t page) {
 bool PageKeeper::Sound() const {
   return std::ranges::none_of(due_, [this](Generation generation) {
     const core::Edition* edition = OwnEdition(generation);
-    if (edition == nullptr || state_.FindBuffer(generation)->catalog.present()) return false;
+    if (edition == nullptr || state_.FindStep(generation)->catalog.present()) return false;
     const auto file = files_.find({generation, edition->cut_at});
     if (file == files_.end()) return true;
     if (edition->makeshift && file->second.finding == PagesOnNode::kOffDisk) return false;

@@ -9,7 +9,7 @@
 #include <optional>
 #include <set>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/catalogs/page_file.h"
 #include "node/pacing.h"
 #include "node/replication/proposer.h"

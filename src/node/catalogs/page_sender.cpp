@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/catalogs/edition.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -17,7 +18,7 @@ void PageSender::Send() {
   std::erase_if(returns_,
                 [this](const auto& one) { return !state_.catalogs.recalled.contains(one.first); });
   for (const Generation generation : state_.catalogs.recalled) {
-    if (state_.FindBuffer(generation)->catalog.present()) continue;
+    if (state_.FindStep(generation)->catalog.present()) continue;
     Send(generation, *state_.catalogs.Find(generation), returns_[generation]);
   }
 }
@@ -47,7 +48,7 @@ void PageSender::Send(Generation generation, const core::CatalogRecord& record, 
     Result<Bytes> bytes = keeper_.ReadPage(generation, page);
     if (!bytes) return;
     in_flight_.insert(key);
-    proposer_.Propose(core::BufferCommand{generation, core::ReturnPage{page, std::move(*bytes)}},
+    proposer_.Propose(core::StepCommand{generation, core::ReturnPage{page, std::move(*bytes)}},
                       [this, key](const auto&) { in_flight_.erase(key); });
   }
 }

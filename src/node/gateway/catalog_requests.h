@@ -19,11 +19,11 @@ class CatalogRequests {
         !proposed_.insert(generation).second) {
       return;
     }
-    proposer_.Propose(core::BufferCommand{generation, core::WantCatalog{core::CatalogUse::kCall}},
+    proposer_.Propose(core::StepCommand{generation, core::WantCatalog{core::CatalogUse::kCall}},
                       [this, generation](const auto&) { proposed_.erase(generation); });
   }
-  [[nodiscard]] Error WhyAbsent(const core::Buffer& buffer) const {
-    return core::WhyNoCatalog(state_, buffer);
+  [[nodiscard]] Error WhyAbsent(const core::StagedStep& staged) const {
+    return core::WhyNoCatalog(state_, staged);
   }
 
  private:

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
+#include "core/recovery/lineage.h"
 #include "io/silence.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"

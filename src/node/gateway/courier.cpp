@@ -11,9 +11,9 @@ constexpr std::size_t kMaxHeldBytes = kMiB;
 
 }  // namespace
 
-Destination DestinationIn(const core::Buffer& buffer, Rank participant) {
-  return {buffer.generation, buffer.declared.low,
-          transfer::HomeOf(participant, buffer.declaration().participants)};
+Destination DestinationIn(const core::StagedStep& staged, Rank participant) {
+  return {staged.generation, staged.declared.low,
+          transfer::HomeOf(participant, staged.declaration().participants)};
 }
 
 Courier::Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
@@ -40,9 +40,9 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, Destination to) {
   commit.author = begin.author;
   const auto fence = [this, generation = to.generation, stream = begin.stream](PutId put) {
     // After a wrong guess. Many fences would make that step's own puts begin again.
-    const core::Buffer* buffer = state_.FindBuffer(generation);
-    if (buffer != nullptr && buffer->stream != stream) return;
-    proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
+    const core::StagedStep* staged = state_.FindStep(generation);
+    if (staged != nullptr && staged->stream != stream) return;
+    proposer_.Propose(core::StepCommand{generation, core::Fence{put}});
   };
   const std::pair versions(state_.map_version, feed_.shunning().version);
   if (std::exchange(versions_, versions) != versions) {

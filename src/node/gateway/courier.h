@@ -17,7 +17,7 @@ struct Destination {
   std::uint64_t declared = 0;  // As in core::Commit.
   double home = 0;             // As in transfer::PutJob.
 };
-[[nodiscard]] Destination DestinationIn(const core::Buffer& buffer, Rank participant);
+[[nodiscard]] Destination DestinationIn(const core::StagedStep& staged, Rank participant);
 
 class Courier {
  public:

@@ -1,7 +1,7 @@
 #include "node/gateway/directory_desk.h"
 
-#include "core/budget/metadata.h"
 #include "core/membership/membership.h"
+#include "core/records/metadata.h"
 #include "core/steps/lists.h"
 
 namespace sluice::node {
@@ -28,26 +28,26 @@ Status AddLastPut(const directory::Subject::LastPut& put, directory::ShareSource
 Result<directory::ShareSources> SourcesOf(const core::State& state,
                                           const directory::Subject& subject, std::uint32_t share) {
   const core::Stream* const stream = state.FindStream(subject.stream);
-  const core::Buffer* const buffer =
+  const core::StagedStep* const staged =
       stream != nullptr ? state.FindLive(*stream, subject.step) : nullptr;
-  const core::Placements* const placements = buffer != nullptr ? buffer->FindPlacements() : nullptr;
+  const core::Placements* const placements = staged != nullptr ? staged->FindPlacements() : nullptr;
   const auto& last = subject.last_put;
   // An earlier try of the last put may have been committed.
-  const bool is_whole = placements != nullptr && core::ListedCutOf(*buffer) == subject.cut;
+  const bool is_whole = placements != nullptr && core::ListedCutOf(*staged) == subject.cut;
   if (!is_whole && (placements == nullptr || !last ||
-                    core::CutWith(core::CutOf(*buffer), last->layout) != subject.cut)) {
+                    core::CutWith(core::CutOf(*staged), last->layout) != subject.cut)) {
     return Fail(Code::kUnavailable, "a node does not know of the puts that have the index lists");
   }
 
-  directory::ShareSources sources{buffer->generation, buffer->evicted()};
-  for (const ArraySpec& array : buffer->declaration().arrays) {
+  directory::ShareSources sources{staged->generation, staged->evicted()};
+  for (const ArraySpec& array : staged->declaration().arrays) {
     sources.arrays.push_back({{}, array.dtype, array.shape});
   }
-  for (std::uint32_t put = 0; put < buffer->puts.size(); ++put) {
-    const core::Tiling::Slot slot = buffer->puts[put].slot;
-    const Digest& layout = buffer->tiles().DigestAt(slot);
+  for (std::uint32_t put = 0; put < staged->contents.puts.size(); ++put) {
+    const core::Tiling::Slot slot = staged->contents.puts[put].slot;
+    const Digest& layout = staged->tiles().DigestAt(slot);
     if (directory::ShareOf(layout, subject.parts) != share) continue;
-    if (const std::optional<core::Patch> listing = buffer->tiles().ListingAt(slot)) {
+    if (const std::optional<core::Patch> listing = staged->tiles().ListingAt(slot)) {
       sources.puts.push_back({layout, *listing, (*placements)[put].Copy()});
     }
   }

@@ -1,7 +1,7 @@
 // Gives this node's parts of directories what they need of the ledger: see directory/messages.h.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "directory/host.h"
 #include "node/self.h"
 #include "store/served.h"

@@ -14,17 +14,17 @@ bool IsMirrored(const Placement& put) {
 
 }  // namespace
 
-std::optional<NodeId> GatewayOfReader(const core::Buffer& buffer, Rank participant) {
-  const Declaration& declaration = buffer.declaration();
+std::optional<NodeId> GatewayOfReader(const core::StagedStep& staged, Rank participant) {
+  const Declaration& declaration = staged.declaration();
   if (declaration.consumers.empty()) return kNoNode;
   const ConsumerGroup& group = declaration.consumers.front();
   // A reader of one corner of a large step must not draw all of that to its node.
-  if (buffer.expected_bytes > group.ranks * kMostEnclosedBytes) return kNoNode;
+  if (staged.expected_bytes > group.ranks * kMostEnclosedBytes) return kNoNode;
   const core::Consumer reader{
       group.name,
       static_cast<Rank>(std::uint64_t{participant} * group.ranks / declaration.participants)};
-  const auto pin = buffer.pins.lower_bound({reader, Token{}});
-  if (pin == buffer.pins.end() || pin->first.first != reader) return std::nullopt;
+  const auto pin = staged.opens.pins.lower_bound({reader, Token{}});
+  if (pin == staged.opens.pins.end() || pin->first.first != reader) return std::nullopt;
   return pin->second.gateway;
 }
 

@@ -2,7 +2,7 @@
 // usually gets encloses them with the step. Parcels are stored so that it does.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "store/store.h"
 #include "wire/read_messages.h"
 
@@ -15,7 +15,8 @@ inline constexpr std::uint64_t kMostEnclosedBytes = 32 * kKiB;
 }
 
 // The gateway of the reader that probably wants this participant's put, as in wire::Grant.
-[[nodiscard]] std::optional<NodeId> GatewayOfReader(const core::Buffer& buffer, Rank participant);
+[[nodiscard]] std::optional<NodeId> GatewayOfReader(const core::StagedStep& staged,
+                                                    Rank participant);
 
 // All of the plan's puts, or none: a get that lacks one takes its round trip anyway.
 [[nodiscard]] std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 #include "core/streams/roster.h"
 
 namespace sluice::node {
@@ -18,18 +18,19 @@ constexpr Duration kLookPeriod = 1s;
 
 }  // namespace
 
-const core::Buffer* Forerunner::PrecedentFor(const core::Stream& stream,
-                                             const wire::Begin& begin) const {
+const core::StagedStep* Forerunner::PrecedentFor(const core::Stream& stream,
+                                                 const wire::Begin& begin) const {
   const Step end = stream.End();
   if (end == 0 || begin.declare.step < end || !begin.declare.declaration) return nullptr;
-  const core::Buffer* last = state_.FindLive(stream, end - 1);
+  const core::StagedStep* last = state_.FindLive(stream, end - 1);
   if (last == nullptr) last = state_.FindRemembered(stream, end - 1);
   if (last == nullptr || !last->complete() || !last->catalog.present() ||
       last->declared != begin.declare.declaration->digest) {
     return nullptr;
   }
   const Declaration& declaration = last->declaration();
-  const bool queues = declaration.queue_limit != 0 && stream.live.size() >= declaration.queue_limit;
+  const bool queues =
+      declaration.queue_limit != 0 && stream.steps.live.size() >= declaration.queue_limit;
   const bool is_small =
       declaration.participants <= kMostGuessingRanks && last->expected_bytes <= kMostGuessedBytes;
   return is_small && !queues ? last : nullptr;
@@ -37,7 +38,7 @@ const core::Buffer* Forerunner::PrecedentFor(const core::Stream& stream,
 
 std::optional<Destination> Forerunner::Guess(const wire::Begin& begin) {
   const core::Stream* stream = state_.FindStream(begin.stream);
-  const core::Buffer* last = stream != nullptr ? PrecedentFor(*stream, begin) : nullptr;
+  const core::StagedStep* last = stream != nullptr ? PrecedentFor(*stream, begin) : nullptr;
   if (last == nullptr || begin.epoch != stream->epoch() || stream->closed() ||
       begin.author.tenure == 0 || core::LacksLease(*stream, begin.participant) ||
       core::FreeRoom(state_).safe < kLeastRoomToGuess) {
@@ -65,7 +66,7 @@ void Forerunner::Tick() {
   // What is on flash is no parcel of this history's.
   if (held.empty() || std::ranges::any_of(held, &store::HeldFragment::on_flash)) return;
   if (std::exchange(held_at_last_look_, next) == next) {
-    proposer_.Propose(core::BufferCommand{next, core::Fence{held.front().id.put}});
+    proposer_.Propose(core::StepCommand{next, core::Fence{held.front().id.put}});
   }
 }
 

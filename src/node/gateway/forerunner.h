@@ -27,8 +27,8 @@ class Forerunner {
 
  private:
   // The stream's last step, if `begin` is for a new one that is worth the guess.
-  [[nodiscard]] const core::Buffer* PrecedentFor(const core::Stream& stream,
-                                                 const wire::Begin& begin) const;
+  [[nodiscard]] const core::StagedStep* PrecedentFor(const core::Stream& stream,
+                                                     const wire::Begin& begin) const;
 
   const Self& self_;
   const core::State& state_;

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/membership/disk_copies.h"
-#include "core/membership/withheld_steps.h"
+#include "core/cluster/disk_copies.h"
+#include "core/recovery/withheld_steps.h"
+#include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
-#include "core/streams/skips.h"
 #include "node/gateway/enclosures.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
@@ -40,15 +40,15 @@ std::string TickSleepers() { return {'\0', 't'}; }
 
 // For a reader that calls again after kIncomplete. Where no rank can finish the step, the wait only
 // keeps a program that calls in a loop from spinning.
-Timeout SecondWaitFor(const core::Stream& stream, const core::Buffer& buffer) {
+Timeout SecondWaitFor(const core::Stream& stream, const core::StagedStep& staged) {
   constexpr Timeout kPace = 500ms;
-  const Timeout timeout = buffer.declaration().fill_timeout;
-  return core::IsCutOffByRewind(stream, buffer) ? std::min(timeout, kPace) : timeout;
+  const Timeout timeout = staged.declaration().fill_timeout;
+  return core::IsCutOffByRewind(stream, staged) ? std::min(timeout, kPace) : timeout;
 }
 
-bool Holds(const core::Buffer& buffer, const wire::Pin& pin) {
-  const auto found = buffer.pins.find({pin.consumer, pin.token});
-  return found != buffer.pins.end() && found->second.serial >= pin.serial;
+bool Holds(const core::StagedStep& staged, const wire::Pin& pin) {
+  const auto found = staged.opens.pins.find({pin.consumer, pin.token});
+  return found != staged.opens.pins.end() && found->second.serial >= pin.serial;
 }
 
 // Any other error shows in the replica too, where the caller looks next.
@@ -59,9 +59,9 @@ bool IsRefusalOfPin(const core::Outcome& outcome) {
 
 // Whether a put that must wait for room should first make its step `filling` again. Only a step
 // that has been admitted can expire while the put waits, and then for another rank's sake.
-bool Revives(const core::Stream& stream, const core::Buffer& buffer, bool asked_ledger) {
-  return buffer.expired && !core::LacksLostRank(stream, buffer) &&
-         !(buffer.reservation && asked_ledger);
+bool Revives(const core::Stream& stream, const core::StagedStep& staged, bool asked_ledger) {
+  return staged.fill.expired && !core::LacksLostRank(stream, staged) &&
+         !(staged.room.reservation && asked_ledger);
 }
 
 }  // namespace
@@ -184,8 +184,8 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
 
 wire::Grant Gateway::Committed(wire::Grant grant, Rank participant) const {
   grant.committed = true;
-  if (const core::Buffer* buffer = lookups_.FindLive(grant.generation)) {
-    grant.reader_at = GatewayOfReader(*buffer, participant);
+  if (const core::StagedStep* staged = lookups_.FindLive(grant.generation)) {
+    grant.reader_at = GatewayOfReader(*staged, participant);
   }
   return grant;
 }
@@ -220,7 +220,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
       continue;
     }
     // A stale grant is harmless, because the commit goes through the log.
-    const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
+    const Result<const core::StagedStep*> found = lookups_.StagedStepFor(begin);
     if (found && !(*found)->catalog.present()) {
       auto returning = AwaitCatalog(**found, began, deadline);
       if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
@@ -284,7 +284,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
 
 Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
   for (bool current = false;;) {
-    const Result<const core::Buffer*> found = lookups_.BufferFor(open);
+    const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open);
     if (found && (*found)->complete()) co_return wire::Outcome();
     Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
     if (found) open.pin.step = (*found)->step;
@@ -317,18 +317,18 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
   for (bool current = false, pinned_early = false;;) {
-    const Result<const core::Buffer*> found = lookups_.BufferFor(open, races_lost);
+    const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open, races_lost);
     Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
-      const core::Buffer& buffer = **found;
-      open.pin.step = buffer.step;
-      if (!Holds(buffer, open.pin) && InOutage()) {
+      const core::StagedStep& staged = **found;
+      open.pin.step = staged.step;
+      if (!Holds(staged, open.pin) && InOutage()) {
         auto over = Changed(OutageSleepers(), Instant::max());
         co_await over;
         continue;
       }
-      if (!Holds(buffer, open.pin)) {
+      if (!Holds(staged, open.pin)) {
         auto pinned = SubmitPin(open, pin);
         core::Outcome outcome = co_await pinned;
         if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
@@ -336,17 +336,17 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
         current = true;
         continue;
       }
-      if (!buffer.catalog.present()) {
+      if (!staged.catalog.present()) {
         auto returning = AwaitCatalog(**found, began, deadline);
         if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
         continue;
       }
-      if (buffer.complete()) {
+      if (staged.complete()) {
         give_up_at = began;
         current = true;
-      } else if (core::IsOverdue(lookups_.StreamOf(buffer), buffer)) {
-        const bool again = open.known_incomplete.contains(buffer.step);
-        const Timeout timeout = SecondWaitFor(lookups_.StreamOf(buffer), buffer);
+      } else if (core::IsOverdue(lookups_.StreamOf(staged), staged)) {
+        const bool again = open.known_incomplete.contains(staged.step);
+        const Timeout timeout = SecondWaitFor(lookups_.StreamOf(staged), staged);
         const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);
         give_up_at = again ? std::min(deadline, began + left) : began;
       }
@@ -395,15 +395,15 @@ std::optional<Gateway::Submitted> Gateway::PinEarly(const wire::Open& open, Tent
 }
 
 io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
-    const wire::Open& open, const Result<const core::Buffer*>& found, TentativePin& pin,
+    const wire::Open& open, const Result<const core::StagedStep*>& found, TentativePin& pin,
     Instant deadline) {
   if (found && (*found)->complete()) {
-    const core::Buffer& buffer = **found;
-    wire::Opened opened = lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
-    opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
+    const core::StagedStep& staged = **found;
+    wire::Opened opened = lookups_.OpenedOf(staged, open.known_declaration, open.expected);
+    opened.notable = core::IsNotable(lookups_.StreamOf(staged), staged, open.pin.consumer);
     opened.skipped =
-        core::SkippedBefore(lookups_.StreamOf(buffer), open.pin.consumer.group, buffer.step);
-    opened.delivery = lookups_.DeliveryFor(open, buffer);
+        core::SkippedBefore(lookups_.StreamOf(staged), open.pin.consumer.group, staged.step);
+    opened.delivery = lookups_.DeliveryFor(open, staged);
     const bool shows_ends = open.resumes || !opened.skipped.empty();
     auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
     wire::Reply::What answer = co_await telling;
@@ -423,8 +423,8 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     const Generation generation = (*found)->generation;
     auto unpinned = Submit(std::move(*unpin));
     co_await unpinned;
-    const core::Buffer* buffer = lookups_.FindLive(generation);
-    if (buffer != nullptr && buffer->complete()) co_return std::nullopt;
+    const core::StagedStep* staged = lookups_.FindLive(generation);
+    if (staged != nullptr && staged->complete()) co_return std::nullopt;
   }
   auto telling = TellReader(open.stream, std::move(why), deadline);
   co_return co_await telling;
@@ -433,8 +433,8 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
 io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& known) {
   auto* opened = std::get_if<wire::Opened>(&answer);
   if (opened == nullptr || opened->declaration.digest == known) co_return false;
-  for (const core::Buffer* buffer = lookups_.FindLive(opened->generation);
-       buffer != nullptr && !MayDescribe(*buffer); buffer = lookups_.FindLive(opened->generation)) {
+  for (const core::StagedStep* staged = lookups_.FindLive(opened->generation);
+       staged != nullptr && !MayDescribe(*staged); staged = lookups_.FindLive(opened->generation)) {
     auto later = NextTick();
     co_await later;
   }
@@ -445,28 +445,28 @@ io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& k
   co_return false;
 }
 
-io::Coroutine<Status> Gateway::AwaitCatalog(const core::Buffer& buffer, Instant began,
+io::Coroutine<Status> Gateway::AwaitCatalog(const core::StagedStep& staged, Instant began,
                                             Instant deadline) {
-  const Generation generation = buffer.generation;
+  const Generation generation = staged.generation;
   const Instant give_up_at = std::max(deadline, began + kLeastCatalogPatience);
-  if (catalogs_.WhyAbsent(buffer).code == Code::kDataLost) {
+  if (catalogs_.WhyAbsent(staged).code == Code::kDataLost) {
     // A holder may have found its pages since, or the step may be over.
     auto synced = CatchUp();
     co_await synced;
-    const core::Buffer* still = lookups_.FindLive(generation);
+    const core::StagedStep* still = lookups_.FindLive(generation);
     if (still == nullptr || still->catalog.present()) co_return Status();
     Error why = catalogs_.WhyAbsent(*still);
     co_return why.code == Code::kDataLost ? Fail(std::move(why)) : Status();
   }
-  if (self_.loop.Now() >= give_up_at) co_return Fail(catalogs_.WhyAbsent(buffer));
+  if (self_.loop.Now() >= give_up_at) co_return Fail(catalogs_.WhyAbsent(staged));
   catalogs_.Request(generation);
-  auto changed = Changed(buffer.stream, give_up_at);
+  auto changed = Changed(staged.stream, give_up_at);
   co_await changed;
   co_return Status();
 }
 
-bool Gateway::MayDescribe(const core::Buffer& buffer) const {
-  return !lookups_.HasLongDeclaration(buffer) ||
+bool Gateway::MayDescribe(const core::StagedStep& staged) const {
+  return !lookups_.HasLongDeclaration(staged) ||
          HasRoomForLongReply(unsent_bytes_(), self_.info.memory_bytes);
 }
 
@@ -477,7 +477,7 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   auto synced = CatchUp();
   co_await synced;
   for (;;) {
-    const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
+    const Result<const core::StagedStep*> found = lookups_.StagedStepFor(observe);
     if (found && !(*found)->catalog.present()) {
       auto returning = AwaitCatalog(**found, began, deadline);
       if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
@@ -486,7 +486,8 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
     if (found && (*found)->complete()) {
       wire::Opened opened = lookups_.OpenedOf(**found, observe.known_declaration);
       const auto declared = std::ssize((*found)->declaration().consumers);
-      for (const core::GroupProgress& group : std::views::take((*found)->groups, declared)) {
+      for (const core::GroupProgress& group :
+           std::views::take((*found)->holders.groups, declared)) {
         opened.released.push_back(group.released.Members());
       }
       auto telling = TellReader(observe.stream, std::move(opened), deadline);
@@ -534,8 +535,8 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
     auto synced = CatchUp();
     co_await synced;
   }
-  Result<const core::Buffer*> found = lookups_.BufferFor(locate);
-  for (; found; found = lookups_.BufferFor(locate)) {
+  Result<const core::StagedStep*> found = lookups_.StagedStepFor(locate);
+  for (; found; found = lookups_.StagedStepFor(locate)) {
     if (!(*found)->catalog.present()) {
       auto returning = AwaitCatalog(**found, began, deadline);
       if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
@@ -568,8 +569,8 @@ Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant deadline) {
     co_await synced;
   }
   const wire::Begin begin{inspect.stream, inspect.epoch, {inspect.step}};
-  Result<const core::Buffer*> found = lookups_.BufferFor(begin);
-  for (; found && !(*found)->catalog.present(); found = lookups_.BufferFor(begin)) {
+  Result<const core::StagedStep*> found = lookups_.StagedStepFor(begin);
+  for (; found && !(*found)->catalog.present(); found = lookups_.StagedStepFor(begin)) {
     auto returning = AwaitCatalog(**found, began, deadline);
     if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
   }
@@ -586,7 +587,7 @@ Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant deadline) {
 }
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
-  auto applied = Submit(core::BufferCommand{disown.generation, core::Fence{disown.put}});
+  auto applied = Submit(core::StepCommand{disown.generation, core::Fence{disown.put}});
   co_return ForClient(co_await applied);
 }
 

@@ -76,19 +76,20 @@ class Gateway {
   // Lets the leader know that a reader waits, and ends when the caller should look again.
   io::Signal<bool> AwaitStep(const wire::Open& open, Instant deadline);
   // The answer to an open that waits no longer, or none if it is to look again.
-  io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
-                                                           const Result<const core::Buffer*>& found,
-                                                           TentativePin& pin, Instant deadline);
+  io::Coroutine<std::optional<wire::Reply::What>> Conclude(
+      const wire::Open& open, const Result<const core::StagedStep*>& found, TentativePin& pin,
+      Instant deadline);
   [[nodiscard]] std::optional<Destination> GuessDestination(const wire::Begin& begin);
   [[nodiscard]] wire::Grant Committed(wire::Grant grant, Rank participant) const;
   Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room, OnHeld& on_held);
   // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
-  // fails if the call is to give up. `buffer` need last only until this first waits.
-  io::Coroutine<Status> AwaitCatalog(const core::Buffer& buffer, Instant began, Instant deadline);
+  // fails if the call is to give up. `staged` need last only until this first waits.
+  io::Coroutine<Status> AwaitCatalog(const core::StagedStep& staged, Instant began,
+                                     Instant deadline);
   // Adds its declaration to an Opened, unless that is `known`, and says whether it did. A step's
   // readers are all woken at once, so each copy is made only when it can be sent.
   io::Coroutine<bool> Describe(wire::Reply::What& answer, const Digest& known);
-  [[nodiscard]] bool MayDescribe(const core::Buffer& buffer) const;
+  [[nodiscard]] bool MayDescribe(const core::StagedStep& staged) const;
   io::Signal<bool> NextTick();
   [[nodiscard]] bool TakesCommands() const;
   // Clients then keep leaving this node and coming back. The proposer would keep every copy of

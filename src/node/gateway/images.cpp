@@ -2,23 +2,23 @@
 
 #include <ranges>
 
-#include "core/membership/lineage.h"
+#include "core/budget/dormancy.h"
+#include "core/recovery/lineage.h"
+#include "core/steps/workers.h"
 #include "core/streams/portable.h"
-#include "core/streams/streams.h"
-#include "core/streams/workers.h"
 
 namespace sluice::node {
 namespace {
 
-wire::StepImage ImageOf(const core::Buffer& buffer) {
-  return {.step = buffer.step,
-          .put_in = buffer.epoch,
-          .generation = buffer.generation,
-          .fingerprint = buffer.fingerprint,
-          .has_room = buffer.has_room(),
-          .has_puts = !buffer.puts.empty() || buffer.sealed.count > 0,
-          .complete = buffer.complete(),
-          .written_bytes = buffer.written_bytes};
+wire::StepImage ImageOf(const core::StagedStep& staged) {
+  return {.step = staged.step,
+          .put_in = staged.epoch,
+          .generation = staged.generation,
+          .fingerprint = staged.fingerprint,
+          .has_room = staged.has_room(),
+          .has_puts = !staged.contents.puts.empty() || staged.sealed.count > 0,
+          .complete = staged.complete(),
+          .written_bytes = staged.contents.written_bytes};
 }
 
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
@@ -31,28 +31,29 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   image.end = stream.End();
   image.mark = stream.mark;
-  if (!stream.rewinds.empty()) image.rewound_by = stream.rewinds.back().token;
+  if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
-    const core::Buffer* buffer = state.FindLive(stream, *request.only);
-    if (buffer != nullptr) image.steps.push_back(ImageOf(*buffer));
-    if (buffer == nullptr) buffer = state.FindRemembered(stream, *request.only);
-    if (buffer != nullptr) {
-      image.declared = buffer->declared;
-    } else if (stream.freed.Has(*request.only) && !stream.aborted.contains(*request.only) &&
-               !stream.given_up.contains(*request.only)) {
+    const core::StagedStep* staged = state.FindLive(stream, *request.only);
+    if (staged != nullptr) image.steps.push_back(ImageOf(*staged));
+    if (staged == nullptr) staged = state.FindRemembered(stream, *request.only);
+    if (staged != nullptr) {
+      image.declared = staged->declared;
+    } else if (stream.history.freed.Has(*request.only) &&
+               !stream.history.aborted.contains(*request.only) &&
+               !stream.history.given_up.contains(*request.only)) {
       image.declared = Digest{};
     }
     return image;
   }
   if (!stream.Unknown()) image.record = core::PortableRecord(stream);
   image.has_live_writer = stream.HasLiveWriter();
-  for (const Generation generation : std::views::values(stream.live)) {
-    const core::Buffer& buffer = state.buffers.at(generation);
-    wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));
-    for (const core::GroupProgress& group : buffer.groups) {
+  for (const Generation generation : std::views::values(stream.steps.live)) {
+    const core::StagedStep& staged = state.steps.at(generation);
+    wire::StepImage& step = image.steps.emplace_back(ImageOf(staged));
+    for (const core::GroupProgress& group : staged.holders.groups) {
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
       step.releases.back().deliveries =
-          core::DeliveriesOf(state, buffer, buffer.GroupName(step.releases.size() - 1));
+          core::DeliveriesOf(state, staged, staged.GroupName(step.releases.size() - 1));
       if (!group.subscriber.empty())
         step.releases.back().subscriber_ranks = group.released.members.size();
     }

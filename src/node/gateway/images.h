@@ -1,7 +1,7 @@
 // What an export or an import is shown of a stream.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "wire/export_messages.h"
 
 namespace sluice::node {

@@ -1,23 +1,24 @@
 #include "node/gateway/lookups.h"
 
 #include "base/text.h"
-#include "core/admission/backlog.h"
-#include "core/admission/promise.h"
-#include "core/admission/room.h"
-#include "core/membership/salvage.h"
-#include "core/membership/withheld_steps.h"
+#include "core/budget/dormancy.h"
+#include "core/cluster/room.h"
+#include "core/recovery/salvage.h"
+#include "core/recovery/withheld_steps.h"
+#include "core/rules/imports.h"
+#include "core/rules/subscriptions.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
+#include "core/steps/runs.h"
+#include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/workers.h"
 #include "core/streams/early_pins.h"
-#include "core/streams/imports.h"
 #include "core/streams/order.h"
+#include "core/streams/origin.h"
 #include "core/streams/roster.h"
-#include "core/streams/runs.h"
-#include "core/streams/skips.h"
-#include "core/streams/streams.h"
-#include "core/streams/subscriptions.h"
-#include "core/streams/workers.h"
+#include "core/windows/backlog.h"
+#include "core/windows/promise.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
 #include "protocol/declaration.h"
@@ -27,8 +28,8 @@ namespace {
 
 // Searches a stream, also one that is dormant or to which nothing has happened.
 template <class Search>
-Result<const core::Buffer*> WithStream(const core::State& state, const std::string& name,
-                                       Search search) {
+Result<const core::StagedStep*> WithStream(const core::State& state, const std::string& name,
+                                           Search search) {
   if (Status served = core::CheckServed(state, name); !served) return Fail(served.error());
   if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
   return search(core::Recall(state, name));
@@ -36,9 +37,9 @@ Result<const core::Buffer*> WithStream(const core::State& state, const std::stri
 
 // The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
 template <class Search>
-Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
-                                         core::Epoch epoch, std::optional<core::Life> life,
-                                         std::optional<Step> step, Search search) {
+Result<const core::StagedStep*> SearchStream(const core::State& state, const std::string& name,
+                                             core::Epoch epoch, std::optional<core::Life> life,
+                                             std::optional<Step> step, Search search) {
   return WithStream(state, name, [&](const core::Stream& stream) {
     if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
     return core::CheckLife(name, stream, epoch, life)
@@ -48,39 +49,39 @@ Result<const core::Buffer*> SearchStream(const core::State& state, const std::st
 }
 
 // The ledger will find that the put is a repeat, or refuse it, whatever its bytes are.
-bool NeedsNoBytes(const core::Buffer& buffer, const wire::Outline& put) {
-  const std::optional<core::Tiling::Tile> tile = buffer.tiles().Find(put.layout);
-  return (tile && buffer.PutAt(tile->slot)) ||
-         put.bytes > buffer.expected_bytes - buffer.written_bytes;
+bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
+  const std::optional<core::Tiling::Tile> tile = staged.tiles().Find(put.layout);
+  return (tile && staged.PutAt(tile->slot)) ||
+         put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
 }  // namespace
 
-Result<const core::Buffer*> Lookups::BufferFor(const wire::Begin& begin) const {
-  return SearchStream(
-      state_, begin.stream, begin.epoch, begin.life, {}, [&](const core::Stream& stream) {
-        return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
-      });
+Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Begin& begin) const {
+  return SearchStream(state_, begin.stream, begin.epoch, begin.life, {},
+                      [&](const core::Stream& stream) {
+                        return core::StepToWrite(state_, begin.stream, stream, begin.declare.step);
+                      });
 }
 
 Status Lookups::CheckAuthor(const wire::Begin& begin) const {
   Status may;
   const Rank rank = begin.participant;
-  const auto judge = [&](const core::Stream& stream) -> Result<const core::Buffer*> {
+  const auto judge = [&](const core::Stream& stream) -> Result<const core::StagedStep*> {
     may = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure);
-    const core::Buffer* const buffer = state_.FindLive(stream, begin.declare.step);
-    if (may && buffer != nullptr && buffer->epoch == begin.epoch && buffer->sealed.Lacks(rank)) {
-      may = core::CheckOneRun(stream, *buffer, rank, begin.author);
+    const core::StagedStep* const staged = state_.FindLive(stream, begin.declare.step);
+    if (may && staged != nullptr && staged->epoch == begin.epoch && staged->sealed.Lacks(rank)) {
+      may = core::CheckOneRun(stream, *staged, rank, begin.author);
     }
-    return buffer;
+    return staged;
   };
   // A writer of another epoch is refused for that.
   std::ignore = SearchStream(state_, begin.stream, begin.epoch, begin.life, {}, judge);
   return may;
 }
 
-Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open,
-                                               std::uint32_t races_lost) const {
+Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
+                                                       std::uint32_t races_lost) const {
   const core::Consumer& consumer = open.pin.consumer;
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
@@ -111,7 +112,7 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open,
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
                                     open.known_incomplete, !open.resumes)
-                 : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+                 : core::StepToRead(state_, open.stream, stream, open.pin.step, consumer);
     });
   });
 }
@@ -123,21 +124,21 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   const core::Stream* stream = state_.FindStream(open.stream);
   if (stream == nullptr || !stream->room.in_line.value) return std::nullopt;
   const Generation awaited = *stream->room.in_line.value;
-  const core::Buffer& oldest = *core::OldestInWindow(state_, *stream);
-  if (state_.buffers.at(awaited).step > open.pin.step || oldest.step >= open.pin.step) {
+  const core::StagedStep& oldest = *core::OldestInWindow(state_, *stream);
+  if (state_.steps.at(awaited).step > open.pin.step || oldest.step >= open.pin.step) {
     return std::nullopt;
   }
-  if (core::BufferToRead(state_, open.stream, *stream, oldest.step, open.pin.consumer)) {
+  if (core::StepToRead(state_, open.stream, *stream, oldest.step, open.pin.consumer)) {
     return std::pair(awaited, Duration());
   }
   const auto group = core::FindGroup(oldest, open.pin.consumer.group);
-  if (group && !oldest.groups[*group].released.full()) return std::nullopt;
+  if (group && !oldest.holders.groups[*group].released.full()) return std::nullopt;
   return std::pair(awaited, kPatienceWithOtherGroups);
 }
 
-std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::Buffer& buffer) const {
+std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::StagedStep& staged) const {
   if (open.role == wire::ReaderRole::kRank) return 1;
-  return core::DeliveriesOf(state_, buffer, open.pin.consumer.group);
+  return core::DeliveriesOf(state_, staged, open.pin.consumer.group);
 }
 
 std::optional<Step> Lookups::StepToPinEarly(const wire::Open& open) const {
@@ -147,53 +148,53 @@ std::optional<Step> Lookups::StepToPinEarly(const wire::Open& open) const {
 }
 
 Status Lookups::CheckLoss(Generation generation) const {
-  const core::Buffer* buffer = state_.FindBuffer(generation);
-  if (buffer == nullptr) return Fail(Code::kAlreadyFreed, "the step ended while it was being read");
-  return core::CheckNoCopiesLeft(state_, *buffer);
+  const core::StagedStep* staged = state_.FindStep(generation);
+  if (staged == nullptr) return Fail(Code::kAlreadyFreed, "the step ended while it was being read");
+  return core::CheckNoCopiesLeft(state_, *staged);
 }
 
-Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {
+Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Observe& observe) const {
   return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
     const auto after = observe.life == stream.life ? observe.after : std::nullopt;
-    return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})
+    return observe.step ? core::StepToRead(state_, observe.stream, stream, *observe.step, {})
                         : core::NewestToObserve(state_, observe.stream, stream, after);
   });
 }
 
-Result<const core::Buffer*> Lookups::BufferFor(const wire::Locate& locate) const {
+Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Locate& locate) const {
   const wire::Pin& pin = locate.pin;
   return SearchStream(
       state_, locate.stream, locate.epoch, locate.life, pin.step, [&](const auto& stream) {
-        return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
+        return core::StepToRead(state_, locate.stream, stream, pin.step, pin.consumer);
       });
 }
 
-std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
+std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& staged,
                                                    const wire::Begin& begin) const {
   // Only an importer has its declaration.
-  if (buffer.origin && !begin.declare.declaration) return core::WasImported(buffer);
-  if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
+  if (staged.origin && !begin.declare.declaration) return core::WasImported(staged);
+  if (Status known = core::CheckParticipant(staged, begin.participant); !known) {
     return std::move(known.error());
   }
-  const bool closed = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch;
+  const bool closed = staged.sealed.Has(begin.participant) || staged.epoch != begin.epoch;
   wire::Grant grant{
-      .repeat_only = closed || (begin.outline && NeedsNoBytes(buffer, *begin.outline)),
-      .generation = buffer.generation,
+      .repeat_only = closed || (begin.outline && NeedsNoBytes(staged, *begin.outline)),
+      .generation = staged.generation,
       .index = state_.index,
-      .may_be_repeat = !begin.outline && !buffer.puts.empty()};
+      .may_be_repeat = !begin.outline && !staged.contents.puts.empty()};
   if (!grant.repeat_only && begin.outline) {
-    if (Status fits = core::CheckStillFits(state_, buffer, begin.outline->bytes, begin.unrefused);
+    if (Status fits = core::CheckStillFits(state_, staged, begin.outline->bytes, begin.unrefused);
         !fits) {
       return std::move(fits.error());
     }
   }
-  const bool waits = core::PutsWait(buffer);
+  const bool waits = core::PutsWait(staged);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
-  if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
+  if (!closed && (waits ? !grant.repeat_only : staged.fill.expired)) return std::nullopt;
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
-                        core::LacksLease(StreamOf(buffer), begin.participant);
-  grant.backlogged = !grant.repeat_only && !begin.parcel && core::JoinsBacklog(state_, buffer);
-  if (!begin.declare.declaration) grant.declaration = buffer.declaration();
+                        core::LacksLease(StreamOf(staged), begin.participant);
+  grant.backlogged = !grant.repeat_only && !begin.parcel && core::JoinsBacklog(state_, staged);
+  if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
 }
 
@@ -207,47 +208,47 @@ bool Lookups::IsFinished(const std::string& name) const {
   return stream == nullptr || stream->Finished();
 }
 
-Error Lookups::NoRoom(const core::Buffer& buffer) const {
-  return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
-                                           waits().Of(buffer).words)};
+Error Lookups::NoRoom(const core::StagedStep& staged) const {
+  return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", staged.Name(),
+                                           waits().Of(staged).words)};
 }
 
-wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
+wire::Opened Lookups::OpenedOf(const core::StagedStep& staged, const Digest& known_declaration,
                                const core::Layout& expected) const {
-  wire::Opened opened{.step = buffer.step,
+  wire::Opened opened{.step = staged.step,
                       .index = state_.index,
-                      .declaration = {core::ShownDigest(buffer)},
-                      .listed_cut = core::ListedCutOf(buffer),
-                      .put_in = buffer.epoch,
-                      .epoch = state_.streams.at(buffer.stream).epoch(),
-                      .generation = buffer.generation,
-                      .shared = buffer.shared,
-                      .fingerprint = buffer.fingerprint,
-                      .life = StreamOf(buffer).life};
+                      .declaration = {core::ShownDigest(staged)},
+                      .listed_cut = core::ListedCutOf(staged),
+                      .put_in = staged.epoch,
+                      .epoch = state_.streams.at(staged.stream).epoch(),
+                      .generation = staged.generation,
+                      .shared = staged.contents.shared,
+                      .fingerprint = staged.fingerprint,
+                      .life = StreamOf(staged).life};
   if (opened.declaration.digest == known_declaration && !expected.empty() &&
-      core::Matches(expected, buffer.declaration())) {
+      core::Matches(expected, staged.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.
-    opened.plan = core::PlanFor(buffer, expected, {}, {.size = 2 * kLeastPage});
+    opened.plan = core::PlanFor(staged, expected, {}, {.size = 2 * kLeastPage});
     if (opened.plan->rest) opened.plan.reset();
   }
   return opened;
 }
 
-bool Lookups::HasLongDeclaration(const core::Buffer& buffer) const {
+bool Lookups::HasLongDeclaration(const core::StagedStep& staged) const {
   // The ledger counts several times its length.
-  return state_.declarations.at(buffer.pooled_as()).metadata_bytes > 16 * kKiB;
+  return state_.declarations.at(staged.pooled_as()).metadata_bytes > 16 * kKiB;
 }
 
 std::optional<Declaration> Lookups::DeclarationOf(const wire::Opened& opened) const {
-  const core::Buffer* buffer = FindLive(opened.generation);
-  if (buffer == nullptr || !buffer->catalog.present() ||
-      core::ShownDigest(*buffer) != opened.declaration.digest)
+  const core::StagedStep* staged = FindLive(opened.generation);
+  if (staged == nullptr || !staged->catalog.present() ||
+      core::ShownDigest(*staged) != opened.declaration.digest)
     return {};
-  return core::ShownDeclaration(*buffer);
+  return core::ShownDeclaration(*staged);
 }
 
-Error Lookups::WhyUnfinished(const core::Buffer& buffer) const {
-  return core::WhyUnfinished(state_, buffer);
+Error Lookups::WhyUnfinished(const core::StagedStep& staged) const {
+  return core::WhyUnfinished(state_, staged);
 }
 
 wire::StreamImage Lookups::ImageOf(const wire::ReadStream& read) const {
@@ -264,8 +265,8 @@ wire::StepList Lookups::SkippedSteps(const wire::ListSteps& list) const {
 wire::StepList Lookups::CompleteSteps(const std::string& name) const {
   wire::StepList steps;
   if (const core::Stream* stream = state_.FindStream(name)) {
-    for (const auto& [step, generation] : stream->live) {
-      if (!stream->unfinished.contains(step)) steps.complete.push_back(step);
+    for (const auto& [step, generation] : stream->steps.live) {
+      if (!stream->steps.unfinished.contains(step)) steps.complete.push_back(step);
     }
   }
   return steps;

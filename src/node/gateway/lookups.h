@@ -5,55 +5,57 @@
 #include <string>
 
 #include "core/admission/waits.h"
-#include "core/membership/disk_copies.h"
-#include "core/state.h"
+#include "core/cluster/disk_copies.h"
+#include "core/records/state.h"
 #include "wire/control_messages.h"
 
 namespace sluice::node {
 
-// A buffer that it gives lasts until the ledger next changes.
+// A step that it gives lasts until the ledger next changes.
 class Lookups {
  public:
   explicit Lookups(const core::State& state) : state_(state) {}
 
   // The step that a request is about, or why there is none. It may have been freed.
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open,
-                                                      std::uint32_t races_lost = 0) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Observe& observe) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
+  [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Begin& begin) const;
+  [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Open& open,
+                                                              std::uint32_t races_lost = 0) const;
+  [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Observe& observe) const;
+  [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Locate& locate) const;
   // Null if it has been freed.
-  [[nodiscard]] const core::Buffer* FindLive(Generation generation) const {
-    return state_.FindBuffer(generation);
+  [[nodiscard]] const core::StagedStep* FindLive(Generation generation) const {
+    return state_.FindStep(generation);
   }
   // The step that must get room before this open can end, and how long to leave it to readers to
   // make that room. It would be in vain if this one has yet to release the oldest step.
   [[nodiscard]] std::optional<std::pair<Generation, Duration>> RoomAwaitedBy(
       const wire::Open& open) const;
 
-  [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open, const core::Buffer& buffer) const;
+  [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open,
+                                          const core::StagedStep& staged) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;
 
   // Fails if the put's writer is fenced, or of another run than its step.
   [[nodiscard]] Status CheckAuthor(const wire::Begin& begin) const;
   [[nodiscard]] std::optional<Step> StepToPinEarly(const wire::Open& open) const;
-  // The answer to a Begin, if the buffer allows one now.
-  [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,
+  // The answer to a Begin, if the step allows one now.
+  [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::StagedStep& staged,
                                                           const wire::Begin& begin) const;
-  [[nodiscard]] Error NoRoom(const core::Buffer& buffer) const;
-  [[nodiscard]] std::optional<Error> WhatToDeclare(const core::Buffer& buffer) const {
-    return waits().WhatToDeclare(buffer);
+  [[nodiscard]] Error NoRoom(const core::StagedStep& staged) const;
+  [[nodiscard]] std::optional<Error> WhatToDeclare(const core::StagedStep& staged) const {
+    return waits().WhatToDeclare(staged);
   }
-  [[nodiscard]] wire::Opened OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
+  [[nodiscard]] wire::Opened OpenedOf(const core::StagedStep& staged,
+                                      const Digest& known_declaration,
                                       const core::Layout& expected = {}) const;
   // Too long to be part of what any call may take.
-  [[nodiscard]] bool HasLongDeclaration(const core::Buffer& buffer) const;
+  [[nodiscard]] bool HasLongDeclaration(const core::StagedStep& staged) const;
   // OpenedOf leaves it out. None if the step has ended since.
   [[nodiscard]] std::optional<Declaration> DeclarationOf(const wire::Opened& opened) const;
-  [[nodiscard]] Error WhyUnfinished(const core::Buffer& buffer) const;
+  [[nodiscard]] Error WhyUnfinished(const core::StagedStep& staged) const;
 
-  [[nodiscard]] const core::Stream& StreamOf(const core::Buffer& buffer) const {
-    return state_.streams.at(buffer.stream);
+  [[nodiscard]] const core::Stream& StreamOf(const core::StagedStep& staged) const {
+    return state_.streams.at(staged.stream);
   }
 
   // The stream has no step and no writer, or is unknown.

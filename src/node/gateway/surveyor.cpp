@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/membership/disk_copies.h"
+#include "core/cluster/disk_copies.h"
+#include "core/cluster/domains.h"
 #include "core/membership/membership.h"
 #include "node/absences.h"
 

@@ -9,27 +9,28 @@ namespace {
 // Complaints outlast the load that caused them.
 constexpr Duration kAftermath = 2s;
 
-std::uint64_t RanksIn(BufferState phase, const core::Buffer& buffer) {
-  if (phase == BufferState::kFilling) return buffer.declaration().participants;
+std::uint64_t RanksIn(BufferState phase, const core::StagedStep& staged) {
+  if (phase == BufferState::kFilling) return staged.declaration().participants;
   std::uint64_t ranks = 0;
-  for (const core::GroupProgress& group : buffer.groups) ranks += group.released.members.size();
+  for (const core::GroupProgress& group : staged.holders.groups)
+    ranks += group.released.members.size();
   return ranks;
 }
 
 }  // namespace
 
 void StepTimer::OnChanges(const core::Changes& changes, Instant now) {
-  for (const Generation generation : changes.buffers) Follow(generation, now);
+  for (const Generation generation : changes.steps) Follow(generation, now);
 }
 
 void StepTimer::OnRestored(Instant now) {
   for (const auto& [generation, spell] : std::exchange(spells_, {})) --spell.history->under_way;
-  for (const auto& [generation, buffer] : state_.buffers) Follow(generation, now);
+  for (const auto& [generation, staged] : state_.steps) Follow(generation, now);
 }
 
 void StepTimer::Follow(Generation generation, Instant now) {
-  const core::Buffer* buffer = state_.FindBuffer(generation);
-  const BufferState phase = buffer != nullptr ? buffer->state() : BufferState::kReady;
+  const core::StagedStep* staged = state_.FindStep(generation);
+  const BufferState phase = staged != nullptr ? staged->state() : BufferState::kReady;
   if (const auto spell = spells_.find(generation); spell != spells_.end()) {
     if (phase == spell->second.phase) return;
     History& history = *spell->second.history;
@@ -41,7 +42,7 @@ void StepTimer::Follow(Generation generation, Instant now) {
   if (phase != BufferState::kFilling && phase != BufferState::kReading) return;
   Histories& histories = phase == BufferState::kFilling ? filling_ : reading_;
   History& history =
-      histories[{std::bit_width(buffer->expected_bytes), std::bit_width(RanksIn(phase, *buffer))}];
+      histories[{std::bit_width(staged->expected_bytes), std::bit_width(RanksIn(phase, *staged))}];
   ++history.under_way;
   spells_[generation] = {phase, &history, now};
 }

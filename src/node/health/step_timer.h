@@ -8,7 +8,7 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::node {
 

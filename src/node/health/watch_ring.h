@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 
 namespace sluice::node {
 

@@ -48,7 +48,7 @@ void StepHistory::OnApplied(const core::Changes& changes, std::uint64_t time_us)
   now_us_ = std::max(now_us_, time_us);
   // In the order of their generations, which is that of their declarations.
   auto progress = changes.progress.begin();
-  for (const Generation generation : changes.buffers) {
+  for (const Generation generation : changes.steps) {
     for (; progress != changes.progress.end() && progress->first <= generation; ++progress) {
       Follow(progress->first, progress->second);
     }
@@ -67,10 +67,10 @@ void StepHistory::OnRestored() {
 }
 
 void StepHistory::Follow(Generation generation, const core::StepProgress& progress) {
-  const core::Buffer* const buffer = state_.FindBuffer(generation);
-  if (buffer == nullptr && !progress.freed) return;
+  const core::StagedStep* const staged = state_.FindStep(generation);
+  if (staged == nullptr && !progress.freed) return;
   const core::StepStanding standing =
-      buffer != nullptr ? StandingOf(*buffer) : progress.freed.value();
+      staged != nullptr ? StandingOf(*staged) : progress.freed.value();
   auto followed = followed_.find(generation);
   if (followed == followed_.end()) {
     if (standing.declared_at != state_.index) return;
@@ -80,10 +80,10 @@ void StepHistory::Follow(Generation generation, const core::StepProgress& progre
   StepRecord& record = *step.record;
   const std::size_t before = HeapOfRecord(record);
   record.as_of = state_.index;
-  NoteRoom(record, buffer);
+  NoteRoom(record, staged);
   NotePuts(step, standing, progress);
   NoteGroups(step, standing);
-  if (buffer == nullptr) {
+  if (staged == nullptr) {
     using enum StepRecord::Stage;
     record.stage = standing.complete && standing.released ? kFreed : kDiscarded;
     record.ended_us = now_us_;
@@ -113,15 +113,15 @@ StepHistory::Followed StepHistory::Begin(Generation generation,
   return {&stream, &stream.steps.back()};
 }
 
-void StepHistory::NoteRoom(StepRecord& record, const core::Buffer* buffer) const {
+void StepHistory::NoteRoom(StepRecord& record, const core::StagedStep* staged) const {
   using enum StepRecord::Stage;
-  const bool waits = buffer != nullptr && core::PutsWait(*buffer);
+  const bool waits = staged != nullptr && core::PutsWait(*staged);
   if (waits == (record.stage == kWaiting)) return;
   record.stage = waits ? kWaiting : kFilling;
   if (!waits) record.waited_us += now_us_ - record.waits_since_us;
   record.waits_since_us = waits ? now_us_ : 0;
   if (waits && record.wait_cause == WaitCause::kNothing) {
-    record.wait_cause = core::Waits::CauseFor(state_, *buffer);
+    record.wait_cause = core::Waits::CauseFor(state_, *staged);
   }
 }
 
@@ -241,13 +241,13 @@ std::vector<StepRecord> StepHistory::Read(const wire::ReadHistory& wanted) const
           steps.end()};
 }
 
-std::optional<std::uint64_t> StepHistory::CompleteSince(const core::Buffer& buffer) const {
-  const auto followed = followed_.find(buffer.generation);
+std::optional<std::uint64_t> StepHistory::CompleteSince(const core::StagedStep& staged) const {
+  const auto followed = followed_.find(staged.generation);
   if (followed != followed_.end()) {
     const StepRecord& record = *followed->second.record;
     return std::max(record.last_seal_us, record.declared_us);
   }
-  const auto named = streams_.find(buffer.stream);
+  const auto named = streams_.find(staged.stream);
   if (named == streams_.end()) return std::nullopt;
   return named->second.steps.front().declared_us;
 }

@@ -6,7 +6,7 @@
 #include <map>
 #include <string>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/history/time_histogram.h"
 #include "wire/history_messages.h"
 
@@ -43,7 +43,7 @@ class StepHistory {
 
   [[nodiscard]] std::vector<wire::StepRecord> Read(const wire::ReadHistory& wanted) const;
   // Of a complete step. If it has no record, the time of its stream's oldest stands in.
-  [[nodiscard]] std::optional<std::uint64_t> CompleteSince(const core::Buffer& buffer) const;
+  [[nodiscard]] std::optional<std::uint64_t> CompleteSince(const core::StagedStep& staged) const;
   [[nodiscard]] const Streams& streams() const { return streams_; }
   // Whether other nodes may have records that this one lacks.
   [[nodiscard]] bool has_gaps() const { return has_gaps_; }
@@ -60,7 +60,7 @@ class StepHistory {
 
   void Follow(Generation generation, const core::StepProgress& progress);
   [[nodiscard]] Followed Begin(Generation generation, const core::StepStanding& standing);
-  void NoteRoom(wire::StepRecord& record, const core::Buffer* buffer) const;
+  void NoteRoom(wire::StepRecord& record, const core::StagedStep* staged) const;
   void NotePuts(Followed step, const core::StepStanding& standing,
                 const core::StepProgress& progress) const;
   void NoteGroups(Followed step, const core::StepStanding& standing);

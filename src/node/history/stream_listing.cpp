@@ -1,8 +1,8 @@
 #include "node/history/stream_listing.h"
 
 #include "base/text.h"
-#include "core/membership/withheld_steps.h"
-#include "core/streams/streams.h"
+#include "core/budget/dormancy.h"
+#include "core/recovery/withheld_steps.h"
 #include "protocol/declaration.h"
 
 namespace sluice::node {
@@ -10,16 +10,19 @@ namespace {
 
 wire::StreamListing::Stream LineOfStream(const core::State& state, const std::string& name,
                                          const core::Stream& stream) {
-  wire::StreamListing::Stream line{name, stream.closed(), stream.freed_steps, stream.live.size()};
-  if (!stream.live.empty()) line.live = {stream.live.begin()->first, stream.live.rbegin()->first};
-  for (const auto& [step, generation] : stream.live) {
-    const core::Buffer& buffer = state.buffers.at(generation);
-    line.written_bytes += buffer.written_bytes;
-    for (const auto& [array, value] : buffer.shared) line.written_bytes += value.size();
+  wire::StreamListing::Stream line{name, stream.closed(), stream.history.freed_steps,
+                                   stream.steps.live.size()};
+  if (!stream.steps.live.empty())
+    line.live = {stream.steps.live.begin()->first, stream.steps.live.rbegin()->first};
+  for (const auto& [step, generation] : stream.steps.live) {
+    const core::StagedStep& staged = state.steps.at(generation);
+    line.written_bytes += staged.contents.written_bytes;
+    for (const auto& [array, value] : staged.contents.shared) line.written_bytes += value.size();
   }
-  const core::Buffer* newest = nullptr;
-  if (!stream.remembered.empty()) newest = &state.remembered.at(stream.remembered.rbegin()->second);
-  if (!stream.live.empty()) newest = &state.buffers.at(stream.live.rbegin()->second);
+  const core::StagedStep* newest = nullptr;
+  if (!stream.steps.remembered.empty())
+    newest = &state.remembered.at(stream.steps.remembered.rbegin()->second);
+  if (!stream.steps.live.empty()) newest = &state.steps.at(stream.steps.live.rbegin()->second);
   if (newest != nullptr) line.groups = newest->declaration().consumers;
   for (const auto& [group, subscriber] : stream.subscriptions.groups) {
     if (std::ranges::count(line.groups, group, &ConsumerGroup::name) > 0) continue;
@@ -31,20 +34,21 @@ wire::StreamListing::Stream LineOfStream(const core::State& state, const std::st
 Result<wire::StreamListing> ListingOfOne(const core::State& state, const core::Stream& stream,
                                          const wire::ListStreams& wanted) {
   wire::StreamListing listing{{LineOfStream(state, wanted.stream, stream)}, wanted.step};
-  for (const auto* steps : {&stream.live, &stream.remembered}) {
+  for (const auto* steps : {&stream.steps.live, &stream.steps.remembered}) {
     if (wanted.step || steps->empty()) continue;
     listing.step = std::max(listing.step.value_or(0), steps->rbegin()->first);
   }
   if (!listing.step) return listing;
   const Step step = *listing.step;
-  const core::Buffer* buffer = state.FindLive(stream, step);
-  if (buffer == nullptr) buffer = state.FindRemembered(stream, step);
-  if (buffer == nullptr) {
+  const core::StagedStep* staged = state.FindLive(stream, step);
+  if (staged == nullptr) staged = state.FindRemembered(stream, step);
+  if (staged == nullptr) {
     const std::string name = core::NameOf(wanted.stream, step);
-    if (!stream.freed.Has(step)) return Fail(Code::kInvalidArgument, "{} is not declared", name);
+    if (!stream.history.freed.Has(step))
+      return Fail(Code::kInvalidArgument, "{} is not declared", name);
     return Fail(Code::kAlreadyFreed, "{} is freed, and its arrays are forgotten", name);
   }
-  listing.arrays = buffer->declaration().arrays;
+  listing.arrays = staged->declaration().arrays;
   for (ArraySpec& array : listing.arrays) array.attributes.clear();
   return listing;
 }

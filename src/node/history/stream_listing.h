@@ -1,7 +1,7 @@
 // What `sluice ls` shows, from a node's own copy of the ledger.
 #pragma once
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "wire/history_messages.h"
 
 namespace sluice::node {

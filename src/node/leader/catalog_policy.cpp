@@ -5,10 +5,10 @@
 
 #include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/catalog_rules.h"
-#include "core/steps/moves.h"
+#include "core/catalogs/edition.h"
+#include "core/records/metadata.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -33,17 +33,17 @@ std::uint64_t IdleAllowance(const core::State& state) {
 }
 
 // Its fragments have left the nodes that are gone, so nothing is gained by waiting out its lease.
-bool HasJustBeenRepaired(const core::State& state, const core::Buffer& buffer) {
+bool HasJustBeenRepaired(const core::State& state, const core::StagedStep& staged) {
   const auto is_up = [&](NodeId node) {
-    return state.nodes[node].state() == NodeState::kUp && !core::Sheds(buffer, node);
+    return state.nodes[node].state() == NodeState::kUp && !core::Sheds(staged, node);
   };
-  return buffer.moved_at > buffer.catalog.returned_at &&
-         std::ranges::all_of(std::views::keys(buffer.shares), is_up);
+  return staged.storage.moved_at > staged.catalog.returned_at &&
+         std::ranges::all_of(std::views::keys(staged.storage.shares), is_up);
 }
 
 bool AStepAwaitsTheLedger(const core::State& state) {
   const auto waits = [&](Generation generation) {
-    return !core::HasMetadataRoomToFill(state, state.buffers.at(generation));
+    return !core::HasMetadataRoomToFill(state, state.steps.at(generation));
   };
   return !state.short_of_metadata.empty() || std::ranges::any_of(state.line.value, waits);
 }
@@ -63,7 +63,7 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
       state_.metadata_bytes + state_.backlog_loan_bytes <= IdleAllowance(state_)) {
     return {};
   }
-  std::erase_if(ages_, [this](const auto& one) { return !state_.buffers.contains(one.first); });
+  std::erase_if(ages_, [this](const auto& one) { return !state_.steps.contains(one.first); });
   std::erase_if(spared_until_, [now](const auto& one) { return one.second <= now; });
   for (const Generation generation : state_.catalogs.wanted) {
     const core::CatalogRecord& record = *state_.catalogs.Find(generation);
@@ -80,42 +80,42 @@ void CatalogPolicy::Review(const std::string& name, const core::Stream& stream, 
       round.starved || (round.tight && !core::MayBorrow(state_, stream, stream.End()) &&
                         core::NextStepAwaitsMetadata(state_, name, stream));
   Demand demand = Demand::kNone;
-  for (const auto& [step, generation] : stream.live) {
-    const core::Buffer& buffer = state_.buffers.at(generation);
+  for (const auto& [step, generation] : stream.steps.live) {
+    const core::StagedStep& staged = state_.steps.at(generation);
     const bool is_next = demand == Demand::kNow;
-    const bool is_newest = step == stream.live.rbegin()->first;
-    if (!buffer.pins.empty() || step == stream.live.begin()->first) {
+    const bool is_newest = step == stream.steps.live.rbegin()->first;
+    if (!staged.opens.pins.empty() || step == stream.steps.live.begin()->first) {
       demand = Demand::kNow;
     } else {
       demand = is_next || is_newest ? Demand::kSoon : Demand::kNone;
     }
     // A declaration may free a step that is kept for observers, which must then be remembered.
-    if (!buffer.complete() || (is_newest && buffer.declaration().keep_newest)) continue;
-    if (buffer.catalog.present()) {
-      if (ShouldLeave(buffer, demand, starved, round)) SendAway(buffer, round);
+    if (!staged.complete() || (is_newest && staged.declaration().keep_newest)) continue;
+    if (staged.catalog.present()) {
+      if (ShouldLeave(staged, demand, starved, round)) SendAway(staged, round);
     } else if (is_next || demand == Demand::kNow) {
-      FetchAhead(buffer, round);
+      FetchAhead(staged, round);
     }
   }
 }
 
-bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
+bool CatalogPolicy::ShouldLeave(const core::StagedStep& staged, Demand demand, bool starved,
                                 Round& round) {
-  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
-  const std::uint64_t gain = core::GainFromLeaving(state_, buffer);
+  const core::CatalogRecord* record = state_.catalogs.Find(staged.generation);
+  const std::uint64_t gain = core::GainFromLeaving(state_, staged);
   // One that is not settled has no loan, though its gain may have gone since it was judged.
-  if (gain == 0 && buffer.settled() && record == nullptr && !limits_.longest_stay) return false;
+  if (gain == 0 && staged.settled() && record == nullptr && !limits_.longest_stay) return false;
 
-  Ages& ages = ages_[buffer.generation];
-  const LogIndex returned_at = buffer.catalog.returned_at;
+  Ages& ages = ages_[staged.generation];
+  const LogIndex returned_at = staged.catalog.returned_at;
   const Duration here = ages.returned.Of(returned_at, round.now);
-  const Duration unmoved = ages.moved.Of(buffer.moved_at, round.now);
+  const Duration unmoved = ages.moved.Of(staged.storage.moved_at, round.now);
   const Duration unused = ages.used.Of(
-      std::max({buffer.moved_at, returned_at, record != nullptr ? record->wanted_at : 0}),
+      std::max({staged.storage.moved_at, returned_at, record != nullptr ? record->wanted_at : 0}),
       round.now);
   const bool idle = unused > limits_.longest_stay.value_or(Timeouts(state_).catalog_lease);
   if (record != nullptr && round.waiting.contains(record->use)) {
-    if (record->use == core::CatalogUse::kRepair && HasJustBeenRepaired(state_, buffer))
+    if (record->use == core::CatalogUse::kRepair && HasJustBeenRepaired(state_, staged))
       return true;
     // While fragments move, each would end the edition that was just cut.
     return idle || (here > kCatalogTurn && unmoved > Timeouts(state_).catalog_lease);
@@ -127,25 +127,25 @@ bool CatalogPolicy::ShouldLeave(const core::Buffer& buffer, Demand demand, bool 
   return false;
 }
 
-void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
+void CatalogPolicy::SendAway(const core::StagedStep& staged, Round& round) {
   // Each of these commands takes every node a walk over the step.
-  const core::CatalogRecord* record = state_.catalogs.Find(buffer.generation);
+  const core::CatalogRecord* record = state_.catalogs.Find(staged.generation);
   const bool holds_others_up = record != nullptr && round.waiting.contains(record->use);
   if (round.leaving_bytes >
       (holds_others_up ? core::kMostRecalledForRepair : IdleAllowance(state_))) {
     return;
   }
-  round.leaving_bytes += buffer.whole_metadata;
+  round.leaving_bytes += staged.metadata.whole;
 
-  const core::Edition* edition = state_.catalogs.FindEdition(buffer.generation);
+  const core::Edition* edition = state_.catalogs.FindEdition(staged.generation);
   const bool well_placed = edition != nullptr && core::IsWellPlaced(state_, *edition);
   if (well_placed) {
-    if (core::IsWritten(state_, *edition, buffer.lasting())) {
+    if (core::IsWritten(state_, *edition, staged.lasting())) {
       round.commands.emplace_back(
-          core::BufferCommand{buffer.generation, core::PutCatalogAway{state_.index}});
+          core::StepCommand{staged.generation, core::PutCatalogAway{state_.index}});
       return;
     }
-    const Duration waited = ages_[buffer.generation].cut.Of(edition->cut_at, round.now);
+    const Duration waited = ages_[staged.generation].cut.Of(edition->cut_at, round.now);
     if (waited < kPagePatience + Timeouts(state_).slack) return;
     for (const NodeId node : core::HoldersOffDisk(*edition)) {
       spared_until_[node] = round.now + kSparedFor;
@@ -156,23 +156,23 @@ void CatalogPolicy::SendAway(const core::Buffer& buffer, Round& round) {
   // A cut that too few disks could hold ends the catalog's turn, or makes a makeshift.
   if (!holds_others_up && !core::CanHoldEdition(state_, cut.spared)) {
     if (well_placed || !core::CanHoldEdition(state_, {})) {
-      round.leaving_bytes -= buffer.whole_metadata;
+      round.leaving_bytes -= staged.metadata.whole;
       return;
     }
     cut.spared.clear();
   }
-  round.commands.emplace_back(core::BufferCommand{buffer.generation, std::move(cut)});
+  round.commands.emplace_back(core::StepCommand{staged.generation, std::move(cut)});
 }
 
 // Not if that would make a step wait, which could send it away again.
-void CatalogPolicy::FetchAhead(const core::Buffer& buffer, Round& round) const {
-  if (state_.catalogs.Find(buffer.generation)->use != core::CatalogUse::kNone ||
+void CatalogPolicy::FetchAhead(const core::StagedStep& staged, Round& round) const {
+  if (state_.catalogs.Find(staged.generation)->use != core::CatalogUse::kNone ||
       !round.waiting.empty() || limits_.longest_stay || round.starved ||
-      Exceeds(state_, buffer.whole_metadata, /*eighths=*/6)) {
+      Exceeds(state_, staged.metadata.whole, /*eighths=*/6)) {
     return;
   }
   round.commands.emplace_back(
-      core::BufferCommand{buffer.generation, core::WantCatalog{core::CatalogUse::kCall}});
+      core::StepCommand{staged.generation, core::WantCatalog{core::CatalogUse::kCall}});
 }
 
 }  // namespace sluice::node

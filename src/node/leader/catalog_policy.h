@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/catalogs/catalog_limits.h"
 #include "protocol/commands.h"
 
@@ -52,10 +52,10 @@ class CatalogPolicy {
   };
 
   void Review(const std::string& name, const core::Stream& stream, Round& round);
-  [[nodiscard]] bool ShouldLeave(const core::Buffer& buffer, Demand demand, bool starved,
+  [[nodiscard]] bool ShouldLeave(const core::StagedStep& staged, Demand demand, bool starved,
                                  Round& round);
-  void SendAway(const core::Buffer& buffer, Round& round);
-  void FetchAhead(const core::Buffer& buffer, Round& round) const;
+  void SendAway(const core::StagedStep& staged, Round& round);
+  void FetchAhead(const core::StagedStep& staged, Round& round) const;
 
   const core::State& state_;
   CatalogLimits limits_;

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "core/membership/membership.h"
+#include "core/cluster/domains.h"
 
 namespace sluice::node {
 namespace {
@@ -42,7 +42,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       term_(member.term()),
       warden_(state, feed.lifeline().spread),
       catalogs_(state, self.catalogs),
-      jury_(state, term_, feed.shunning(), self.loop.Now()),
+      slow_nodes_(state, term_, feed.shunning(), self.loop.Now()),
       bodies_(state),
       flusher_(self.loop, [this] { Flush(); }),
       ticked_at_(self.loop.Now()) {
@@ -54,14 +54,14 @@ void Leader::Receive(wire::Upward upward) {
   for (wire::Propose& proposal : upward.batches) Take(std::move(proposal));
   for (const wire::Heartbeat& heartbeat : upward.heartbeats) {
     warden_.Hear(heartbeat);
-    jury_.Hear(heartbeat, self_.loop.Now());
+    slow_nodes_.Hear(heartbeat, self_.loop.Now());
   }
   for (const wire::Report& report : upward.reports) peers_.Send(report.probe.asker, report);
   FlushSoon();
 }
 
 void Leader::Receive(NodeId watcher, wire::Complaints complaints) {
-  jury_.Hear(watcher, std::move(complaints), self_.loop.Now());
+  slow_nodes_.Hear(watcher, std::move(complaints), self_.loop.Now());
 }
 
 void Leader::Take(wire::Propose proposal) {
@@ -110,7 +110,7 @@ void Leader::Tick() {
 }
 
 void Leader::Pulse() {
-  feed_.Pulse(term_, jury_.shunning(), {VoterNodes(), warden_.spread()},
+  feed_.Pulse(term_, slow_nodes_.shunning(), {VoterNodes(), warden_.spread()},
               SilentFor(Timeouts(state_).in_touch));
 }
 
@@ -140,14 +140,14 @@ void Leader::CallOnTheSilent() {
 // The nodes below a relay that has fallen sick would be the last to hear of it.
 void Leader::ReviewHealth() {
   const Instant now = self_.loop.Now();
-  if (!jury_.Review(step_timer_.At(now), now)) return;
+  if (!slow_nodes_.Review(step_timer_.At(now), now)) return;
   const Tree before = feed_.tree();
   Pulse();
   for (NodeId node = 0; node < state_.nodes.size(); ++node) {
-    const auto shunned = [this](NodeId above) { return jury_.shunning().Has(above); };
+    const auto shunned = [this](NodeId above) { return slow_nodes_.shunning().Has(above); };
     if (AnyUpstream(before, node, shunned)) feed_.Greet(node);
   }
-  if (jury_.shunning().Has(self_.id())) Steer();
+  if (slow_nodes_.shunning().Has(self_.id())) Steer();
 }
 
 std::vector<NodeId> Leader::SilentFor(Duration period) const {
@@ -162,7 +162,7 @@ void Leader::Review() {
   outreach_.Review(SilentFor(Timeouts(state_).suspect), VoterNodes());
   if (!review_in_flight_) {
     std::vector<core::Command> verdicts = warden_.Review(member_.Voters());
-    for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
+    for (const Receipt& node : slow_nodes_.Unreachable(self_.loop.Now())) {
       verdicts.emplace_back(core::DeclareDead{node});
     }
     std::ranges::move(catalogs_.Review(self_.loop.Now()), std::back_inserter(verdicts));
@@ -199,7 +199,8 @@ void Leader::Steer() {
   const std::optional<NodeId> heir = outreach_.BetterLeader();
   const bool sending = self_.loop.Now() < sending_until_;
   for (consensus::Candidate& node : candidates) {
-    node.slow = heir ? node.seat.node != heir : !sending && jury_.shunning().Has(node.seat.node);
+    node.slow =
+        heir ? node.seat.node != heir : !sending && slow_nodes_.shunning().Has(node.seat.node);
   }
   member_.Steer(candidates, core::LossesCovered(state_), self_.loop.Now());
 }

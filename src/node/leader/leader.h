@@ -1,13 +1,13 @@
 // What a node does while it leads, for one term: it merges the nodes' batches into log entries,
-// keeps the feed alive, and acts on what the warden and the jury find.
+// keeps the feed alive, and acts on what the warden and the SlowNodePolicy find.
 #pragma once
 
 #include <deque>
 
 #include <boost/circular_buffer.hpp>
 
-#include "node/health/jury.h"
 #include "node/health/outreach.h"
+#include "node/health/slow_node_policy.h"
 #include "node/history/log_clock.h"
 #include "node/leader/catalog_policy.h"
 #include "node/leader/logged_bodies.h"
@@ -56,7 +56,7 @@ class Leader {
   std::uint64_t term_;
   Warden warden_;
   CatalogPolicy catalogs_;
-  Jury jury_;
+  SlowNodePolicy slow_nodes_;
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
   LoggedBodies bodies_;

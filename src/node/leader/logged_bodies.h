@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::node {
 

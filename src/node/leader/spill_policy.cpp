@@ -6,13 +6,13 @@
 #include <ranges>
 
 #include "core/admission/admission.h"
-#include "core/admission/grants.h"
-#include "core/admission/line.h"
-#include "core/admission/promise.h"
-#include "core/admission/quotas.h"
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
+#include "core/steps/line.h"
+#include "core/streams/holders.h"
 #include "core/streams/order.h"
-#include "core/streams/skips.h"
+#include "core/windows/grants.h"
+#include "core/windows/promise.h"
+#include "core/windows/quotas.h"
 #include "protocol/declaration.h"
 
 namespace sluice::node {
@@ -24,7 +24,7 @@ constexpr Duration kLagAfter = 500ms;
 constexpr Duration kSlowerNodePatience = 5s;
 // A put with a longer timeout, or none, is held for its readers no longer than a default one.
 constexpr Timeout kLongestPatience = 60s;
-// While nobody waits, small buffers gather until each node has about this much to write.
+// While nobody waits, small steps gather until each node has about this much to write.
 constexpr std::int64_t kWorthwhileBytes = kMiB;
 
 // Among the patterns of quotas, this one stands for all of memory.
@@ -33,8 +33,8 @@ constexpr std::string_view kAllStreams = "*";
 // What is on its way to flash of the streams that a pattern names.
 enum class Relief : std::uint8_t {
   kNone,
-  kRest,   // What is left of a buffer, on the nodes that were slower.
-  kWhole,  // Some buffer that is still in memory.
+  kRest,   // What is left of a step, on the nodes that were slower.
+  kWhole,  // Some step that is still in memory.
 };
 
 struct Pressure {
@@ -59,12 +59,12 @@ struct Pressure {
   }
 };
 
-// For a buffer that was sent to flash. A dead node will not finish its part.
-Relief ReliefFrom(const core::State& state, const core::Buffer& buffer) {
-  if (!buffer.MayLeaveMemory() || core::HeldBy(state, buffer) == 0) return Relief::kNone;
+// For a step that was sent to flash. A dead node will not finish its part.
+Relief ReliefFrom(const core::State& state, const core::StagedStep& staged) {
+  if (!staged.MayLeaveMemory() || core::HeldBy(state, staged) == 0) return Relief::kNone;
   const auto resident = [](const core::Share& share) { return share.resident() > 0; };
-  return std::ranges::all_of(std::views::values(buffer.shares), resident) ? Relief::kWhole
-                                                                          : Relief::kRest;
+  return std::ranges::all_of(std::views::values(staged.storage.shares), resident) ? Relief::kWhole
+                                                                                  : Relief::kRest;
 }
 
 Pressure PressureOf(const core::State& state) {
@@ -78,48 +78,48 @@ Pressure PressureOf(const core::State& state) {
   }
   std::optional<core::Grants> grants;
   if (!state.quotas.empty()) grants.emplace(state);
-  for (const auto& [generation, buffer] : state.buffers) {
-    if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) {
+  for (const auto& [generation, staged] : state.steps) {
+    if (!staged.room.reservation && !core::OverQueueLimit(state, staged)) {
       const std::string* quota =
-          grants ? grants->QuotaThatHolds(buffer, core::RoomToAdmit(state, buffer)) : nullptr;
+          grants ? grants->QuotaThatHolds(staged, core::RoomToAdmit(state, staged)) : nullptr;
       pressure.waits.try_emplace(quota != nullptr ? std::string_view(*quota) : kAllStreams);
     }
   }
-  for (const auto& [generation, buffer] : state.buffers) {
-    if (!buffer.flash.sent() || buffer.shares.empty()) continue;
-    pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
-    const auto shares = std::views::values(buffer.shares);
+  for (const auto& [generation, staged] : state.steps) {
+    if (!staged.flash.sent() || staged.storage.shares.empty()) continue;
+    pressure.flash_free -= static_cast<std::int64_t>(staged.contents.stored_bytes);
+    const auto shares = std::views::values(staged.storage.shares);
     for (const core::Share& share : shares) pressure.spilled_bytes += share.spilled;
-    pressure.NoteRelief(buffer.stream, ReliefFrom(state, buffer));
+    pressure.NoteRelief(staged.stream, ReliefFrom(state, staged));
   }
   return pressure;
 }
 
 // Readers who are taking a step back from flash need the device more than the next spill does.
 bool CatchingUp(const core::State& state, const core::Stream& stream) {
-  const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  const core::StagedStep& oldest = state.steps.at(stream.steps.live.begin()->second);
   return oldest.state() == BufferState::kReading && oldest.evicted();
 }
 
 // A pause in reading ends by itself. But readers that have never come, or that wait for the oldest
 // step to be finished, may do nothing until the producers get further.
 bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
-  const core::Buffer* const first = core::OldestInWindow(state, stream);
+  const core::StagedStep* const first = core::OldestInWindow(state, stream);
   if (first == nullptr) return false;
-  const core::Buffer& oldest = *first;
-  if (!oldest.complete() || oldest.awaits_subscriber) return true;
+  const core::StagedStep& oldest = *first;
+  if (!oldest.complete() || oldest.holders.awaits_subscriber) return true;
   std::vector<bool> seen;
-  for (const core::GroupProgress& group : oldest.groups) {
-    const auto known = stream.groups.find(oldest.GroupName(seen.size()));
-    const bool has_read =
-        stream.freed_steps > 0 && (known == stream.groups.end() || known->second.reached > 0);
+  for (const core::GroupProgress& group : oldest.holders.groups) {
+    const auto known = stream.news.groups.find(oldest.GroupName(seen.size()));
+    const bool has_read = stream.history.freed_steps > 0 &&
+                          (known == stream.news.groups.end() || known->second.reached > 0);
     seen.push_back(has_read || group.released.count > 0);
   }
   const auto see = [&](const core::Consumer& consumer) {
     if (const auto group = core::FindGroup(oldest, consumer.group)) seen[*group] = true;
   };
-  for (const auto& holder : std::views::keys(oldest.pins)) see(holder.first);
-  std::ranges::for_each(std::views::keys(oldest.unpinned_at), see);
+  for (const auto& holder : std::views::keys(oldest.opens.pins)) see(holder.first);
+  std::ranges::for_each(std::views::keys(oldest.opens.unpinned_at), see);
   return std::ranges::count(seen, false) > 0;
 }
 
@@ -134,13 +134,15 @@ struct DeviceTimes {
   Duration read;
 };
 
-// Those of the node that has most of the buffer, for which readers wait. They read no parity.
-DeviceTimes TimesOf(const core::State& state, const core::Buffer& buffer, const FlashSpeed& speed) {
+// Those of the node that has most of the step, for which readers wait. They read no parity.
+DeviceTimes TimesOf(const core::State& state, const core::StagedStep& staged,
+                    const FlashSpeed& speed) {
   const std::uint64_t most =
-      std::ranges::max(std::views::values(buffer.shares), {}, &core::Share::bytes).bytes;
+      std::ranges::max(std::views::values(staged.storage.shares), {}, &core::Share::bytes).bytes;
   // A packed step's written bytes say nothing of its parity, so its stripes are taken to be full.
   const double data_share =
-      std::min(static_cast<double>(buffer.written_bytes) / static_cast<double>(buffer.stored_bytes),
+      std::min(static_cast<double>(staged.contents.written_bytes) /
+                   static_cast<double>(staged.contents.stored_bytes),
                static_cast<double>(state.policy.data) / (state.policy.data + state.policy.parity));
   return {TimeFor(most, speed.write_bytes_per_s),
           std::chrono::ceil<Duration>(TimeFor(most, speed.read_bytes_per_s) * data_share)};
@@ -148,11 +150,11 @@ DeviceTimes TimesOf(const core::State& state, const core::Buffer& buffer, const 
 
 // For how long the stream's readers leave the device to a step's write and read.
 Duration SpareTime(const core::State& state, const core::Stream& stream, Duration between_frees) {
-  if (!state.buffers.at(stream.live.begin()->second).evicted()) return Duration::max();
+  if (!state.steps.at(stream.steps.live.begin()->second).evicted()) return Duration::max();
   return CatchingUp(state, stream) ? Duration::zero() : between_frees * 3 / 4;
 }
 
-// How much later the readers would get through a buffer if it were evicted.
+// How much later the readers would get through a step if it were evicted.
 Duration DelayOf(DeviceTimes times, Duration spare) {
   return times.write + times.read <= spare ? times.read : times.write + times.read;
 }
@@ -171,10 +173,10 @@ void SpillPolicy::Hear(const wire::Heartbeat& heartbeat, Duration now) {
   }
 }
 
-std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
+std::vector<core::StepCommand> SpillPolicy::Review(Duration now) {
   std::erase_if(patience_ends_, [this](const auto& entry) {
-    const core::Buffer* buffer = state_.FindBuffer(entry.first);
-    return buffer == nullptr || buffer->reservation;
+    const core::StagedStep* staged = state_.FindStep(entry.first);
+    return staged == nullptr || staged->room.reservation;
   });
   const std::int64_t total_room = core::TotalRoom(state_);
   std::vector<Lagging> lagging = WatchStreams(total_room, now);
@@ -182,13 +184,13 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
 
   Duration patience_ends = Duration::max();
   for (const auto& [generation, ends] : patience_ends_) {
-    if (ends < patience_ends && !core::OverQueueLimit(state_, state_.buffers.at(generation))) {
+    if (ends < patience_ends && !core::OverQueueLimit(state_, state_.steps.at(generation))) {
       patience_ends = ends;
     }
   }
   const std::optional<FlashSpeed> speed = Speed();
   const bool vital = core::RoomIsVital(state_);
-  std::vector<core::BufferCommand> commands;
+  std::vector<core::StepCommand> commands;
   for (const auto& [stream, watch, candidates] : lagging) {
     watch->patience_ends = std::min(watch->patience_ends, patience_ends);
     if (candidates.empty()) continue;
@@ -198,14 +200,14 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
     const Duration spare = SpareTime(state_, *stream, std::max(watch->between_frees, since_freed));
     // A little is copied even so. That times the devices, and is ready should the need arise.
     std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
-    for (const core::Buffer* buffer : candidates) {
+    for (const core::StagedStep* staged : candidates) {
       if (needed ||
-          (speed && watch->account.Pay(DelayOf(TimesOf(state_, *buffer, *speed), spare), paused))) {
-        commands.push_back({buffer->generation, core::StartSpill{}});
+          (speed && watch->account.Pay(DelayOf(TimesOf(state_, *staged, *speed), spare), paused))) {
+        commands.push_back({staged->generation, core::StartSpill{}});
         continue;
       }
-      if (!buffer->flash.sent()) commands.push_back({buffer->generation, core::CopyAhead{}});
-      to_copy_ahead -= static_cast<std::int64_t>(buffer->stored_bytes);
+      if (!staged->flash.sent()) commands.push_back({staged->generation, core::CopyAhead{}});
+      to_copy_ahead -= static_cast<std::int64_t>(staged->contents.stored_bytes);
       if (to_copy_ahead <= 0) break;
     }
   }
@@ -216,26 +218,29 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
   std::vector<Lagging> lagging;
   std::map<std::string, Watch> earlier = std::exchange(streams_, {});
   for (const auto& [name, stream] : state_.streams) {
-    if (stream.live.empty() && (stream.closed() || stream.writers.attached == 0)) continue;
+    if (stream.steps.live.empty() && (stream.closed() || stream.writers.attached == 0)) continue;
     auto known = earlier.extract(name);
     Watch& watch = (known ? streams_.insert(streams_.end(), std::move(known))
                           : streams_.try_emplace(streams_.end(), name))
                        ->second;
     const auto step_bytes = static_cast<std::int64_t>(
         std::clamp<std::uint64_t>(stream.newest.expected_bytes, kMiB, std::uint64_t{1} << 60U));
-    const bool freed = std::exchange(watch.freed_steps, stream.freed_steps) != stream.freed_steps;
+    const bool freed =
+        std::exchange(watch.freed_steps, stream.history.freed_steps) != stream.history.freed_steps;
     if (freed || !watch.freed_at) {
       watch.between_frees = now - std::exchange(watch.freed_at, now).value_or(now);
     }
     watch.account.Note(
-        {.finished_steps = stream.freed_steps + stream.live.size() - stream.unfinished.size(),
-         .held = !stream.unfinished.empty() &&
-                 !state_.buffers.at(stream.live.at(*stream.unfinished.begin())).reservation,
+        {.finished_steps =
+             stream.history.freed_steps + stream.steps.live.size() - stream.steps.unfinished.size(),
+         .held = !stream.steps.unfinished.empty() &&
+                 !state_.steps.at(stream.steps.live.at(*stream.steps.unfinished.begin()))
+                      .room.reservation,
          .freed = freed,
          .steps_in_memory = total_room / step_bytes},
         now);
 
-    const bool readable = stream.live.size() > stream.unfinished.size();
+    const bool readable = stream.steps.live.size() > stream.steps.unfinished.size();
     if (freed || !readable) {
       watch.freeing_due_since.reset();
       watch.patience_ends = Duration::max();
@@ -261,42 +266,43 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
   std::int64_t found_bytes = 0;
   core::FlashQuotas quotas(state_);
   for (auto& [stream, watch, candidates] : lagging) {
-    const std::string& name = state_.buffers.at(stream->live.begin()->second).stream;
+    const std::string& name = state_.steps.at(stream->steps.live.begin()->second).stream;
     const bool awaited = pressure.ReliefBeside(name).has_value();
     if (!awaited && (plenty || CatchingUp(state_, *stream))) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
-    for (const auto& [step, generation] : std::views::reverse(stream->live)) {
-      const core::Buffer& buffer = state_.buffers.at(generation);
-      const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
-      if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory()) continue;
-      if (core::OnlyLags(buffer) && !core::HasOwnRoom(buffer)) continue;  // It is skipped instead.
-      if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
-      if (!buffer.flash.sent()) {
+    for (const auto& [step, generation] : std::views::reverse(stream->steps.live)) {
+      const core::StagedStep& staged = state_.steps.at(generation);
+      const auto bytes = static_cast<std::int64_t>(staged.contents.stored_bytes);
+      if (staged.OfferedForEviction() || !staged.MayLeaveMemory()) continue;
+      if (core::OnlyLags(staged) && !core::HasOwnRoom(staged)) continue;  // It is skipped instead.
+      if (bytes == 0 || staged.storage.shares.empty())
+        continue;  // It was empty, or is wholly lost.
+      if (!staged.flash.sent()) {
         const bool relief_coming = pressure.ReliefBeside(name) >= enough;
         if (bytes > pressure.flash_free) {
           if (pressure.has_flash && awaited && !relief_coming &&
               warnings_.Due(Instant(now), kWarningPeriod)) {
             spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
-                         buffer.Name());
+                         staged.Name());
           }
           continue;
         }
-        const std::int64_t limit = buffer.declaration().queue_limit;
+        const std::int64_t limit = staged.declaration().queue_limit;
         const bool queue_fits =
-            limit > 0 && core::ReservationFor(state_, buffer) <= total_room / limit;
-        const bool read_next = step == stream->live.begin()->first;
+            limit > 0 && core::ReservationFor(state_, staged) <= total_room / limit;
+        const bool read_next = step == stream->steps.live.begin()->first;
         if (awaited ? read_next && relief_coming : read_next || queue_fits) {
           continue;
         }
-        if (!quotas.TryTake(buffer)) continue;
+        if (!quotas.TryTake(staged)) continue;
         pressure.flash_free -= bytes;
         pressure.NoteRelief(name, Relief::kWhole);
       }
-      candidates.push_back(&buffer);
+      candidates.push_back(&staged);
       found_bytes += bytes;
     }
     std::ranges::stable_partition(candidates,
-                                  [](const core::Buffer* one) { return one->flash.sent(); });
+                                  [](const core::StagedStep* one) { return one->flash.sent(); });
   }
   return !pressure.waits.empty() || found_bytes >= WorthwhileBytes(state_, total_room);
 }

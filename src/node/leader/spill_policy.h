@@ -1,4 +1,4 @@
-// When buffers are copied to flash, and which of them may then leave memory. Copying starts as soon
+// When steps are copied to flash, and which of them may then leave memory. Copying starts as soon
 // as readers lag, long before memory is full, so that eviction later costs no write.
 #pragma once
 
@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/leader/eviction_account.h"
 #include "node/pacing.h"
 #include "wire/health_messages.h"
@@ -19,7 +19,7 @@ class SpillPolicy {
 
   void Hear(const wire::Heartbeat& heartbeat, Duration now);
   // In the order in which to copy. Call it regularly: it times the readers and the producers.
-  [[nodiscard]] std::vector<core::BufferCommand> Review(Duration now);
+  [[nodiscard]] std::vector<core::StepCommand> Review(Duration now);
 
  private:
   struct Watch {
@@ -34,7 +34,7 @@ class SpillPolicy {
   struct Lagging {
     const core::Stream* stream = nullptr;
     Watch* watch = nullptr;
-    std::vector<const core::Buffer*> candidates{};
+    std::vector<const core::StagedStep*> candidates{};
   };
 
   [[nodiscard]] std::vector<Lagging> WatchStreams(std::int64_t total_room, Duration now);

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/membership/disk_copies.h"
-#include "core/steps/buffers.h"
+#include "core/cluster/disk_copies.h"
+#include "core/steps/lifecycle.h"
 #include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
 #include "node/leader/passed_over.h"
@@ -79,10 +79,10 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   Commands commands;
   ReviewNodes(voters, commands);
   if (now_ < next_step_review_) return commands;
-  next_step_review_ = now_ + std::min<Duration>(kStepReviewPeriodPerStep * state_.buffers.size(),
+  next_step_review_ = now_ + std::min<Duration>(kStepReviewPeriodPerStep * state_.steps.size(),
                                                 kLongestStepReviewPeriod);
   ReviewFills(commands);
-  for (core::BufferCommand& spill : spill_policy_.Review(now_)) {
+  for (core::StepCommand& spill : spill_policy_.Review(now_)) {
     commands.emplace_back(std::move(spill));
   }
   if (now_ < next_lease_review_) return commands;
@@ -166,50 +166,50 @@ void Warden::ReviewFills(Commands& commands) {
     const auto heard = putting_.find(writer);
     return heard != putting_.end() ? heard->second.step : 0;
   };
-  for (const auto& [generation, buffer] : state_.buffers) {
-    if (buffer.expired && !buffer.complete() && IsPassedOver(state_, buffer, step_of)) {
-      commands.emplace_back(core::StreamCommand{buffer.stream, buffer.epoch,
-                                                core::Abort{buffer.step, buffer.declared_at}});
+  for (const auto& [generation, staged] : state_.steps) {
+    if (staged.fill.expired && !staged.complete() && IsPassedOver(state_, staged, step_of)) {
+      commands.emplace_back(core::StreamCommand{staged.stream, staged.epoch,
+                                                core::Abort{staged.step, staged.declared_at}});
     }
-    if (buffer.complete() || buffer.expired) continue;
+    if (staged.complete() || staged.fill.expired) continue;
     const auto known = fills_.find(generation);
-    const bool stalled = known != fills_.end() && known->second.progress == buffer.progress;
-    Fill& fill = watched[generation] = stalled ? known->second : Fill{buffer.progress, now_};
+    const bool stalled = known != fills_.end() && known->second.progress == staged.fill.progress;
+    Fill& fill = watched[generation] = stalled ? known->second : Fill{staged.fill.progress, now_};
     if (!reviewed_fills_) fill.not_before = now_ + Timeouts(state_).writer_lease;
-    if (Overdue(buffer, fill)) {
-      commands.emplace_back(core::BufferCommand{generation, core::Expire{buffer.progress}});
+    if (Overdue(staged, fill)) {
+      commands.emplace_back(core::StepCommand{generation, core::Expire{staged.fill.progress}});
     }
   }
   fills_ = std::move(watched);
   reviewed_fills_ = true;
 }
 
-bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
+bool Warden::Overdue(const core::StagedStep& staged, Fill& fill) const {
   const auto quiet = [&] { return now_ - fill.since; };
-  const Duration timeout = buffer.declaration().fill_timeout;
+  const Duration timeout = staged.declaration().fill_timeout;
   if (quiet() >= kLullWithLostRank &&
-      core::LacksLostRank(state_.streams.at(buffer.stream), buffer)) {
+      core::LacksLostRank(state_.streams.at(staged.stream), staged)) {
     return true;
   }
-  if (!buffer.reservation || quiet() < timeout) return false;
+  if (!staged.room.reservation || quiet() < timeout) return false;
   if (now_ < fill.not_before && quiet() < timeout + kLongOverdue + Timeouts(state_).slack)
     return false;
-  return !Excuse(buffer, fill, std::max(timeout, Timeouts(state_).suspect));
+  return !Excuse(staged, fill, std::max(timeout, Timeouts(state_).suspect));
 }
 
 // A rank is not late while it puts this step or an earlier one, or is held up in another stream.
 // But that is no excuse for another rank.
-bool Warden::Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const {
-  const core::Leases& writers = state_.streams.at(buffer.stream).writers.leases;
+bool Warden::Excuse(const core::StagedStep& staged, Fill& fill, Duration lately) const {
+  const core::Leases& writers = state_.streams.at(staged.stream).writers.leases;
   Duration earliest = now_;
-  for (Rank rank = 0; rank < buffer.sealed.members.size(); ++rank) {
-    if (buffer.sealed.Has(rank)) continue;
+  for (Rank rank = 0; rank < staged.sealed.members.size(); ++rank) {
+    if (staged.sealed.Has(rank)) continue;
     const std::optional<core::WriterLease> writer = writers.Find(rank);
     const bool attached = writer && writer->state == core::Attachment::kAttached;
     auto heard = attached ? putting_.find(writer->token) : putting_.end();
     if (heard == putting_.end())
-      heard = putting_.find(core::TokenWithoutLease(buffer.stream, rank));
-    if (heard == putting_.end() || heard->second.step > buffer.step ||
+      heard = putting_.find(core::TokenWithoutLease(staged.stream, rank));
+    if (heard == putting_.end() || heard->second.step > staged.step ||
         now_ - heard->second.heard_at >= lately) {
       return false;
     }
@@ -222,9 +222,9 @@ bool Warden::Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) con
 wire::Clocks Warden::ReadClocks() {
   wire::Clocks clocks;
   for (auto& [generation, fill] : fills_) {
-    const core::Buffer& buffer = state_.buffers.at(generation);
-    if (!buffer.reservation || now_ - fill.since < kWorthTelling) continue;
-    Excuse(buffer, fill, now_ - fill.since);
+    const core::StagedStep& staged = state_.steps.at(generation);
+    if (!staged.room.reservation || now_ - fill.since < kWorthTelling) continue;
+    Excuse(staged, fill, now_ - fill.since);
     clocks.fills.push_back({generation, fill.progress, now_ - fill.since});
   }
   for (auto& [session, lease] : leases_) {
@@ -266,7 +266,7 @@ void Warden::ReviewWriters(Commands& commands) {
   }
 }
 
-// Their successors wait for this. See core/streams/runs.h.
+// Their successors wait for this. See core/steps/runs.h.
 void Warden::ReviewFenced(Commands& commands) {
   const Timeouts timeouts(state_);
   for (const auto& entry : state_.streams) {
@@ -281,10 +281,10 @@ void Warden::ReviewFenced(Commands& commands) {
 
 void Warden::ReviewPins(Commands& commands) {
   const Timeouts timeouts(state_);
-  for (const auto& [generation, buffer] : state_.buffers) {
-    for (const auto& [key, holder] : buffer.pins) {
+  for (const auto& [generation, staged] : state_.steps) {
+    for (const auto& [key, holder] : staged.opens.pins) {
       if (!HasLapsed(LeaseOf(holder.session), timeouts.pin_lease, timeouts)) continue;
-      commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
+      commands.emplace_back(core::StepCommand{generation, core::EndPins{holder.session}});
     }
   }
 }
@@ -293,7 +293,7 @@ void Warden::ReviewIdleStreams(Commands& commands) {
   std::map<LogIndex, Duration> watched;
   for (const auto& [finished_at, name] : state_.finished_streams) {
     const core::Stream& stream = state_.streams.at(name);
-    if (stream.closed() || stream.claim_lapsed) continue;
+    if (stream.closed() || stream.dormancy.claim_lapsed) continue;
     const Duration since = idle_since_.try_emplace(finished_at, now_).first->second;
     watched.emplace(finished_at, since);
     if (now_ - since < std::max<Duration>(stream.newest.fill_timeout, kIdleClaimLasts)) continue;
@@ -310,11 +310,12 @@ void Warden::ReviewIdleStreams(Commands& commands) {
 void Warden::ReviewHolds(Commands& commands) {
   std::map<LogIndex, Duration> watched;
   for (const auto& [name, stream] : state_.streams) {
-    if (stream.held_at == 0) continue;
-    const Duration since = held_since_.try_emplace(stream.held_at, now_).first->second;
-    watched.emplace(stream.held_at, since);
+    if (stream.late.held_at == 0) continue;
+    const Duration since = held_since_.try_emplace(stream.late.held_at, now_).first->second;
+    watched.emplace(stream.late.held_at, since);
     if (now_ - since < kHoldLasts) continue;
-    commands.emplace_back(core::StreamCommand{name, stream.epoch(), core::EndHold{stream.held_at}});
+    commands.emplace_back(
+        core::StreamCommand{name, stream.epoch(), core::EndHold{stream.late.held_at}});
   }
   held_since_ = std::move(watched);
 }

@@ -8,7 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "consensus/member.h"
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/leader/spill_policy.h"
 #include "node/timeouts.h"
 #include "wire/control_messages.h"
@@ -77,8 +77,8 @@ class Warden {
   void ReviewSpread();
   [[nodiscard]] wire::Clocks ReadClocks();
   // Whether every missing rank has been putting `lately`. If so, the clock starts when they were.
-  bool Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const;
-  [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
+  bool Excuse(const core::StagedStep& staged, Fill& fill, Duration lately) const;
+  [[nodiscard]] bool Overdue(const core::StagedStep& staged, Fill& fill) const;
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
   [[nodiscard]] Duration TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const;
   Lease& LeaseOf(SessionId session);

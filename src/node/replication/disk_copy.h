@@ -2,7 +2,7 @@
 //
 // The file holds a snapshot, and the committed entries after it. Every node writes one when it has
 // none. Voters keep theirs a second behind at most, and catch up at once when the ledger has an
-// entry due (core/membership/disk_copies.h). The others catch up with those at their leisure, in
+// entry due (core/cluster/disk_copies.h). The others catch up with those at their leisure, in
 // case no voter's disk is left. All writing is done on the disk's own loop.
 //
 // A node that reports an entry on disk promises that its next process will either have that entry,

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "core/ledger.h"
-#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
+#include "core/recovery/lineage.h"
 
 namespace sluice::node {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <utility>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 #include "node/health/obstacles.h"
 #include "node/self.h"
 #include "wire/control_messages.h"

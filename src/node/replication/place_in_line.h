@@ -5,7 +5,7 @@
 #include <ranges>
 #include <utility>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 
 namespace sluice::node {
 

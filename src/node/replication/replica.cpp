@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/membership/disk_copies.h"
-#include "core/membership/lineage.h"
+#include "core/cluster/disk_copies.h"
+#include "core/recovery/lineage.h"
 #include "migration/migration.h"
 
 namespace sluice::node {
@@ -157,7 +157,7 @@ bool Replica::HasOnlyWithheldSteps(std::span<const ByteView> unapplied) const {
   if (!state().withheld) return false;
   core::Ledger whole = CopyWith(unapplied);
   whole.EndMigration();
-  return whole.state().withheld && whole.state().buffers.empty();
+  return whole.state().withheld && whole.state().steps.empty();
 }
 
 // It had joined when the cluster file's list was made, and only a removal takes a node off that.
@@ -211,14 +211,13 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   }
   core::Ledger copy = CopyWith(next.vouched ? std::span<const ByteView>() : unapplied);
   copy.EndMigration();
-  const std::size_t known = copy.state().buffers.size();
+  const std::size_t known = copy.state().steps.size();
   copy.Salvage(next);
-  spdlog::error(
-      "the ledger's last entries are lost; of the {} steps that it knows, it {}", known,
-      next.vouched
-          ? fmt::format("keeps the {} that were sent to flash", copy.state().buffers.size())
-          : fmt::format("keeps none, because nodes {} have lost their disks too",
-                        fmt::join(next.accepted ? lack.disks : forgetful, ", ")));
+  spdlog::error("the ledger's last entries are lost; of the {} steps that it knows, it {}", known,
+                next.vouched
+                    ? fmt::format("keeps the {} that were sent to flash", copy.state().steps.size())
+                    : fmt::format("keeps none, because nodes {} have lost their disks too",
+                                  fmt::join(next.accepted ? lack.disks : forgetful, ", ")));
   return copy.Snapshot();
 }
 

@@ -13,7 +13,7 @@
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
 //
-// A replica may also be ahead of a cluster that was put back (core/membership/lineage.h). Once that
+// A replica may also be ahead of a cluster that was put back (core/recovery/lineage.h). Once that
 // has begun another era, the replica gives up its own history for the leader's. So does one that
 // has had a salvage of its own, at the same index as the leader's.
 #pragma once
@@ -61,7 +61,7 @@ class ReplicaChecker {
   void OnApplied(const core::Applied& applied);
   // The replica has jumped to a snapshot that is, or may be, another's.
   void OnCopied();
-  // It has kept its state instead. See core/membership/disputes.h.
+  // It has kept its state instead. See core/recovery/disputes.h.
   void OnSkipped();
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);

@@ -8,7 +8,7 @@
 
 #include <vector>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 #include "wire/shunning.h"
 
 namespace sluice::node {

@@ -1,5 +1,5 @@
 // Speaks for this node's folder, if release 0.3.0 went on without it. See
-// core/membership/withheld_steps.h.
+// core/recovery/withheld_steps.h.
 #pragma once
 
 #include <optional>

@@ -44,13 +44,13 @@ std::vector<Generation> Auditor::TakeTurn(const Flash& flash, Turn turn) {
   for (std::size_t left = work_.size(); left > 0 && !next_; --left) {
     if (entry == work_.end()) entry = work_.begin();
     auto& [generation, work] = *entry++;
-    const core::Buffer* buffer = steps_.Find(generation);
-    if (buffer == nullptr) {
+    const core::StagedStep* staged = steps_.Find(generation);
+    if (staged == nullptr) {
       if (steps_.HeardOf(generation)) freed.push_back(generation);
     } else if (!IsDue(work, turn)) {
       continue;
     } else if (spent < self_.upkeep.fragments_a_turn) {
-      spent += kFragmentsPerAudit + Advance(*buffer, flash, work);
+      spent += kFragmentsPerAudit + Advance(*staged, flash, work);
     } else {
       next_ = generation;
     }
@@ -67,13 +67,13 @@ bool Auditor::IsDue(const Work& work, Turn turn) const {
   return work.changed || rested >= work.rest;
 }
 
-std::size_t Auditor::Advance(const core::Buffer& buffer, const Flash& flash, Work& work) {
-  const Generation generation = buffer.generation;
-  if (!work.count || !work.count->stocktaking.CanGoOn(buffer)) {
+std::size_t Auditor::Advance(const core::StagedStep& staged, const Flash& flash, Work& work) {
+  const Generation generation = staged.generation;
+  if (!work.count || !work.count->stocktaking.CanGoOn(staged)) {
     // Asked first, so that the end of a scan is never seen without what it found.
     const Stocktaking::Flash now{flash.hung, !flash.hung && store_.Scanning(generation),
                                  flash.unread_through < generation};
-    work.count = std::make_unique<Count>(Count{{store_, self_.id(), buffer, now}});
+    work.count = std::make_unique<Count>(Count{{store_, self_.id(), staged, now}});
     work.changed = false;
     parts_.mover.BeginSettling(generation);
   }
@@ -81,11 +81,11 @@ std::size_t Auditor::Advance(const core::Buffer& buffer, const Flash& flash, Wor
   const std::size_t most = self_.upkeep.fragments_a_turn;
   const std::size_t before = stocktaking.stock().fragments_seen;
   std::vector<store::HeldFragment> foreign;
-  const store::Walked walked = buffer.catalog.present()
-                                   ? stocktaking.Advance(buffer, most, foreign)
-                                   : stocktaking.AdvanceBlind(buffer, most, work.foreign);
+  const store::Walked walked = staged.catalog.present()
+                                   ? stocktaking.Advance(staged, most, foreign)
+                                   : stocktaking.AdvanceBlind(staged, most, work.foreign);
   for (const store::HeldFragment& copy : foreign) {
-    if (!parts_.rebuilds.UnderWay(copy.id) && parts_.mover.Settle(buffer, copy, kept.moves)) {
+    if (!parts_.rebuilds.UnderWay(copy.id) && parts_.mover.Settle(staged, copy, kept.moves)) {
       kept.marks.insert(core::FragmentMark(copy.id.put, copy.id.index));
     }
   }
@@ -94,18 +94,18 @@ std::size_t Auditor::Advance(const core::Buffer& buffer, const Flash& flash, Wor
   if (walked != store::Walked::kToTheEnd) {
     next_ = generation;
     if (walked == store::Walked::kLostItsPlace) StartOver(generation);
-  } else if (!Conclude(buffer, *std::exchange(work.count, nullptr), work)) {
+  } else if (!Conclude(staged, *std::exchange(work.count, nullptr), work)) {
     Forget(generation);
   }
   return seen;
 }
 
-bool Auditor::Conclude(const core::Buffer& buffer, Count& count, Work& work) {
+bool Auditor::Conclude(const core::StagedStep& staged, Count& count, Work& work) {
   const Stocktaking& counted = count.stocktaking;
   const Stock& held = counted.stock();
-  const bool exact = counted.IsExact(buffer);
+  const bool exact = counted.IsExact(staged);
   const bool scanning = counted.flash().scanning;
-  const bool has_catalog = buffer.catalog.present();
+  const bool has_catalog = staged.catalog.present();
   work.doubted = work.doubted && !exact;
   work.fragments = held.fragments_seen;
   work.counted_at = self_.loop.Now();
@@ -114,78 +114,79 @@ bool Auditor::Conclude(const core::Buffer& buffer, Count& count, Work& work) {
       scanning ? kLongestRestInAScan : kLongestRest);
 
   Findings& found = work.found;
-  found.missing_bytes = counted.MissingBytes(buffer);
+  found.missing_bytes = counted.MissingBytes(staged);
   if (has_catalog) {
-    JudgeByPlacements(buffer, count, work);
-  } else if (!JudgeBySummary(buffer, counted, work)) {
+    JudgeByPlacements(staged, count, work);
+  } else if (!JudgeBySummary(staged, counted, work)) {
     return true;
   }
   const Mover::Pending& moves = work.foreign.moves;
   const bool may_take_back = has_catalog ? moves.taking_back || moves.in_reserve : moves.any;
-  if (exact && counted.flash().all_read && !may_take_back) parts_.mover.ReportSearched(buffer);
+  if (exact && counted.flash().all_read && !may_take_back) parts_.mover.ReportSearched(staged);
 
   const std::uint64_t on_flash = held.on_flash_bytes();
-  found.taking_back = moves.taking_back || (scanning && !buffer.flash.owed.empty());
+  found.taking_back = moves.taking_back || (scanning && !staged.flash.owed.empty());
   if (exact) {
-    found.misrecorded = !scanning && on_flash < buffer.ShareOf(self_.id()).bytes &&
-                        buffer.flash.PartOf(self_.id()) == core::PartOnFlash::kSynced;
+    found.misrecorded = !scanning && on_flash < staged.ShareOf(self_.id()).bytes &&
+                        staged.flash.PartOf(self_.id()) == core::PartOnFlash::kSynced;
   }
   found.sound = !found.lacking && !found.taking_back && !found.misrecorded && !work.doubted &&
-                on_flash >= core::OnFlash(buffer, self_.id());
+                on_flash >= core::OnFlash(staged, self_.id());
   if (!scanning) {
     parts_.shedder.Review(
-        buffer, {on_flash, exact, found.lacking, found.misrecorded, WantsAdopters(buffer, found)});
+        staged, {on_flash, exact, found.lacking, found.misrecorded, WantsAdopters(staged, found)});
   }
-  const bool reporting_spill = parts_.spills.Review(buffer, held, exact, moves.unspilled_bytes);
+  const bool reporting_spill = parts_.spills.Review(staged, held, exact, moves.unspilled_bytes);
   if (!found.sound || reporting_spill) return true;
   if (has_catalog) work.rest = kRestPerFragment * held.fragments;
   return work.changed || !exact || !held.uncommitted.empty() || moves.any ||
-         !parts_.planner.Idle(buffer.generation) || core::Sheds(buffer, self_.id()) ||
-         buffer.flash.copies_left_on.contains(self_.id());
+         !parts_.planner.Idle(staged.generation) || core::Sheds(staged, self_.id()) ||
+         staged.flash.copies_left_on.contains(self_.id());
 }
 
-void Auditor::JudgeByPlacements(const core::Buffer& buffer, Count& count, Work& work) {
-  const Generation generation = buffer.generation;
+void Auditor::JudgeByPlacements(const core::StagedStep& staged, Count& count, Work& work) {
+  const Generation generation = staged.generation;
   const Stocktaking& counted = count.stocktaking;
-  const bool exact = counted.IsExact(buffer);
-  parts_.strays.Review(buffer, counted.stock().uncommitted, parts_.room.refused_at());
+  const bool exact = counted.IsExact(staged);
+  parts_.strays.Review(staged, counted.stock().uncommitted, parts_.room.refused_at());
   work.foreign = std::move(count.foreign);
   work.foreign.moves.unspilled_bytes = parts_.mover.EndSettling(generation);
-  if (exact) parts_.write_offs.NoteHeld(buffer, counted.stock().bytes);
+  if (exact) parts_.write_offs.NoteHeld(staged, counted.stock().bytes);
 
   const bool is_disproved =
       exact || parts_.planner.OwnOf(generation) == RepairPlanner::Own::kAllHeld;
   work.found.lacking = work.found.missing_bytes > 0 || (work.found.lacking && !is_disproved);
-  parts_.planner.Review(buffer,
+  parts_.planner.Review(staged,
                         {work.found.lacking, counted.flash().scanning, counted.flash().hung});
   parts_.catalogs.SetNeeded(generation, !parts_.planner.Idle(generation) || work.foreign.moves.any);
 }
 
-bool Auditor::JudgeBySummary(const core::Buffer& buffer, const Stocktaking& counted, Work& work) {
+bool Auditor::JudgeBySummary(const core::StagedStep& staged, const Stocktaking& counted,
+                             Work& work) {
   const Stock& held = counted.stock();
-  const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
-  const bool rest_is_lost = buffer.lost && !parts_.write_offs.MayRegain(buffer);
+  const std::uint64_t share_bytes = staged.ShareOf(self_.id()).bytes;
+  const bool rest_is_lost = staged.storage.lost && !parts_.write_offs.MayRegain(staged);
   const bool as_placed = held.bytes == share_bytes &&
-                         (rest_is_lost || held.marks == steps_.MarksOn(buffer, self_.id()));
+                         (rest_is_lost || held.marks == steps_.MarksOn(staged, self_.id()));
   // An old disk may have as many bytes as it should, and yet not the right ones.
   const bool may_lack = work.found.lacking || held.bytes + held.foreign_bytes < share_bytes ||
                         state_.nodes[self_.id()].recovering;
-  const bool may_move = steps_.MayNeedMoves(buffer);
-  may_move ? parts_.planner.ExpectMoves(buffer) : parts_.planner.Forget(buffer.generation);
+  const bool may_move = steps_.MayNeedMoves(staged);
+  may_move ? parts_.planner.ExpectMoves(staged) : parts_.planner.Forget(staged.generation);
 
-  work.found.lacking = !as_placed && may_lack && !steps_.CatalogIsLost(buffer);
+  work.found.lacking = !as_placed && may_lack && !steps_.CatalogIsLost(staged);
   work.found.sound = as_placed;
-  parts_.catalogs.SetNeeded(buffer.generation, may_move || work.foreign.moves.any ||
+  parts_.catalogs.SetNeeded(staged.generation, may_move || work.foreign.moves.any ||
                                                    (!as_placed && !counted.flash().scanning));
   return as_placed;
 }
 
 // They would take what it has too, so it must lack most.
-bool Auditor::WantsAdopters(const core::Buffer& buffer, const Findings& found) const {
-  return parts_.helpers.ShouldAdopt() && buffer.complete() &&
-         parts_.planner.OwnOf(buffer.generation) == RepairPlanner::Own::kInFirstSweep &&
-         (core::Sheds(buffer, self_.id()) ||
-          found.missing_bytes > buffer.ShareOf(self_.id()).bytes / 2);
+bool Auditor::WantsAdopters(const core::StagedStep& staged, const Findings& found) const {
+  return parts_.helpers.ShouldAdopt() && staged.complete() &&
+         parts_.planner.OwnOf(staged.generation) == RepairPlanner::Own::kInFirstSweep &&
+         (core::Sheds(staged, self_.id()) ||
+          found.missing_bytes > staged.ShareOf(self_.id()).bytes / 2);
 }
 
 bool Auditor::AnyDoubt() const {

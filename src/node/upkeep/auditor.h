@@ -83,13 +83,13 @@ class Auditor {
 
   [[nodiscard]] bool IsDue(const Work& work, Turn turn) const;
   // Returns how many fragments it looked at.
-  std::size_t Advance(const core::Buffer& buffer, const Flash& flash, Work& work);
+  std::size_t Advance(const core::StagedStep& staged, const Flash& flash, Work& work);
   // Returns whether the step needs looking at again.
-  bool Conclude(const core::Buffer& buffer, Count& count, Work& work);
+  bool Conclude(const core::StagedStep& staged, Count& count, Work& work);
   // Its first half. Without the catalog, it goes on only if the store has just what it should.
-  void JudgeByPlacements(const core::Buffer& buffer, Count& count, Work& work);
-  bool JudgeBySummary(const core::Buffer& buffer, const Stocktaking& counted, Work& work);
-  [[nodiscard]] bool WantsAdopters(const core::Buffer& buffer, const Findings& found) const;
+  void JudgeByPlacements(const core::StagedStep& staged, Count& count, Work& work);
+  bool JudgeBySummary(const core::StagedStep& staged, const Stocktaking& counted, Work& work);
+  [[nodiscard]] bool WantsAdopters(const core::StagedStep& staged, const Findings& found) const;
 
   const Self& self_;
   const core::Overview& state_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/catalogs/edition.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -28,7 +29,7 @@ void CatalogAsker::Ask() {
   for (auto& [generation, lease] : needed_) {
     const core::CatalogRecord* record = state_.catalogs.Find(generation);
     if (record == nullptr) continue;
-    if (state_.FindBuffer(generation)->catalog.present()) {
+    if (state_.FindStep(generation)->catalog.present()) {
       if (std::exchange(lease.wanted_at, record->wanted_at) != record->wanted_at)
         lease.seen_at = now;
       const bool was_recalled = record->use != core::CatalogUse::kNone;
@@ -50,7 +51,7 @@ void CatalogAsker::Ask() {
 
 void CatalogAsker::Want(Generation generation) {
   ++asking_;
-  proposer_.Propose(core::BufferCommand{generation, core::WantCatalog{core::CatalogUse::kRepair}},
+  proposer_.Propose(core::StepCommand{generation, core::WantCatalog{core::CatalogUse::kRepair}},
                     [this](const auto&) { --asking_; });
 }
 

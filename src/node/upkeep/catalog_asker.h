@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "node/replication/proposer.h"
 #include "node/self.h"
 

@@ -20,7 +20,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       trusts_replica_(std::move(trusts_replica)),
       room_(self, state, store, proposer),
       spills_(self, state, store, proposer, repairer),
-      foresight_(self, steps_, store),
+      prefetch_(self, steps_, store),
       mover_(self, state, store, proposer, Rechecker()),
       way_maker_(self, state),
       shedder_(self, proposer, way_maker_, Rechecker()),
@@ -45,10 +45,10 @@ void Keeper::OnChanges(const core::Changes& changes) {
   const core::Node& own = state_.nodes[self_.id()];
   if (changes.nodes) StartOver(own.dead || own.recovering);
   strays_.OnChanges(changes);
-  for (const Generation generation : changes.buffers) {
-    if (const core::Buffer* buffer = steps_.Find(generation)) {
+  for (const Generation generation : changes.steps) {
+    if (const core::StagedStep* staged = steps_.Find(generation)) {
       auditor_.Recheck(generation);
-      foresight_.Look(*buffer);
+      prefetch_.Look(*staged);
     } else if (unclaimed_.FreeMayBeUndone(generation) && unclaimed_.Keep(generation)) {
       ForgetWork(generation);
     } else {
@@ -93,7 +93,7 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   const bool needs_room = news.index_full || (stays_full && spills_.AreAwaited());
   for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
   unclaimed_.TakeTurn();
-  foresight_.TakeTurn();
+  prefetch_.TakeTurn();
   audited_ = true;
   const bool lacks = auditor_.AnyLack();
   shedder_.Note(news.flash_blocked, lacks && room_.Full());
@@ -110,7 +110,7 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
 void Keeper::StartRebuilds() {
   planner_.StartRebuilds();
   if (!auditor_.WantsAnotherTurn() && !planner_.WantsAnotherTurn() &&
-      !unclaimed_.WantsAnotherTurn() && !foresight_.WantsAnotherTurn()) {
+      !unclaimed_.WantsAnotherTurn() && !prefetch_.WantsAnotherTurn()) {
     return;
   }
   extra_turn_.HoldFor(kPauseBetweenTurns);
@@ -166,16 +166,16 @@ void Keeper::ForgetWork(Generation generation) {
   planner_.Forget(generation);
   spills_.Forget(generation);
   write_offs_.Forget(generation);
-  foresight_.Forget(generation);
+  prefetch_.Forget(generation);
   mover_.Forget(generation);
   strays_.Forget(generation);
   catalogs_.SetNeeded(generation, false);
 }
 
-void Keeper::Evict(const core::Buffer& buffer) {
-  Check(buffer.MayLeaveMemory(), "a buffer that is being filled or read is never evicted");
-  spills_.Evict(buffer);
-  auditor_.Recheck(buffer.generation);  // Flash may have lost a copy since the spill was reported.
+void Keeper::Evict(const core::StagedStep& staged) {
+  Check(staged.MayLeaveMemory(), "a step that is being filled or read is never evicted");
+  spills_.Evict(staged);
+  auditor_.Recheck(staged.generation);  // Flash may have lost a copy since the spill was reported.
 }
 
 void Keeper::OnRebuildEnded(Generation generation, bool rebuilt) {

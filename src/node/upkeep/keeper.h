@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "node/upkeep/auditor.h"
-#include "node/upkeep/foresight.h"
+#include "node/upkeep/flash_prefetch.h"
 #include "node/upkeep/unclaimed.h"
 
 namespace sluice::node {
@@ -47,7 +47,7 @@ class Keeper {
   [[nodiscard]] std::function<void(Generation)> Rechecker();
   void Forget(Generation generation);
   void ForgetWork(Generation generation);
-  void Evict(const core::Buffer& buffer);
+  void Evict(const core::StagedStep& staged);
   void OnRebuildEnded(Generation generation, bool rebuilt);
 
   const Self& self_;
@@ -59,7 +59,7 @@ class Keeper {
 
   RoomAccount room_;
   Spills spills_;
-  Foresight foresight_;
+  FlashPrefetch prefetch_;
   Mover mover_;
   WayMaker way_maker_;
   Shedder shedder_;

@@ -25,7 +25,7 @@ class MissingFlash {
   };
 
   // Whether a reboot would leave the folder with the only copy of some fragment.
-  [[nodiscard]] bool AwaitsRewriting(const core::Buffer& buffer) const;
+  [[nodiscard]] bool AwaitsRewriting(const core::StagedStep& staged) const;
 
   const Self& self_;
   const core::State& state_;

@@ -30,12 +30,12 @@ bool Mover::MayBringToFlash(std::uint64_t bytes) const {
          usage.flash_used + awaiting_bytes_ + bytes <= usage.flash_capacity;
 }
 
-void Mover::TakeOver(const core::Buffer& buffer, const FragmentId& id) {
-  const core::PlacementView placement = buffer.placements.Find(id.put).value();
-  if (core::MovesOnFlash(state_, buffer, placement.nodes[id.index])) {
+void Mover::TakeOver(const core::StagedStep& staged, const FragmentId& id) {
+  const core::PlacementView placement = staged.contents.placements.Find(id.put).value();
+  if (core::MovesOnFlash(state_, staged, placement.nodes[id.index])) {
     AwaitFlash(id, StoredBytes(placement.Length(id.index)));
   } else {
-    Propose(buffer, id, false);
+    Propose(staged, id, false);
   }
 }
 
@@ -43,13 +43,13 @@ void Mover::BeginSettling(Generation generation) {
   for (auto& [id, awaited] : EntriesOf(awaiting_flash_, generation)) awaited.seen = false;
 }
 
-bool Mover::Settle(const core::Buffer& buffer, const store::HeldFragment& fragment,
+bool Mover::Settle(const core::StagedStep& staged, const store::HeldFragment& fragment,
                    Pending& pending) {
   const FragmentId& id = fragment.id;
   const auto awaited = awaiting_flash_.extract(id);
   if (awaited) awaiting_bytes_ -= awaited.mapped().bytes;
-  if (!proposed_.contains(id) && !(awaited && GoOnTakingOver(buffer, fragment))) {
-    return SettleOldCopy(buffer, fragment, pending);
+  if (!proposed_.contains(id) && !(awaited && GoOnTakingOver(staged, fragment))) {
+    return SettleOldCopy(staged, fragment, pending);
   }
   pending.any = true;
   pending.taking_back |= taken_back_.contains(id);
@@ -70,49 +70,49 @@ std::uint64_t Mover::EndSettling(Generation generation) {
   return bytes;
 }
 
-bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment) {
+bool Mover::GoOnTakingOver(const core::StagedStep& staged, const store::HeldFragment& fragment) {
   const FragmentId& id = fragment.id;
-  const core::PlacementView placement = buffer.placements.Find(id.put).value();
-  if (fragment.unreadable || !core::MustMove(state_, buffer, placement, id.index) ||
-      !core::CanTake(state_, buffer, placement, id.index, self_.id())) {
+  const core::PlacementView placement = staged.contents.placements.Find(id.put).value();
+  if (fragment.unreadable || !core::MustMove(state_, staged, placement, id.index) ||
+      !core::CanTake(state_, staged, placement, id.index, self_.id())) {
     return false;
   }
-  fragment.on_flash ? Propose(buffer, id, true) : TakeOver(buffer, id);
+  fragment.on_flash ? Propose(staged, id, true) : TakeOver(staged, id);
   return true;
 }
 
-bool Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy,
+bool Mover::SettleOldCopy(const core::StagedStep& staged, const store::HeldFragment& copy,
                           Pending& pending) {
   const FragmentId& id = copy.id;
-  const core::PlacementView placement = buffer.placements.Find(id.put).value();
+  const core::PlacementView placement = staged.contents.placements.Find(id.put).value();
   const bool unreadable = copy.unreadable || copy.shadowed;
   if (!(copy.on_flash || copy.shadowed) ||
-      !core::NeedsOldCopies(state_, buffer, placement.nodes[id.index])) {
+      !core::NeedsOldCopies(state_, staged, placement.nodes[id.index])) {
     store_.Drop(id);
     return false;
   }
   pending.any = true;
   pending.in_reserve |=
-      unreadable || core::IsCrowdedOut(state_, buffer, placement, id.index, self_.id());
-  const std::tuple occasion(state_.map_version, buffer.catalog.returned_at,
-                            buffer.flash.needs_left_copies());
-  if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
+      unreadable || core::IsCrowdedOut(state_, staged, placement, id.index, self_.id());
+  const std::tuple occasion(state_.map_version, staged.catalog.returned_at,
+                            staged.flash.needs_left_copies());
+  if (!unreadable && core::MayTakeBack(state_, staged, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], occasion) != occasion) {
     pending.taking_back = true;
-    Propose(buffer, id, true);
+    Propose(staged, id, true);
   } else if (copy.in_memory) {
     store_.Trim(id);  // The ledger counts this room as free.
   }
   return true;
 }
 
-void Mover::ReportSearched(const core::Buffer& buffer) {
-  const Generation generation = buffer.generation;
-  if (!buffer.flash.copies_left_on.contains(self_.id()) || state_.nodes[self_.id()].dead ||
-      core::Sheds(buffer, self_.id()) || !reporting_.insert(generation).second) {
+void Mover::ReportSearched(const core::StagedStep& staged) {
+  const Generation generation = staged.generation;
+  if (!staged.flash.copies_left_on.contains(self_.id()) || state_.nodes[self_.id()].dead ||
+      core::Sheds(staged, self_.id()) || !reporting_.insert(generation).second) {
     return;
   }
-  proposer_.Propose(core::BufferCommand{generation, core::Searched{self_.receipt(), state_.index}},
+  proposer_.Propose(core::StepCommand{generation, core::Searched{self_.receipt(), state_.index}},
                     [this, generation](const core::Outcome&) { reporting_.erase(generation); });
 }
 
@@ -127,11 +127,11 @@ void Mover::AwaitFlash(const FragmentId& id, std::uint64_t bytes) {
   if (awaiting_flash_.emplace(id, Awaited{bytes}).second) awaiting_bytes_ += bytes;
 }
 
-void Mover::Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash) {
+void Mover::Propose(const core::StagedStep& staged, const FragmentId& id, bool on_flash) {
   proposed_.insert(id);
   const core::Adopt adopt{self_.receipt(),    id.put,   id.index,
-                          state_.map_version, on_flash, buffer.catalog.returned_at};
-  proposer_.Propose(core::BufferCommand{id.generation, adopt}, [this, id](const core::Outcome&) {
+                          state_.map_version, on_flash, staged.catalog.returned_at};
+  proposer_.Propose(core::StepCommand{id.generation, adopt}, [this, id](const core::Outcome&) {
     proposed_.erase(id);
     on_settled_(id.generation);
   });

@@ -16,7 +16,7 @@ namespace sluice::node {
 class Mover {
  public:
   struct Pending {
-    bool any = false;                   // So the buffer needs looking at again.
+    bool any = false;                   // So the step needs looking at again.
     bool taking_back = false;           // The ledger has yet to agree.
     bool in_reserve = false;            // An old copy that it cannot take back yet.
     std::uint64_t unspilled_bytes = 0;  // They wait for this node's flash.
@@ -34,18 +34,19 @@ class Mover {
   // Whether so much more could be on its way to this node's flash.
   [[nodiscard]] bool MayBringToFlash(std::uint64_t bytes) const;
   // The store has just been given the fragment.
-  void TakeOver(const core::Buffer& buffer, const FragmentId& id);
+  void TakeOver(const core::StagedStep& staged, const FragmentId& id);
   [[nodiscard]] bool IsTakingOver(const FragmentId& id) const {
     return proposed_.contains(id) || awaiting_flash_.contains(id);
   }
   // Between the first and the last of these, the second is shown all that the store has of the
-  // buffer's committed puts and should not, apart from those that are being rebuilt. It adopts,
+  // step's committed puts and should not, apart from those that are being rebuilt. It adopts,
   // keeps or drops each, and returns whether it stays. The last returns the bytes that await flash.
   void BeginSettling(Generation generation);
-  bool Settle(const core::Buffer& buffer, const store::HeldFragment& fragment, Pending& pending);
+  bool Settle(const core::StagedStep& staged, const store::HeldFragment& fragment,
+              Pending& pending);
   std::uint64_t EndSettling(Generation generation);
   // Tells the ledger that it has no more to take back, if the ledger waits to hear that.
-  void ReportSearched(const core::Buffer& buffer);
+  void ReportSearched(const core::StagedStep& staged);
   void Forget(Generation generation);
 
  private:
@@ -55,10 +56,11 @@ class Mover {
   };
 
   // Returns whether the fragment is still being taken over.
-  bool GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment);
-  bool SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy, Pending& pending);
+  bool GoOnTakingOver(const core::StagedStep& staged, const store::HeldFragment& fragment);
+  bool SettleOldCopy(const core::StagedStep& staged, const store::HeldFragment& copy,
+                     Pending& pending);
   void AwaitFlash(const FragmentId& id, std::uint64_t bytes);
-  void Propose(const core::Buffer& buffer, const FragmentId& id, bool on_flash);
+  void Propose(const core::StagedStep& staged, const FragmentId& id, bool on_flash);
 
   const Self& self_;
   const core::Overview& state_;

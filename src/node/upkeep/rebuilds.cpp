@@ -30,18 +30,18 @@ bool Rebuilds::InHand(const FragmentId& id) const {
 
 bool Rebuilds::AreGettingOn() const { return rebuilt_at_ > self_.loop.Now() - kLongestLull; }
 
-bool Rebuilds::Start(const core::Buffer& buffer, const core::PlacementView& placement,
+bool Rebuilds::Start(const core::StagedStep& staged, const core::PlacementView& placement,
                      std::uint32_t index) {
-  const FragmentId id{buffer.generation, placement.put, index};
+  const FragmentId id{staged.generation, placement.put, index};
   const std::uint64_t bytes = StoredBytes(placement.Length(index));
-  if (!HasRoom(buffer, placement.nodes[index], bytes)) return false;
+  if (!HasRoom(staged, placement.nodes[index], bytes)) return false;
   under_way_.insert(id);
   bytes_ += bytes;
   transfer::RecoverJob job{StripedFragment::Of(id.generation, placement, index)};
   const NodeId holder = job.fragment.holder();
   const NodeId helper = job.helper = holder == self_.id() ? helpers_.Engage(job.fragment) : kNoNode;
   job.holder_lacks_it =
-      holder != self_.id() && core::SheddingOf(buffer, holder) == core::Shedding::kForSpeed;
+      holder != self_.id() && core::SheddingOf(staged, holder) == core::Shedding::kForSpeed;
   repairer_.Rebuild(std::move(job),
                     [this, id, bytes, helper, as_of = state_.index](const Status& rebuilt) {
                       helpers_.Release(helper, rebuilt.has_value());
@@ -54,7 +54,7 @@ bool Rebuilds::Start(const core::Buffer& buffer, const core::PlacementView& plac
   return true;
 }
 
-bool Rebuilds::HasRoom(const core::Buffer& buffer, NodeId holder, std::uint64_t bytes) const {
+bool Rebuilds::HasRoom(const core::StagedStep& staged, NodeId holder, std::uint64_t bytes) const {
   // What would be read only to be refused is left for the next audit.
   const bool probe = under_way_.empty() && room_.refused_at() < self_.loop.Now() - kRefusalPeriod;
   if (bytes_ + bytes > room_.FreeBytes() && !probe) return false;
@@ -62,20 +62,20 @@ bool Rebuilds::HasRoom(const core::Buffer& buffer, NodeId holder, std::uint64_t 
   if (holder == self_.id()) return true;
   const std::uint64_t at_once = (under_way_.size() + 1) * bytes;
   return at_once <=
-             steps_.RoomToAdopt(self_.id(), buffer.ShareOf(holder), at_once, room_.UsedBytes()) &&
-         (!core::MovesOnFlash(state_, buffer, holder) || mover_.MayBringToFlash(bytes_ + bytes));
+             steps_.RoomToAdopt(self_.id(), staged.ShareOf(holder), at_once, room_.UsedBytes()) &&
+         (!core::MovesOnFlash(state_, staged, holder) || mover_.MayBringToFlash(bytes_ + bytes));
 }
 
 void Rebuilds::End(const FragmentId& id, LogIndex as_of, const Status& rebuilt) {
-  const core::Buffer* buffer = steps_.Find(id.generation);
-  const core::Placements* placements = buffer != nullptr ? buffer->FindPlacements() : nullptr;
+  const core::StagedStep* staged = steps_.Find(id.generation);
+  const core::Placements* placements = staged != nullptr ? staged->FindPlacements() : nullptr;
   if (placements == nullptr) return;
   if (!rebuilt) {
     const bool lost = rebuilt.error().code == Code::kDataLost;
     retry_at_[id] = self_.loop.Now() + (lost ? kLostRetry : kRepairRetry);
-    if (lost) write_offs_.NoteLost(*buffer, id, as_of, rebuilt.error().message);
+    if (lost) write_offs_.NoteLost(*staged, id, as_of, rebuilt.error().message);
   } else if (placements->Find(id.put).value().nodes[id.index] != self_.id()) {
-    mover_.TakeOver(*buffer, id);
+    mover_.TakeOver(*staged, id);
   }
 }
 

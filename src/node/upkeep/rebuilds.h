@@ -36,13 +36,15 @@ class Rebuilds {
   // One has succeeded a moment ago.
   [[nodiscard]] bool AreGettingOn() const;
   // False if there is no room for the fragment.
-  bool Start(const core::Buffer& buffer, const core::PlacementView& placement, std::uint32_t index);
+  bool Start(const core::StagedStep& staged, const core::PlacementView& placement,
+             std::uint32_t index);
   // At each audit.
   void AllowRetries();
   void Forget(Generation generation);
 
  private:
-  [[nodiscard]] bool HasRoom(const core::Buffer& buffer, NodeId holder, std::uint64_t bytes) const;
+  [[nodiscard]] bool HasRoom(const core::StagedStep& staged, NodeId holder,
+                             std::uint64_t bytes) const;
   void End(const FragmentId& id, LogIndex as_of, const Status& rebuilt);
 
   const Self& self_;

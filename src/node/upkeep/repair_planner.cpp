@@ -4,7 +4,7 @@
 #include <array>
 #include <deque>
 
-#include "core/membership/membership.h"
+#include "core/cluster/domains.h"
 #include "core/steps/moves.h"
 #include "node/upkeep/stock.h"
 
@@ -29,29 +29,29 @@ constexpr int kSweepsUntilStuck = 2;
 
 }  // namespace
 
-RepairPlanner::Plan& RepairPlanner::PlanFor(const core::Buffer& buffer) {
-  Plan& plan = plans_[buffer.generation];
-  plan.from_flash = buffer.evicted();
+RepairPlanner::Plan& RepairPlanner::PlanFor(const core::StagedStep& staged) {
+  Plan& plan = plans_[staged.generation];
+  plan.from_flash = staged.evicted();
   return plan;
 }
 
-void RepairPlanner::StartOver(const core::Buffer& buffer) {
-  Plan& plan = PlanFor(buffer);
+void RepairPlanner::StartOver(const core::StagedStep& staged) {
+  Plan& plan = PlanFor(staged);
   plan.may_move = true;
   plan.sweep.reset();
   plan.last = {};
 }
 
-void RepairPlanner::Review(const core::Buffer& buffer, const Findings& findings) {
+void RepairPlanner::Review(const core::StagedStep& staged, const Findings& findings) {
   flash_hung_ = findings.flash_hung;
-  if (!core::Shedders(buffer).empty()) ExpectMoves(buffer);
-  const bool seeks = findings.lacking || write_offs_.MayRegain(buffer);
-  if (!seeks && Idle(buffer.generation)) return;
-  Plan& plan = PlanFor(buffer);
+  if (!core::Shedders(staged).empty()) ExpectMoves(staged);
+  const bool seeks = findings.lacking || write_offs_.MayRegain(staged);
+  if (!seeks && Idle(staged.generation)) return;
+  Plan& plan = PlanFor(staged);
   plan.own = seeks ? std::max(plan.own, Own::kInFirstSweep) : Own::kNotSought;
   // Reading this node's own flash costs a fraction of rebuilding from the others'.
-  plan.awaits_scan = findings.scanning && buffer.ShareOf(self_.id()).evicted > 0;
-  if (!seeks && !plan.may_move) Forget(buffer.generation);
+  plan.awaits_scan = findings.scanning && staged.ShareOf(self_.id()).evicted > 0;
+  if (!seeks && !plan.may_move) Forget(staged.generation);
 }
 
 bool RepairPlanner::SeeksOwn() const {
@@ -77,14 +77,14 @@ void RepairPlanner::BeginTurn() {
   std::array<std::deque<Generation>, 2> lines;  // From flash, and from memory.
   queue_.clear();
   for (const auto& [generation, plan] : plans_) {
-    const core::Buffer* buffer = steps_.Find(generation);
-    if (buffer == nullptr || !IsDue(*buffer, plan)) continue;
-    if (plan.last.in_vain == kSweepsUntilStuck && buffer->moved_at == plan.round.moved_at) {
+    const core::StagedStep* staged = steps_.Find(generation);
+    if (staged == nullptr || !IsDue(*staged, plan)) continue;
+    if (plan.last.in_vain == kSweepsUntilStuck && staged->storage.moved_at == plan.round.moved_at) {
       queue_.push_back(generation);
       continue;
     }
     std::deque<Generation>& line = lines[plan.from_flash ? 0 : 1];
-    MeetsAdopters(*buffer, plan) ? line.push_front(generation) : line.push_back(generation);
+    MeetsAdopters(*staged, plan) ? line.push_front(generation) : line.push_back(generation);
   }
   std::ranges::stable_sort(queue_, std::greater(),
                            [this](Generation stuck) { return plans_.at(stuck).last.ended_at; });
@@ -92,23 +92,23 @@ void RepairPlanner::BeginTurn() {
   left_ = 2 * self_.upkeep.fragments_a_turn;
 }
 
-bool RepairPlanner::IsDue(const core::Buffer& buffer, const Plan& plan) const {
-  if (plan.awaits_scan || !buffer.catalog.present()) return false;
-  const std::size_t sharing = buffer.moved_at == plan.round.moved_at ? plans_.size() : 1;
+bool RepairPlanner::IsDue(const core::StagedStep& staged, const Plan& plan) const {
+  if (plan.awaits_scan || !staged.catalog.present()) return false;
+  const std::size_t sharing = staged.storage.moved_at == plan.round.moved_at ? plans_.size() : 1;
   const Duration rest = kRestPerCost * plan.last.cost * sharing;
   return plan.sweep || self_.loop.Now() >= plan.last.ended_at + std::min(rest, kLongestSweepRest);
 }
 
-bool RepairPlanner::MeetsAdopters(const core::Buffer& buffer, const Plan& plan) const {
-  return plan.own == Own::kInFirstSweep && buffer.complete() && helpers_.MayComeToAdopt();
+bool RepairPlanner::MeetsAdopters(const core::StagedStep& staged, const Plan& plan) const {
+  return plan.own == Own::kInFirstSweep && staged.complete() && helpers_.MayComeToAdopt();
 }
 
 void RepairPlanner::StartRebuilds() {
   while (MayGoOn() && !queue_.empty()) {
-    const core::Buffer* buffer = steps_.Find(queue_.back());
+    const core::StagedStep* staged = steps_.Find(queue_.back());
     const auto plan = plans_.find(queue_.back());
-    const bool stands = buffer != nullptr && buffer->catalog.present() && plan != plans_.end();
-    if (!stands || Advance(*buffer, plan->second)) queue_.pop_back();
+    const bool stands = staged != nullptr && staged->catalog.present() && plan != plans_.end();
+    if (!stands || Advance(*staged, plan->second)) queue_.pop_back();
   }
 }
 
@@ -117,129 +117,131 @@ void RepairPlanner::Spend(std::size_t cost, Sweep& sweep) {
   sweep.cost += cost;
 }
 
-void RepairPlanner::Begin(const core::Buffer& buffer, Plan& plan) {
+void RepairPlanner::Begin(const core::StagedStep& staged, Plan& plan) {
   const Instant now = self_.loop.Now();
   Round& round = plan.round;
-  if (round.moved_at != buffer.moved_at) plan.last.in_vain = 0;
+  if (round.moved_at != staged.storage.moved_at) plan.last.in_vain = 0;
   if (!plan.may_move) {
-    round = {0, std::nullopt, buffer.moved_at};
-  } else if (!round.began_at || round.moved_at != buffer.moved_at) {
-    round = {0, now, buffer.moved_at};
+    round = {0, std::nullopt, staged.storage.moved_at};
+  } else if (!round.began_at || round.moved_at != staged.storage.moved_at) {
+    round = {0, now, staged.storage.moved_at};
   } else if (now - *round.began_at >= kAdoptionRound) {
-    round = {round.number + 1, now, buffer.moved_at};
+    round = {round.number + 1, now, staged.storage.moved_at};
   }
-  plan.sweep = {
-      .for_own = plan.own != Own::kNotSought,
-      .for_moves = plan.may_move,
-      .first_put = buffer.complete() ? buffer.puts.size() * self_.id() / state_.nodes.size() : 0,
-      .proofs_from = write_offs_.ProofsFrom(buffer),
-      .share_bytes = buffer.ShareOf(self_.id()).bytes};
+  plan.sweep = {.for_own = plan.own != Own::kNotSought,
+                .for_moves = plan.may_move,
+                .first_put = staged.complete()
+                                 ? staged.contents.puts.size() * self_.id() / state_.nodes.size()
+                                 : 0,
+                .proofs_from = write_offs_.ProofsFrom(staged),
+                .share_bytes = staged.ShareOf(self_.id()).bytes};
   Spend(kStepCost, *plan.sweep);
 }
 
-bool RepairPlanner::Advance(const core::Buffer& buffer, Plan& plan) {
-  if (!plan.sweep) Begin(buffer, plan);
+bool RepairPlanner::Advance(const core::StagedStep& staged, Plan& plan) {
+  if (!plan.sweep) Begin(staged, plan);
   Sweep& sweep = plan.sweep.value();
-  const std::size_t puts = buffer.puts.size();
+  const std::size_t puts = staged.contents.puts.size();
   for (; sweep.puts_done < puts; ++sweep.puts_done, sweep.stripes_done = 0) {
     if (!MayGoOn()) return false;
     const core::PlacementView placement =
-        buffer.placements[(sweep.first_put + sweep.puts_done) % puts];
-    const bool matters = (sweep.for_moves && core::MayHaveToMove(state_, buffer, placement)) ||
+        staged.contents.placements[(sweep.first_put + sweep.puts_done) % puts];
+    const bool matters = (sweep.for_moves && core::MayHaveToMove(state_, staged, placement)) ||
                          (sweep.for_own && placement.MayUse(self_.id()));
     const std::uint64_t stripes = matters ? placement.striping.stripes() : 0;
     for (; sweep.stripes_done < stripes; ++sweep.stripes_done) {
       if (!MayGoOn()) return false;
       const std::uint64_t held_bytes = sweep.held_bytes;
-      if (Visit(buffer, placement, sweep.stripes_done, plan)) continue;
+      if (Visit(staged, placement, sweep.stripes_done, plan)) continue;
       sweep.held_bytes = held_bytes;  // The whole stripe is visited again.
       return rebuilds_.MayStartMore();
     }
     Spend(kPutCost, sweep);
   }
-  End(buffer, plan);
+  End(staged, plan);
   return true;
 }
 
-bool RepairPlanner::Visit(const core::Buffer& buffer, const core::PlacementView& placement,
+bool RepairPlanner::Visit(const core::StagedStep& staged, const core::PlacementView& placement,
                           std::uint64_t stripe, Plan& plan) {
   Sweep& sweep = plan.sweep.value();
   const core::Stripe nodes = placement.StripeAt(stripe);
   Spend(kStripeCost, sweep);
   for (std::uint32_t column = 0; column < nodes.size(); ++column) {
     const auto index = static_cast<std::uint32_t>(stripe * nodes.size() + column);
-    const bool moves = sweep.for_moves && core::MustMove(state_, buffer, nodes, column);
+    const bool moves = sweep.for_moves && core::MustMove(state_, staged, nodes, column);
     sweep.any_misplaced |= moves;
     if (nodes[column] == self_.id()) {
-      if (sweep.for_own && !VisitOwn(buffer, placement, index, sweep)) return false;
+      if (sweep.for_own && !VisitOwn(staged, placement, index, sweep)) return false;
     } else if (moves) {
       Spend(kAdopterCost, sweep);
-      if (!core::CanTake(state_, buffer, placement, index, self_.id())) continue;
-      const NodeId adopter = AdopterOf(buffer, placement, index, plan.round.number);
+      if (!core::CanTake(state_, staged, placement, index, self_.id())) continue;
+      const NodeId adopter = AdopterOf(staged, placement, index, plan.round.number);
       if (adopter == kNoNode && core::Misplaced(state_, nodes, column)) {
         sweep.homeless_bytes += StoredBytes(placement.Length(index));
       }
-      if (adopter == self_.id() && !Start(buffer, placement, index, sweep)) return false;
+      if (adopter == self_.id() && !Start(staged, placement, index, sweep)) return false;
     }
   }
   return true;
 }
 
-bool RepairPlanner::VisitOwn(const core::Buffer& buffer, const core::PlacementView& placement,
+bool RepairPlanner::VisitOwn(const core::StagedStep& staged, const core::PlacementView& placement,
                              std::uint32_t index, Sweep& sweep) {
-  const FragmentId id{buffer.generation, placement.put, index};
+  const FragmentId id{staged.generation, placement.put, index};
   if (const auto held = store_.Describe(id); held && IsReadable(*held, flash_hung_)) {
     sweep.held_bytes += StoredBytes(held->length);
     return true;
   }
   sweep.any_missing = true;
-  if (write_offs_.IsLost(buffer, id)) return true;
+  if (write_offs_.IsLost(staged, id)) return true;
   sweep.any_unproven = true;
-  return Start(buffer, placement, index, sweep);
+  return Start(staged, placement, index, sweep);
 }
 
-bool RepairPlanner::Start(const core::Buffer& buffer, const core::PlacementView& placement,
+bool RepairPlanner::Start(const core::StagedStep& staged, const core::PlacementView& placement,
                           std::uint32_t index, Sweep& sweep) {
-  if (rebuilds_.InHand({buffer.generation, placement.put, index})) return true;
+  if (rebuilds_.InHand({staged.generation, placement.put, index})) return true;
   if (!rebuilds_.MayStartMore()) return false;
   Spend(kStartCost, sweep);
-  if (rebuilds_.Start(buffer, placement, index)) return true;
+  if (rebuilds_.Start(staged, placement, index)) return true;
   // Flash makes room bit by bit. Hurrying past that would leave a long step to its next sweep.
   return sweep.cost < self_.upkeep.fragments_a_turn || !rebuilds_.AreGettingOn();
 }
 
-void RepairPlanner::End(const core::Buffer& buffer, Plan& plan) {
+void RepairPlanner::End(const core::StagedStep& staged, Plan& plan) {
   const Sweep sweep = std::exchange(plan.sweep, std::nullopt).value();
   const bool in_vain =
-      buffer.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
+      staged.storage.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
   plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes, sweep.homeless_bytes,
                in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0};
   if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
   if (plan.own == Own::kNotSought) {
     if (plan.may_move) return;
-    Forget(buffer.generation);
-    return on_swept_(buffer.generation);
+    Forget(staged.generation);
+    return on_swept_(staged.generation);
   }
   if (!sweep.for_own) {
     plan.last = {};
     return;
   }
-  const bool settled = !sweep.any_unproven && sweep.proofs_from == write_offs_.ProofsFrom(buffer) &&
-                       sweep.share_bytes == buffer.ShareOf(self_.id()).bytes;
-  if (settled) write_offs_.NoteRestIsLost(buffer, sweep.held_bytes);
+  const bool settled = !sweep.any_unproven && sweep.proofs_from == write_offs_.ProofsFrom(staged) &&
+                       sweep.share_bytes == staged.ShareOf(self_.id()).bytes;
+  if (settled) write_offs_.NoteRestIsLost(staged, sweep.held_bytes);
   const Own own = sweep.any_missing ? Own::kSomeMissing : Own::kAllHeld;
-  if (std::exchange(plan.own, own) != own || settled) on_swept_(buffer.generation);
+  if (std::exchange(plan.own, own) != own || settled) on_swept_(staged.generation);
 }
 
-NodeId RepairPlanner::AdopterOf(const core::Buffer& buffer, const core::PlacementView& placement,
-                                std::uint32_t fragment, std::uint64_t round) const {
+NodeId RepairPlanner::AdopterOf(const core::StagedStep& staged,
+                                const core::PlacementView& placement, std::uint32_t fragment,
+                                std::uint64_t round) const {
   const NodeId holder = placement.nodes[fragment];
-  const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
+  const bool needs_flash = core::MovesOnFlash(state_, staged, holder);
   // A dead node's goes to a node with flash for it too, but does not wait long for one.
-  const bool wants_flash = needs_flash || (round == 0 && core::KeptOnFlash(buffer, holder));
-  NodeId adopter = core::AdopterOf(state_, buffer, placement, fragment, round, wants_flash);
+  const bool wants_flash = needs_flash || (round == 0 && core::KeptOnFlash(staged, holder));
+  NodeId adopter = core::AdopterOf(state_, staged, placement, fragment, round, wants_flash);
   if (adopter == kNoNode && wants_flash && !needs_flash) {
-    adopter = core::AdopterOf(state_, buffer, placement, fragment, round, false);
+    adopter = core::AdopterOf(state_, staged, placement, fragment, round, false);
   }
   if (adopter != kNoNode) return adopter;
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.

@@ -36,10 +36,10 @@ class RepairPlanner {
         on_swept_(std::move(on_swept)) {}
 
   // The nodes have changed.
-  void StartOver(const core::Buffer& buffer);
+  void StartOver(const core::StagedStep& staged);
   // Some of its fragments may be misplaced.
-  void ExpectMoves(const core::Buffer& buffer) { PlanFor(buffer).may_move = true; }
-  void Review(const core::Buffer& buffer, const Findings& findings);
+  void ExpectMoves(const core::StagedStep& staged) { PlanFor(staged).may_move = true; }
+  void Review(const core::StagedStep& staged, const Findings& findings);
   void Forget(Generation generation) { plans_.erase(generation); }
 
   // After the reviews of each audit. It lines up the steps that are due, and gives them a turn.
@@ -99,27 +99,28 @@ class RepairPlanner {
     LastSweep last;
   };
 
-  Plan& PlanFor(const core::Buffer& buffer);
-  [[nodiscard]] bool IsDue(const core::Buffer& buffer, const Plan& plan) const;
+  Plan& PlanFor(const core::StagedStep& staged);
+  [[nodiscard]] bool IsDue(const core::StagedStep& staged, const Plan& plan) const;
   // Then it takes the oldest step first, since they take the newest.
-  [[nodiscard]] bool MeetsAdopters(const core::Buffer& buffer, const Plan& plan) const;
+  [[nodiscard]] bool MeetsAdopters(const core::StagedStep& staged, const Plan& plan) const;
   [[nodiscard]] bool MayGoOn() const { return left_ > 0 && rebuilds_.MayStartMore(); }
   void Spend(std::size_t cost, Sweep& sweep);
 
-  void Begin(const core::Buffer& buffer, Plan& plan);
+  void Begin(const core::StagedStep& staged, Plan& plan);
   // Returns whether the step is done with for this turn.
-  bool Advance(const core::Buffer& buffer, Plan& plan);
+  bool Advance(const core::StagedStep& staged, Plan& plan);
   // These three return false if the cursor is to stay, for lack of room or of a free rebuild.
-  bool Visit(const core::Buffer& buffer, const core::PlacementView& placement, std::uint64_t stripe,
-             Plan& plan);
-  bool VisitOwn(const core::Buffer& buffer, const core::PlacementView& placement,
+  bool Visit(const core::StagedStep& staged, const core::PlacementView& placement,
+             std::uint64_t stripe, Plan& plan);
+  bool VisitOwn(const core::StagedStep& staged, const core::PlacementView& placement,
                 std::uint32_t index, Sweep& sweep);
-  bool Start(const core::Buffer& buffer, const core::PlacementView& placement, std::uint32_t index,
-             Sweep& sweep);
-  void End(const core::Buffer& buffer, Plan& plan);
+  bool Start(const core::StagedStep& staged, const core::PlacementView& placement,
+             std::uint32_t index, Sweep& sweep);
+  void End(const core::StagedStep& staged, Plan& plan);
   // For a fragment that this node can take. kNoNode if none has the room.
-  [[nodiscard]] NodeId AdopterOf(const core::Buffer& buffer, const core::PlacementView& placement,
-                                 std::uint32_t fragment, std::uint64_t round) const;
+  [[nodiscard]] NodeId AdopterOf(const core::StagedStep& staged,
+                                 const core::PlacementView& placement, std::uint32_t fragment,
+                                 std::uint64_t round) const;
 
   const Self& self_;
   const core::Overview& state_;

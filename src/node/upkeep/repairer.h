@@ -8,7 +8,7 @@
 #include <list>
 #include <memory>
 
-#include "core/overview.h"
+#include "core/records/overview.h"
 #include "node/self.h"
 #include "store/store.h"
 #include "transfer/transfer.h"

@@ -6,7 +6,7 @@
 
 #include "base/text.h"
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 
 namespace sluice::node {
 namespace {

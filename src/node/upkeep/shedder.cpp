@@ -22,36 +22,36 @@ bool Shedder::Blocked() const {
   return blocked_since_ && self_.loop.Now() - *blocked_since_ >= kBlockedPatience;
 }
 
-void Shedder::Review(const core::Buffer& buffer, const Findings& findings) {
-  if (proposed_.contains(buffer.generation)) return;
-  const core::Shedding wanted = Wanted(buffer, findings);
-  if (findings.exact && Blocked() && findings.on_flash_bytes < core::OnFlash(buffer, self_.id())) {
-    Propose({buffer.generation, core::Unspilled{self_.receipt(), findings.on_flash_bytes}});
+void Shedder::Review(const core::StagedStep& staged, const Findings& findings) {
+  if (proposed_.contains(staged.generation)) return;
+  const core::Shedding wanted = Wanted(staged, findings);
+  if (findings.exact && Blocked() && findings.on_flash_bytes < core::OnFlash(staged, self_.id())) {
+    Propose({staged.generation, core::Unspilled{self_.receipt(), findings.on_flash_bytes}});
   } else if (findings.exact && findings.misrecorded) {
-    Propose({buffer.generation, core::CopyGone{self_.receipt()}});
-  } else if (wanted != core::SheddingOf(buffer, self_.id())) {
-    Propose({buffer.generation, core::Shed{self_.receipt(), wanted}});
+    Propose({staged.generation, core::CopyGone{self_.receipt()}});
+  } else if (wanted != core::SheddingOf(staged, self_.id())) {
+    Propose({staged.generation, core::Shed{self_.receipt(), wanted}});
   }
 }
 
 // The node goes on rebuilding what fits, as there may be no other that can take it. A lost step is
 // left alone, since each move would put off its write-off.
-core::Shedding Shedder::Wanted(const core::Buffer& buffer, const Findings& findings) const {
+core::Shedding Shedder::Wanted(const core::StagedStep& staged, const Findings& findings) const {
   const bool none_on_flash = findings.on_flash_bytes == 0;
-  const bool failed = Blocked() && none_on_flash && buffer.ShareOf(self_.id()).evicted > 0;
+  const bool failed = Blocked() && none_on_flash && staged.ShareOf(self_.id()).evicted > 0;
   const bool starved = starved_since_ && self_.loop.Now() - *starved_since_ >= kStarvedPatience;
-  if (buffer.lost) return core::Shedding::kNo;
+  if (staged.storage.lost) return core::Shedding::kNo;
   if (!findings.lacking) {
-    return way_maker_.GivesUp(buffer.generation) ? core::Shedding::kOnFlash : core::Shedding::kNo;
+    return way_maker_.GivesUp(staged.generation) ? core::Shedding::kOnFlash : core::Shedding::kNo;
   }
-  const core::Shedding now = core::SheddingOf(buffer, self_.id());
+  const core::Shedding now = core::SheddingOf(staged, self_.id());
   if (!failed && !starved && (now == core::Shedding::kNo || now == core::Shedding::kForSpeed)) {
     return findings.wants_adopters ? core::Shedding::kForSpeed : core::Shedding::kNo;
   }
   return none_on_flash ? core::Shedding::kInMemory : core::Shedding::kOnFlash;
 }
 
-void Shedder::Propose(const core::BufferCommand& command) {
+void Shedder::Propose(const core::StepCommand& command) {
   proposed_.insert(command.generation);
   proposer_.Propose(command, [this, generation = command.generation](const core::Outcome&) {
     proposed_.erase(generation);

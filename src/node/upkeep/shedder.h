@@ -21,7 +21,7 @@ class Shedder {
     bool wants_adopters = false;  // See Helpers.
   };
 
-  // `on_settled` is told when the ledger has heard of a buffer.
+  // `on_settled` is told when the ledger has heard of a step.
   Shedder(const Self& self, Proposer& proposer, const WayMaker& way_maker,
           std::function<void(Generation)> on_settled)
       : self_(self),
@@ -32,12 +32,13 @@ class Shedder {
   // At each audit. A starved node lacks fragments, and has no memory for them.
   void Note(bool flash_blocked, bool starved);
   void NoteRebuilt() { starved_since_.reset(); }
-  void Review(const core::Buffer& buffer, const Findings& findings);
+  void Review(const core::StagedStep& staged, const Findings& findings);
 
  private:
   [[nodiscard]] bool Blocked() const;
-  [[nodiscard]] core::Shedding Wanted(const core::Buffer& buffer, const Findings& findings) const;
-  void Propose(const core::BufferCommand& command);
+  [[nodiscard]] core::Shedding Wanted(const core::StagedStep& staged,
+                                      const Findings& findings) const;
+  void Propose(const core::StepCommand& command);
 
   const Self& self_;
   Proposer& proposer_;

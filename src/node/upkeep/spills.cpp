@@ -21,43 +21,43 @@ std::uint64_t RoomForDiskCopies(const core::Overview& state, const core::NodeInf
 
 }  // namespace
 
-bool Spills::Review(const core::Buffer& buffer, const Stock& held, bool exact,
+bool Spills::Review(const core::StagedStep& staged, const Stock& held, bool exact,
                     std::uint64_t incoming_bytes) {
-  if (!buffer.flash.sent()) return false;
-  const core::Share share = buffer.ShareOf(self_.id());
+  if (!staged.flash.sent()) return false;
+  const core::Share share = staged.ShareOf(self_.id());
   // What was on flash goes back there when it is rebuilt or moved, whoever is reading.
-  const core::PartOnFlash part = buffer.flash.PartOf(self_.id());
+  const core::PartOnFlash part = staged.flash.PartOf(self_.id());
   const bool owed = part == core::PartOnFlash::kOwed;
-  const bool due = buffer.MayLeaveMemory() || owed || core::KeptOnFlash(buffer, self_.id());
+  const bool due = staged.MayLeaveMemory() || owed || core::KeptOnFlash(staged, self_.id());
   if ((held.unspilled_bytes > 0 && due) || incoming_bytes > 0) {
-    to_spill_[buffer.generation] = buffer.flash.order;
+    to_spill_[staged.generation] = staged.flash.order;
   } else {
-    to_spill_.erase(buffer.generation);
+    to_spill_.erase(staged.generation);
   }
   const std::uint64_t uncounted =
       incoming_bytes + held.unspilled_bytes - std::min(held.unspilled_bytes, share.resident());
   if (uncounted > 0) {
-    uncounted_[buffer.generation] = uncounted;
+    uncounted_[staged.generation] = uncounted;
   } else {
-    uncounted_.erase(buffer.generation);
+    uncounted_.erase(staged.generation);
   }
   const bool unreported = exact && held.unspilled_bytes == 0 && held.bytes == share.bytes &&
                           (share.spilled < share.bytes || part == core::PartOnFlash::kUnwritten ||
-                           (owed && !buffer.lost));
-  if (unreported) Report(buffer.generation, share.bytes);
-  Evict(buffer);
+                           (owed && !staged.storage.lost));
+  if (unreported) Report(staged.generation, share.bytes);
+  Evict(staged);
   return unreported;
 }
 
-void Spills::Evict(const core::Buffer& buffer) {
-  const core::Share share = buffer.ShareOf(self_.id());
-  if (share.evicted > 0) repairer_.Trim(buffer.generation, share.resident());
+void Spills::Evict(const core::StagedStep& staged) {
+  const core::Share share = staged.ShareOf(self_.id());
+  if (share.evicted > 0) repairer_.Trim(staged.generation, share.resident());
 }
 
 void Spills::Report(Generation generation, std::uint64_t bytes) {
   if (!reporting_.insert(generation).second) return;
   proposer_.Propose(
-      core::BufferCommand{generation, core::Spilled{self_.receipt(), bytes, state_.index}},
+      core::StepCommand{generation, core::Spilled{self_.receipt(), bytes, state_.index}},
       [this, generation](const auto&) { reporting_.erase(generation); });
 }
 
@@ -77,8 +77,8 @@ void Spills::Forget(Generation generation) {
 
 bool Spills::AreAwaited() const {
   const auto would_leave = [this](Generation generation) {
-    const core::Buffer* buffer = steps_.Find(generation);
-    return buffer != nullptr && buffer->OfferedForEviction();
+    const core::StagedStep* staged = steps_.Find(generation);
+    return staged != nullptr && staged->OfferedForEviction();
   };
   return !uncounted_.empty() || (std::ranges::any_of(order_, would_leave) && steps_.RoomIsWanted());
 }

@@ -23,10 +23,10 @@ class Spills {
 
   // `incoming_bytes` are of fragments that it can adopt only once they are on flash. Returns
   // whether the ledger has yet to hear that the share is spilled.
-  bool Review(const core::Buffer& buffer, const Stock& held, bool exact,
+  bool Review(const core::StagedStep& staged, const Stock& held, bool exact,
               std::uint64_t incoming_bytes);
   // Gives up the memory that the ledger counts as evicted.
-  void Evict(const core::Buffer& buffer);
+  void Evict(const core::StagedStep& staged);
   // Passes on to the store what the reviews have found.
   void Order();
   void Forget(Generation generation);

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "core/catalogs/catalog_record.h"
+#include "core/records/catalog_record.h"
 
 namespace sluice::node {
 namespace {
@@ -15,27 +15,28 @@ bool IsReadable(const store::HeldFragment& fragment, bool flash_hung) {
   return !fragment.unreadable && (fragment.in_memory || !flash_hung);
 }
 
-Stocktaking::Stocktaking(store::Store& store, NodeId self, const core::Buffer& buffer, Flash flash)
+Stocktaking::Stocktaking(store::Store& store, NodeId self, const core::StagedStep& staged,
+                         Flash flash)
     : store_(store),
       self_(self),
       flash_(flash),
-      share_bytes_(buffer.ShareOf(self).bytes),
-      moved_at_(buffer.moved_at),
-      catalog_(buffer.catalog) {}
+      share_bytes_(staged.ShareOf(self).bytes),
+      moved_at_(staged.storage.moved_at),
+      catalog_(staged.catalog) {}
 
-store::Walked Stocktaking::Advance(const core::Buffer& buffer, std::size_t most,
+store::Walked Stocktaking::Advance(const core::StagedStep& staged, std::size_t most,
                                    std::vector<store::HeldFragment>& foreign) {
   std::vector<FragmentId> unwanted;
   // A put has many fragments here, in no order, and its placement is slow to unpack.
   std::vector<std::optional<core::PlacementView>> unpacked(
-      std::bit_ceil(std::min(store_.Count(buffer.generation), kUnpackedPuts)));
+      std::bit_ceil(std::min(store_.Count(staged.generation), kUnpackedPuts)));
   const auto visit = [&](store::HeldFragment fragment) {
     const FragmentId& id = fragment.id;
     std::optional<core::PlacementView>& put =
         unpacked[static_cast<std::uint64_t>(id.put) & (unpacked.size() - 1)];
-    if (!put || put->put != id.put) put = buffer.placements.Find(id.put);
+    if (!put || put->put != id.put) put = staged.contents.placements.Find(id.put);
     ++stock_.fragments_seen;
-    if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
+    if (!put && !staged.complete() && !staged.fences.puts.contains(id.put)) {
       ++stock_.uncommitted[id.put];
     } else if (!put || id.index >= put->nodes.size()) {
       unwanted.push_back(id);
@@ -46,14 +47,14 @@ store::Walked Stocktaking::Advance(const core::Buffer& buffer, std::size_t most,
       foreign.push_back(fragment);
     }
   };
-  const store::Walked walked = store_.Walk(buffer.generation, cursor_, most, visit);
+  const store::Walked walked = store_.Walk(staged.generation, cursor_, most, visit);
   for (const FragmentId& id : unwanted) store_.Drop(id);
   return walked;
 }
 
-store::Walked Stocktaking::AdvanceBlind(const core::Buffer& buffer, std::size_t most,
+store::Walked Stocktaking::AdvanceBlind(const core::StagedStep& staged, std::size_t most,
                                         const ForeignCopies& foreign) {
-  return store_.Walk(buffer.generation, cursor_, most, [&](const store::HeldFragment& fragment) {
+  return store_.Walk(staged.generation, cursor_, most, [&](const store::HeldFragment& fragment) {
     ++stock_.fragments_seen;
     if (foreign.marks.contains(core::FragmentMark(fragment.id.put, fragment.id.index))) {
       stock_.foreign_bytes += StoredBytes(fragment.length);
@@ -71,18 +72,18 @@ void Stocktaking::Count(const store::HeldFragment& fragment) {
   stock_.marks += core::FragmentMark(fragment.id.put, fragment.id.index);
 }
 
-bool Stocktaking::CanGoOn(const core::Buffer& buffer) const {
-  return buffer.catalog.present() == catalog_.present() &&
-         buffer.catalog.returned_at == catalog_.returned_at;
+bool Stocktaking::CanGoOn(const core::StagedStep& staged) const {
+  return staged.catalog.present() == catalog_.present() &&
+         staged.catalog.returned_at == catalog_.returned_at;
 }
 
-bool Stocktaking::IsExact(const core::Buffer& buffer) const {
-  return !store_changed_ && buffer.ShareOf(self_).bytes == share_bytes_ &&
-         buffer.moved_at == moved_at_;
+bool Stocktaking::IsExact(const core::StagedStep& staged) const {
+  return !store_changed_ && staged.ShareOf(self_).bytes == share_bytes_ &&
+         staged.storage.moved_at == moved_at_;
 }
 
-std::uint64_t Stocktaking::MissingBytes(const core::Buffer& buffer) const {
-  const std::uint64_t placed = std::min(share_bytes_, buffer.ShareOf(self_).bytes);
+std::uint64_t Stocktaking::MissingBytes(const core::StagedStep& staged) const {
+  const std::uint64_t placed = std::min(share_bytes_, staged.ShareOf(self_).bytes);
   return placed - std::min(placed, stock_.bytes);
 }
 

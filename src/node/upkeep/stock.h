@@ -46,23 +46,23 @@ class Stocktaking {
     bool all_read = false;  // No file that is unread can hold any of the step.
   };
 
-  Stocktaking(store::Store& store, NodeId self, const core::Buffer& buffer, Flash flash);
+  Stocktaking(store::Store& store, NodeId self, const core::StagedStep& staged, Flash flash);
 
   // Each looks at up to `most` more. The first drops those that no put can claim any more, and adds
   // the foreign ones to `foreign`. The second is for a step whose catalog is away.
-  store::Walked Advance(const core::Buffer& buffer, std::size_t most,
+  store::Walked Advance(const core::StagedStep& staged, std::size_t most,
                         std::vector<store::HeldFragment>& foreign);
-  store::Walked AdvanceBlind(const core::Buffer& buffer, std::size_t most,
+  store::Walked AdvanceBlind(const core::StagedStep& staged, std::size_t most,
                              const ForeignCopies& foreign);
 
   // False once the catalog has left or returned.
-  [[nodiscard]] bool CanGoOn(const core::Buffer& buffer) const;
+  [[nodiscard]] bool CanGoOn(const core::StagedStep& staged) const;
   // Some of the step's fragments have been rebuilt, spilled or found bad.
   void NoteStoreChanged() { store_changed_ = true; }
   // Whether one turn would have given the same sums.
-  [[nodiscard]] bool IsExact(const core::Buffer& buffer) const;
+  [[nodiscard]] bool IsExact(const core::StagedStep& staged) const;
   // Of the bytes that were placed here throughout.
-  [[nodiscard]] std::uint64_t MissingBytes(const core::Buffer& buffer) const;
+  [[nodiscard]] std::uint64_t MissingBytes(const core::StagedStep& staged) const;
 
   [[nodiscard]] const Stock& stock() const { return stock_; }
   [[nodiscard]] const Flash& flash() const { return flash_; }

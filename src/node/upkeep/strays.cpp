@@ -14,9 +14,9 @@ constexpr Duration kHearing = 2s;
 
 void Strays::OnChanges(const core::Changes& changes) {
   const Instant now = self_.loop.Now();
-  for (const auto& [generation, put, vouched] : changes.uncommitted) {
+  for (const auto& [generation, put, still_arriving] : changes.uncommitted) {
     Stray& stray = strays_[generation][put];
-    if (vouched) {
+    if (still_arriving) {
       stray.idle_since = now;
       stray.asked_at.reset();
     } else if (!stray.asked_at) {
@@ -25,20 +25,20 @@ void Strays::OnChanges(const core::Changes& changes) {
   }
 }
 
-void Strays::Review(const core::Buffer& buffer, const std::map<PutId, std::size_t>& uncommitted,
+void Strays::Review(const core::StagedStep& staged, const std::map<PutId, std::size_t>& uncommitted,
                     std::optional<Instant> refused_at) {
-  if (uncommitted.empty()) return Forget(buffer.generation);
+  if (uncommitted.empty()) return Forget(staged.generation);
   const Instant now = self_.loop.Now();
   const bool room_wanted =
-      buffer.state() != BufferState::kFilling || refused_at > now - kPatienceWhenFull;
-  std::map<PutId, Stray>& strays = strays_[buffer.generation];
+      staged.state() != BufferState::kFilling || refused_at > now - kPatienceWhenFull;
+  std::map<PutId, Stray>& strays = strays_[staged.generation];
   std::erase_if(strays, [&](const auto& stray) { return !uncommitted.contains(stray.first); });
   for (const auto& [put, fragments] : uncommitted) {
     Stray& stray = strays[put];
     if (std::exchange(stray.fragments, fragments) != fragments) {
       stray.grown_at = stray.idle_since = now;
     }
-    Review(buffer.generation, put, stray, room_wanted ? kPatienceWhenFull : kPatience);
+    Review(staged.generation, put, stray, room_wanted ? kPatienceWhenFull : kPatience);
   }
 }
 
@@ -47,13 +47,13 @@ void Strays::Review(Generation generation, PutId put, Stray& stray, Duration pat
   const Duration idle = now - stray.idle_since;
   if (!stray.asked_at) {
     if (idle < patience - kHearing || !stray.asks.Due(now, kHearing)) return;
-    proposer_.Propose(core::BufferCommand{generation, core::AskAfterPut{put}});
+    proposer_.Propose(core::StepCommand{generation, core::AskAfterPut{put}});
   } else if (stray.grown_at + kHearing >= *stray.asked_at) {
     stray.asked_at.reset();
-    proposer_.Propose(core::BufferCommand{generation, core::VouchForPut{put}});
+    proposer_.Propose(core::StepCommand{generation, core::StillReceiving{put}});
   } else if (idle >= patience && now - *stray.asked_at >= kHearing) {
     stray.idle_since = now;
-    proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
+    proposer_.Propose(core::StepCommand{generation, core::Fence{put}});
   }
 }
 

@@ -1,7 +1,7 @@
 // Has the ledger fence the attempts that are stored here, were never committed, and have ended.
 //
 // A put that has left this node may still be going to others. So a node first asks after it, in the
-// ledger, and any node that still receives it vouches for it.
+// ledger, and any node that still receives it says so.
 #pragma once
 
 #include <map>
@@ -18,7 +18,7 @@ class Strays {
   void OnChanges(const core::Changes& changes);
   // `uncommitted` counts the fragments of each attempt. `refused_at` is when the store was last
   // found full.
-  void Review(const core::Buffer& buffer, const std::map<PutId, std::size_t>& uncommitted,
+  void Review(const core::StagedStep& staged, const std::map<PutId, std::size_t>& uncommitted,
               std::optional<Instant> refused_at);
   void Forget(Generation generation) { strays_.erase(generation); }
 
@@ -27,7 +27,7 @@ class Strays {
     std::size_t fragments = 0;
     Instant grown_at;                 // Here.
     Instant idle_since;               // Anywhere, as far as this node knows.
-    std::optional<Instant> asked_at;  // By any node, and none has vouched.
+    std::optional<Instant> asked_at;  // By any node, and none has answered.
     Pace asks;
   };
 

@@ -11,12 +11,12 @@ constexpr Duration kFullPatience = 2s;
 bool Unclaimed::FreeMayBeUndone(Generation generation) const {
   const auto freed = state_.remembered.find(generation);
   if (freed == state_.remembered.end()) return false;
-  const core::Buffer& buffer = freed->second;
+  const core::StagedStep& staged = freed->second;
   // No consumer has asked for such a step's end.
-  const bool skipped =
-      std::ranges::count(buffer.groups, core::Contact::kSkipped, &core::GroupProgress::contact) > 0;
-  return buffer.lasting() && (buffer.declaration().keep_newest || skipped) &&
-         state_.on_disk < state_.streams.at(buffer.stream).disk_due;
+  const bool skipped = std::ranges::count(staged.holders.groups, core::Contact::kSkipped,
+                                          &core::GroupProgress::contact) > 0;
+  return staged.lasting() && (staged.declaration().keep_newest || skipped) &&
+         state_.on_disk < state_.streams.at(staged.stream).disk.due;
 }
 
 bool Unclaimed::IsOfALoss(Generation generation) const {
@@ -33,7 +33,7 @@ bool Unclaimed::Keep(Generation generation) {
 
 void Unclaimed::TakeTurn() {
   std::erase_if(leaving_memory_, [this](const auto& leaving) {
-    return !kept_.contains(leaving.first) || state_.FindBuffer(leaving.first) != nullptr;
+    return !kept_.contains(leaving.first) || state_.FindStep(leaving.first) != nullptr;
   });
   if (!leaving_memory_.empty()) TakePartOutOfMemory(leaving_memory_.begin()->first);
 }
@@ -63,7 +63,7 @@ bool Unclaimed::NoteFlash(bool full, Instant now) {
 std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
   std::set<Generation> given_up;
   std::erase_if(kept_, [&](Generation generation) {
-    if (state_.FindBuffer(generation) != nullptr) return true;
+    if (state_.FindStep(generation) != nullptr) return true;
     if (IsOfALoss(generation) || (!room_is_needed && FreeMayBeUndone(generation))) return false;
     given_up.insert(generation);
     return true;

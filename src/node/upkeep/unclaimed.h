@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "store/store.h"
 
 namespace sluice::node {

@@ -5,8 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "core/admission/room.h"
-#include "core/budget/loan.h"
+#include "core/cluster/room.h"
 
 namespace sluice::node {
 namespace {
@@ -26,15 +25,16 @@ std::set<NodeId> RoomyDomains(const core::Overview& state) {
 }
 
 // A domain that has less of a step than another is missing from some of that one's stripes.
-std::uint64_t SurelyMovable(const core::Overview& state, const core::Buffer& buffer, NodeId from,
-                            const std::set<NodeId>& to_domains) {
+std::uint64_t SurelyMovable(const core::Overview& state, const core::StagedStep& staged,
+                            NodeId from, const std::set<NodeId>& to_domains) {
   std::map<NodeId, std::uint64_t> held;  // By domain.
-  for (const auto& [node, share] : buffer.shares) held[state.nodes[node].domain] += share.bytes;
+  for (const auto& [node, share] : staged.storage.shares)
+    held[state.nodes[node].domain] += share.bytes;
   std::uint64_t most = 0;
   for (const NodeId domain : to_domains) {
     most = std::max(most, core::Excess(held[state.nodes[from].domain], held[domain]));
   }
-  return std::min(most, buffer.ShareOf(from).bytes);
+  return std::min(most, staged.ShareOf(from).bytes);
 }
 
 }  // namespace
@@ -63,10 +63,10 @@ void WayMaker::Choose(std::uint64_t bytes) {
   std::uint64_t found = 0;
   for (; found < bytes && !left.empty(); left.pop_back()) {
     std::swap(left[self_.loop.Random() % left.size()], left.back());
-    const core::Buffer& buffer = *steps_.Find(left.back());
-    if (!buffer.complete() || buffer.lost || buffer.flash.sent()) continue;
-    const std::uint64_t movable = SurelyMovable(state_, buffer, self_.id(), roomy);
-    if (movable > 0) chosen_.insert(buffer.generation);
+    const core::StagedStep& staged = *steps_.Find(left.back());
+    if (!staged.complete() || staged.storage.lost || staged.flash.sent()) continue;
+    const std::uint64_t movable = SurelyMovable(state_, staged, self_.id(), roomy);
+    if (movable > 0) chosen_.insert(staged.generation);
     found += movable;
   }
   kept_bytes_ = HeldOfChosen() - std::min(found, bytes);
@@ -75,8 +75,8 @@ void WayMaker::Choose(std::uint64_t bytes) {
 std::uint64_t WayMaker::HeldOfChosen() const {
   std::uint64_t bytes = 0;
   for (const Generation generation : chosen_) {
-    const core::Buffer* buffer = steps_.Find(generation);
-    bytes += buffer != nullptr ? buffer->ShareOf(self_.id()).bytes : 0;
+    const core::StagedStep* staged = steps_.Find(generation);
+    bytes += staged != nullptr ? staged->ShareOf(self_.id()).bytes : 0;
   }
   return bytes;
 }

@@ -25,17 +25,18 @@ class WriteOffs {
   // The nodes have changed, or may have.
   void DoubtAll() { doubted_at_ = state_.index; }
   // The entry before which no proof that a fragment is lost still holds.
-  [[nodiscard]] LogIndex ProofsFrom(const core::Buffer& buffer) const;
+  [[nodiscard]] LogIndex ProofsFrom(const core::StagedStep& staged) const;
   // Whether something that was written off here may have become possible to rebuild.
-  [[nodiscard]] bool MayRegain(const core::Buffer& buffer) const;
-  [[nodiscard]] bool IsLost(const core::Buffer& buffer, const FragmentId& id) const;
+  [[nodiscard]] bool MayRegain(const core::StagedStep& staged) const;
+  [[nodiscard]] bool IsLost(const core::StagedStep& staged, const FragmentId& id) const;
 
   // It could not be rebuilt, with every fragment sought where it was `as_of` that entry.
-  void NoteLost(const core::Buffer& buffer, const FragmentId& id, LogIndex as_of, std::string why);
+  void NoteLost(const core::StagedStep& staged, const FragmentId& id, LogIndex as_of,
+                std::string why);
   // Every fragment that is placed here is either among `held_bytes`, or lost.
-  void NoteRestIsLost(const core::Buffer& buffer, std::uint64_t held_bytes);
+  void NoteRestIsLost(const core::StagedStep& staged, std::uint64_t held_bytes);
   // Spill files that were written off may be put back.
-  void NoteHeld(const core::Buffer& buffer, std::uint64_t held_bytes);
+  void NoteHeld(const core::StagedStep& staged, std::uint64_t held_bytes);
   void Forget(Generation generation) { losses_.erase(generation); }
 
  private:
@@ -47,7 +48,7 @@ class WriteOffs {
     bool proposing = false;
   };
 
-  void Propose(const core::Buffer& buffer, std::uint64_t left_bytes);
+  void Propose(const core::StagedStep& staged, std::uint64_t left_bytes);
   void OnApplied(Generation generation);
 
   const Self& self_;

@@ -71,10 +71,11 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   Steps Evicted() {
     Steps evicted;
     for (const Machine& machine : cluster().machines()) {
-      for (const auto& [generation, buffer] : machine.node->ledger().state().buffers) {
+      for (const auto& [generation, staged] : machine.node->ledger().state().steps) {
         const auto copied = [](const core::Share& share) { return share.spilled == share.bytes; };
-        if (buffer.evicted() && std::ranges::all_of(std::views::values(buffer.shares), copied)) {
-          evicted.insert(buffer.step);
+        if (staged.evicted() &&
+            std::ranges::all_of(std::views::values(staged.storage.shares), copied)) {
+          evicted.insert(staged.step);
         }
       }
     }

@@ -25,8 +25,7 @@ class BadDeviceTest : public Backlog {
   }
   std::uint64_t StatedOnFlash(NodeId node) {
     std::uint64_t bytes = 0;
-    for (const auto& [generation, buffer] : StateOf(0).buffers)
-      bytes += core::OnFlash(buffer, node);
+    for (const auto& [generation, staged] : StateOf(0).steps) bytes += core::OnFlash(staged, node);
     return bytes;
   }
 };

@@ -1,4 +1,5 @@
 // A backlog whose catalogs are away meets each kind of fault.
+#include "core/catalogs/edition.h"
 #include "node/catalogs/page_file.h"
 #include "sim/staged/backlog.h"
 
@@ -24,18 +25,18 @@ class CatalogsTest : public Backlog {
     };
     return StateOf(std::ranges::max_element(cluster().machines(), {}, index)->id);
   }
-  const core::Buffer& BufferOf(Step step) {
+  const core::StagedStep& StagedStepOf(Step step) {
     return *Newest().FindLive(*Newest().FindStream("s"), step);
   }
   Nodes HoldersOfFirstPage(Step step) {
-    return Newest().catalogs.FindEdition(BufferOf(step).generation)->pages[0].holders;
+    return Newest().catalogs.FindEdition(StagedStepOf(step).generation)->pages[0].holders;
   }
   bool AllGoAway() {
     const auto rests = [this](const auto& entry) {
       return !entry.second.catalog.present() &&
              Newest().catalogs.Find(entry.first)->use == core::CatalogUse::kNone;
     };
-    return world().RunUntil([&] { return std::ranges::all_of(Newest().buffers, rests); }, 60s);
+    return world().RunUntil([&] { return std::ranges::all_of(Newest().steps, rests); }, 60s);
   }
   bool BecomesProtected() {
     for (int look = 0; look < 120; ++look) {
@@ -59,7 +60,7 @@ class CatalogsTest : public Backlog {
   void RotPages(FakeDirectory& folder, Step step) {
     for (auto& [name, bytes] : folder.files()) {
       const auto parsed = node::PageFileName::Parse(name);
-      if (parsed && parsed->generation == BufferOf(step).generation) bytes[0] ^= std::byte{1};
+      if (parsed && parsed->generation == StagedStepOf(step).generation) bytes[0] ^= std::byte{1};
     }
   }
   void ExpectAllReadable(Step end = kFew) {
@@ -145,7 +146,8 @@ TEST_P(CatalogsTest, ALossPastTheParityTakesOnlyTheStepsWhoseFragmentsAreGone) {
   StartWithSmallSteps(12);
   std::vector<Nodes> stored(kFew);
   for (Step step = 0; step < kFew; ++step) {
-    std::ranges::copy(std::views::keys(BufferOf(step).shares), std::back_inserter(stored[step]));
+    std::ranges::copy(std::views::keys(StagedStepOf(step).storage.shares),
+                      std::back_inserter(stored[step]));
   }
   const Nodes voters = Voters();
   std::set<NodeId> lost(stored[0].begin(), stored[0].end());
@@ -161,7 +163,7 @@ TEST_P(CatalogsTest, ALossPastTheParityTakesOnlyTheStepsWhoseFragmentsAreGone) {
   ASSERT_TRUE(AllGoAway());  // Those of lost steps too.
   for (Step step = 0; step < kFew; ++step) {
     const bool gone = std::ranges::includes(lost, stored[step]);
-    EXPECT_EQ(BufferOf(step).lost, gone) << "step " << step;
+    EXPECT_EQ(StagedStepOf(step).storage.lost, gone) << "step " << step;
     EXPECT_TRUE(gone ? FailsWith(Read(step), Code::kDataLost) : Ok(Read(step))) << "step " << step;
   }
 }
@@ -279,8 +281,8 @@ TEST_P(CatalogsTest, RepairWithTooFewDisksCostsNoDurableStepAtAReboot) {
     cluster().Kill(machine(3));
     world().RunFor(60s);
     const auto is_makeshift = [this](Step step) {
-      const core::Edition* edition = Newest().catalogs.FindEdition(BufferOf(step).generation);
-      return !BufferOf(step).catalog.present() && edition->makeshift;
+      const core::Edition* edition = Newest().catalogs.FindEdition(StagedStepOf(step).generation);
+      return !StagedStepOf(step).catalog.present() && edition->makeshift;
     };
     EXPECT_EQ(std::ranges::any_of(durable, is_makeshift), hung.size() == 1);
     Reboot(All());

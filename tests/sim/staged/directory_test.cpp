@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 #include "sim/staged/user.h"
 #include "support/random_pieces.h"
 

@@ -98,7 +98,7 @@ TEST_F(Dormancy, LetsARewindWhoseAnswerWasLostSucceedOnce) {
   const auto attempt = [&] {
     const core::Stream* stream =
         users_.cluster.machines()[0].node->ledger().state().FindStream("s");
-    return stream != nullptr ? stream->attempt : 0;
+    return stream != nullptr ? stream->epochs.attempt : 0;
   };
   Machine& gateway = user_.Gateway();
   const auto rewinding = user_.Start(User::kPatience, &Session::Rewind, "s", 0, false);

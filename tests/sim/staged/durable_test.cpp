@@ -16,7 +16,7 @@ class DurableTest : public Backlog {
     Start(nodes);
     Must(Put(0));
     world().RunFor(100ms);
-    return StateOf(0).buffers.begin()->second.shares.rbegin()->first;
+    return StateOf(0).steps.begin()->second.storage.shares.rbegin()->first;
   }
   void PutBacklog() {
     for (Step step = 1; step < kBacklog && Put(step, 10s); ++step) world().RunFor(100ms);
@@ -29,16 +29,16 @@ class DurableTest : public Backlog {
     return durable;
   }
   // Of the step's fragments, on any node.
-  bool AllOnFlash(const core::Buffer& buffer) {
+  bool AllOnFlash(const core::StagedStep& staged) {
     std::set<FragmentId> synced;
     for (const Machine& one : cluster().machines()) {
-      for (const store::HeldFragment& held : one.node->store().Inventory(buffer.generation)) {
+      for (const store::HeldFragment& held : one.node->store().Inventory(staged.generation)) {
         if (held.on_flash) synced.insert(held.id);
       }
     }
-    for (const core::PlacementView placement : buffer.placements) {
+    for (const core::PlacementView placement : staged.contents.placements) {
       for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
-        const FragmentId id{buffer.generation, placement.put, index};
+        const FragmentId id{staged.generation, placement.put, index};
         if (placement.nodes[index] != kNoNode && !synced.contains(id)) return false;
       }
     }
@@ -56,12 +56,12 @@ class DurableTest : public Backlog {
     for (const NodeId node : {4, 5, 6}) FillFlash(node);
   }
   bool CallsAStepWholeWronglyWithin(Duration duration) {
-    const auto wrong = [&](const core::Buffer& buffer) {
-      return buffer.flash.was_whole() && !AllOnFlash(buffer);
+    const auto wrong = [&](const core::StagedStep& staged) {
+      return staged.flash.was_whole() && !AllOnFlash(staged);
     };
     for (; duration > 0s; duration -= 500ms) {
       world().RunFor(500ms);
-      if (std::ranges::any_of(std::views::values(StateOf(0).buffers), wrong)) return true;
+      if (std::ranges::any_of(std::views::values(StateOf(0).steps), wrong)) return true;
     }
     return false;
   }
@@ -74,8 +74,8 @@ TEST_P(DurableTest, AStepThatLeavesMemoryBesideAFullDeviceIsNotUntilThatHasWritt
   FillFlash(full);
   PutBacklog();
   Steps early;
-  for (const core::Buffer& buffer : std::views::values(StateOf(0).buffers)) {
-    if (buffer.evicted() && !AllOnFlash(buffer)) early.insert(buffer.step);
+  for (const core::StagedStep& staged : std::views::values(StateOf(0).steps)) {
+    if (staged.evicted() && !AllOnFlash(staged)) early.insert(staged.step);
   }
   ASSERT_GE(early.size(), 2);
   for (const Step step : DurableSteps()) EXPECT_FALSE(early.contains(step)) << step;

@@ -49,7 +49,7 @@ TEST_F(RepairWarning, IsNotGivenForAStepThatWasFreedUnknownToThisNode) {
   ASSERT_TRUE(rig_.Await([&] { return rig_.workload.Finished(); }, 10s));
   repair.Resume();
   ASSERT_TRUE(rig_.Run(20s));
-  ASSERT_FALSE(lagging.node->ledger().state().buffers.empty());
+  ASSERT_FALSE(lagging.node->ledger().state().steps.empty());
   EXPECT_THAT(log_.str(), Not(HasSubstr("cannot rebuild")));
 }
 

@@ -12,10 +12,10 @@ class KeptStepsTest : public Backlog {
     Start(3);
     mesh_ = user().OpenWriter("mesh");
     Must(PutMesh(0));
-    kept_ = StateOf(0).FindStream("mesh")->live.at(0);
+    kept_ = StateOf(0).FindStream("mesh")->steps.live.at(0);
     for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
     world().RunFor(5s);
-    ASSERT_TRUE(StateOf(0).buffers.at(kept_).flash.was_whole());
+    ASSERT_TRUE(StateOf(0).steps.at(kept_).flash.was_whole());
     HangDisks(All());
     Must(PutMesh(1));
     world().RunFor(2s);
@@ -40,9 +40,9 @@ TEST_P(KeptStepsTest, ItIsWholeIfARebootUndoesThat) {
   FreeKeptStep();
   Reboot(All());
   world().RunFor(20s);
-  const core::Buffer* back = StateOf(0).FindBuffer(kept_);
+  const core::StagedStep* back = StateOf(0).FindStep(kept_);
   ASSERT_NE(back, nullptr);
-  EXPECT_FALSE(back->lost);
+  EXPECT_FALSE(back->storage.lost);
 }
 
 TEST_P(KeptStepsTest, ItsFilesGoOnceThatIsOnDisk) {

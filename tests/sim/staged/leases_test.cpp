@@ -170,7 +170,7 @@ TEST(Leases, AndFillsAreJudgedThoughLeadersKeepChanging) {
   }
   const core::State& state = leader()->node->ledger().state();
   EXPECT_FALSE(state.streams.at("dead").writers.lost.empty());
-  EXPECT_TRUE(state.FindLive(state.streams.at("half"), 0)->expired);
+  EXPECT_TRUE(state.FindLive(state.streams.at("half"), 0)->fill.expired);
 }
 
 TEST(Leases, LapseWhenAProducerFallsSilentWithItsGateway) {

@@ -156,7 +156,7 @@ TEST_P(LongCallsTest, ARepeatDoesNotCountOnFragmentsThatTheNodesHaveDropped) {
   fill_timeout_ = 2s;
   SetSpeed("user", kSlowBytesPerS);
   ASSERT_FALSE(Finish(StartPut(user(), writer_, 0, 6s)));
-  const auto fenced = [&] { return !StateOf(0).buffers.begin()->second.fenced.empty(); };
+  const auto fenced = [&] { return !StateOf(0).steps.begin()->second.fences.puts.empty(); };
   ASSERT_TRUE(world().RunUntil(fenced, 20s));
   world().RunFor(3s);
   EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));

@@ -16,7 +16,7 @@ class LostStepsTest : public Backlog {
 
   // Two of five nodes start without their spill files, and node 3 gets to no rebuild. Once `enough`
   // holds of a step, `returning` of them start again with those files.
-  Steps MislayFilesUntil(const std::function<bool(const core::Buffer&)>& enough,
+  Steps MislayFilesUntil(const std::function<bool(const core::StagedStep&)>& enough,
                          const Nodes& returning) {
     Steps evicted = StartWithBacklog(5);
     std::map<NodeId, FakeDirectory> true_flash;
@@ -28,7 +28,7 @@ class LostStepsTest : public Backlog {
     for (const NodeId node : {3, 4}) cluster().Start(machine(node));
     machine(3).loops[2]->Pause();
     const auto reached = [&] {
-      return std::ranges::any_of(std::views::values(StateOf(0).buffers), enough);
+      return std::ranges::any_of(std::views::values(StateOf(0).steps), enough);
     };
     EXPECT_TRUE(world().RunUntil(reached, 30s));
     for (const NodeId node : returning) {
@@ -122,14 +122,15 @@ TEST_P(LostStepsTest, TheyAreRebuiltOnceEnoughOfThemTurnsUp) {
 }
 
 TEST_P(LostStepsTest, TheyAreWholeIfAllTurnsUpBeforeAnyIsWrittenOff) {
-  ExpectProtected(MislayFilesUntil(&core::Buffer::lost, {3, 4}));
+  ExpectProtected(
+      MislayFilesUntil([](const core::StagedStep& staged) { return staged.storage.lost; }, {3, 4}));
 }
 
 TEST_P(LostStepsTest, WhatOneNodeWroteOffIsRebuiltIfTheOtherReturnsBeforeItDoes) {
-  const auto written_off = [](const core::Buffer& buffer) {
+  const auto written_off = [](const core::StagedStep& staged) {
     std::uint64_t held = 0;
-    for (const auto& [node, share] : buffer.shares) held += share.bytes;
-    return held < buffer.stored_bytes;
+    for (const auto& [node, share] : staged.storage.shares) held += share.bytes;
+    return held < staged.contents.stored_bytes;
   };
   ExpectProtected(MislayFilesUntil(written_off, {3}));
 }
@@ -146,7 +147,7 @@ TEST_P(LostStepsTest, ShortGetsThatAreRepeatedFindAllLostLists) {
     const client::PutCall put{0, schema, {piece}, /*seal=*/index + 1 == kPuts};
     Must(user().Wait(user().Start(User::kPatience, &client::Session::Put, writer_, put)));
   }
-  const auto holders = std::views::keys(StateOf(0).buffers.begin()->second.shares);
+  const auto holders = std::views::keys(StateOf(0).steps.begin()->second.storage.shares);
   Nodes rebooted(holders.begin(), holders.end());
   rebooted.resize(2);
   Reboot(rebooted);

@@ -356,7 +356,7 @@ TEST_P(AnyFoldersTest, NoSeriesOfThemMakesTwoHistoriesOrBringsAStepBack) {
     Turn();
     served_ = Leader() != nullptr;
     if (!served_) continue;
-    const auto& live = StateOf(Leader()->id).FindStream("s")->live;
+    const auto& live = StateOf(Leader()->id).FindStream("s")->steps.live;
     for (const Step step : released) EXPECT_FALSE(live.contains(step)) << step << " is back";
     for (const Step step : unread) EXPECT_TRUE(live.contains(step)) << step << " is gone";
     if (unread.empty()) continue;

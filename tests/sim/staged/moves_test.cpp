@@ -43,7 +43,7 @@ class FlashMovesTest : public Backlog {
   // Two that have parts of the step, other than node 0.
   Nodes TwoHolders(Step step) {
     const core::State& state = StateOf(0);
-    const auto& shares = state.buffers.at(state.FindStream("s")->live.at(step)).shares;
+    const auto& shares = state.steps.at(state.FindStream("s")->steps.live.at(step)).storage.shares;
     return {shares.rbegin()->first, std::next(shares.rbegin())->first};
   }
   void ExpectReadable(const Steps& steps) {

@@ -17,9 +17,9 @@ class WipedNode {
     rig_.history.holding = true;
     const auto written = [&] {
       if (!witness().node) return false;
-      const auto& buffers = witness().node->ledger().state().buffers;
-      return buffers.size() == rig_.plan.streams[0].steps &&
-             std::ranges::all_of(std::views::values(buffers), &core::Buffer::complete);
+      const auto& steps = witness().node->ledger().state().steps;
+      return steps.size() == rig_.plan.streams[0].steps &&
+             std::ranges::all_of(std::views::values(steps), &core::StagedStep::complete);
     };
     EXPECT_TRUE(rig_.Await(written, 120s));
     EXPECT_TRUE(rig_.Run(10s));
@@ -138,16 +138,16 @@ TEST(RepairPace, ADeadNodesStepsAreProtectedNewestFirstAndAllWithinASecond) {
   rig.history.holding = true;
   ASSERT_TRUE(rig.Run(20s));
   const core::State& state = rig.cluster.machines().front().node->ledger().state();
-  ASSERT_EQ(state.buffers.size(), kSteps);
+  ASSERT_EQ(state.steps.size(), kSteps);
   Machine& victim = rig.cluster.machines().back();
   rig.cluster.Kill(victim);
   ASSERT_TRUE(rig.Await([&] { return state.nodes[victim.id].dead; }, 20s));
 
   const auto moved = [&](const auto& entry) { return entry.second.ShareOf(victim.id).bytes == 0; };
-  const auto newest = std::views::reverse(state.buffers) | std::views::take(4);
+  const auto newest = std::views::reverse(state.steps) | std::views::take(4);
   ASSERT_TRUE(rig.Await([&] { return std::ranges::all_of(newest, moved); }, 1s));
-  EXPECT_FALSE(std::ranges::all_of(state.buffers | std::views::take(4), moved));
-  EXPECT_TRUE(rig.Await([&] { return std::ranges::all_of(state.buffers, moved); }, 1s));
+  EXPECT_FALSE(std::ranges::all_of(state.steps | std::views::take(4), moved));
+  EXPECT_TRUE(rig.Await([&] { return std::ranges::all_of(state.steps, moved); }, 1s));
 }
 
 // Each node has more of the newer step to rebuild than it does at once, and starts with that.

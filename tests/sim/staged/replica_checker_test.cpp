@@ -40,7 +40,7 @@ TEST(ReplicaChecker, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
   user.Put(writer, 1);
   users.Pass(200ms);
   user.Put(writer, 2);
-  StateOf(gateway).streams.at("s").given_up.insert(0);
+  StateOf(gateway).streams.at("s").history.given_up.insert(0);
   ASSERT_TRUE(users.world.RunUntil([&] { return !gateway.node->View().has_quorum; }, 3s));
   const auto opened = user.StartOpen(User::OpenReader("s"), 0);
   EXPECT_TRUE(test::Ok(user.Wait(opened)));
@@ -222,7 +222,7 @@ TEST_P(Tie, LeavesTheSoundStateAndItsStepsToChooseAfterItFellTooFarBehind) {
   users_.cluster.Start(sound_);
   ExpectNoAnswersFrom({&odd_, &sound_, &third_});
   ExpectTheOperatorToSettleIt();
-  EXPECT_TRUE(StateOf(third_).streams.at("kept").live.contains(0));
+  EXPECT_TRUE(StateOf(third_).streams.at("kept").steps.live.contains(0));
   user_->Put(writer, 1);
 }
 
@@ -285,13 +285,13 @@ TEST(ReplicaChecker, AReplicaThatDecidesDifferentlyStopsAnsweringWithinAPulse) {
     user.Put(writer, 0);
     users.Pass(100ms);
     const Machine& machine = users.cluster.machines()[odd];
-    StateOf(machine).streams.at("s").freed.Add(1);
+    StateOf(machine).streams.at("s").history.freed.Add(1);
     const auto declared = user.Start(User::kPatience, &client::Session::Administer, "s",
                                      wire::Declare{1, {{writer->schema->digest()}}});
     const auto answers = [&] { return machine.node->View().has_quorum; };
     ASSERT_TRUE(users.world.RunUntil([&] { return !answers(); }, 2 * kPulsePeriod)) << odd;
     ASSERT_TRUE(users.world.RunUntil(answers, 500ms)) << odd;
-    EXPECT_TRUE(StateOf(machine).streams.at("s").live.contains(1)) << odd;
+    EXPECT_TRUE(StateOf(machine).streams.at("s").steps.live.contains(1)) << odd;
   }
 }
 

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
-#include "core/steps/views.h"
+#include "core/views.h"
 #include "sim/checker.h"
 #include "sim/workload.h"
 

@@ -1,6 +1,6 @@
 // An admitted step is promised all that it will use. Steps are cut into many small puts, nodes are
 // of uneven size, and in each of several streams all ranks but one run ahead.
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 
 #include <ranges>
 
@@ -86,7 +86,7 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
       rig_->workload.RanksOf<Producer>(stream).back()->process().loop().Resume();
       const auto declared = [&] {
         const core::Stream* known = state().FindStream(stream.name);
-        return known != nullptr && !known->live.empty();
+        return known != nullptr && !known->steps.live.empty();
       };
       if (result) result = Await(declared);
       PauseAll();
@@ -143,15 +143,15 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
 
   bool AllHave(Step step) {
     return std::ranges::all_of(std::views::values(state().streams), [&](const core::Stream& each) {
-      return each.End() > step && !each.unfinished.contains(step);
+      return each.End() > step && !each.steps.unfinished.contains(step);
     });
   }
 
   // Of the steps that no earlier one holds up.
   bool NoneWithRoomIsUnfinished() {
     return std::ranges::none_of(std::views::values(state().streams), [&](const core::Stream& each) {
-      return !each.unfinished.empty() &&
-             state().FindLive(each, *each.unfinished.begin())->has_room();
+      return !each.steps.unfinished.empty() &&
+             state().FindLive(each, *each.steps.unfinished.begin())->has_room();
     });
   }
 
@@ -164,7 +164,7 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
       for (const StreamPlan& stream : rig_->plan.streams) {
         RankProcess& reader = *rig_->workload.RanksOf<Consumer>(stream).front();
         reader.process().loop().Resume();
-        ASSERT_TRUE(Await([&] { return state().streams.at(stream.name).freed.Has(step); }));
+        ASSERT_TRUE(Await([&] { return state().streams.at(stream.name).history.freed.Has(step); }));
         reader.process().loop().Pause();
       }
     }

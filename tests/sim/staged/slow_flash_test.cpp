@@ -2,8 +2,8 @@
 // mislead admission.
 #include <ranges>
 
-#include "core/admission/room.h"
-#include "core/steps/views.h"
+#include "core/cluster/room.h"
+#include "core/views.h"
 #include "sim/staged/user.h"
 #include "store/store.h"
 
@@ -27,30 +27,30 @@ class SlowFlash : public testing::Test {
  protected:
   void SetUp() override {
     rig_.history.holding = true;
-    ASSERT_TRUE(
-        rig_.Await([&] { return Buffers().size() == kBacklogSteps && Newest().complete(); }, 120s));
+    ASSERT_TRUE(rig_.Await(
+        [&] { return StagedSteps().size() == kBacklogSteps && Newest().complete(); }, 120s));
     ASSERT_TRUE(rig_.Run(10s));
     ASSERT_GT(victim().node->Usage().flash_used, 15 * rig_.plan.flash_bytes_per_s);
     ASSERT_EQ(Newest().ShareOf(victim().id).evicted, 0);
   }
 
   Machine& victim() { return rig_.cluster.machines()[3]; }
-  const decltype(core::State::buffers)& Buffers() {
-    static const decltype(core::State::buffers) kNone;
+  const decltype(core::State::steps)& StagedSteps() {
+    static const decltype(core::State::steps) kNone;
     const Machine& witness = rig_.cluster.machines()[0];
-    return witness.node ? witness.node->ledger().state().buffers : kNone;
+    return witness.node ? witness.node->ledger().state().steps : kNone;
   }
-  const core::Buffer& Newest() { return Buffers().rbegin()->second; }
-  bool VictimHolds(const core::Buffer& buffer) {
+  const core::StagedStep& Newest() { return StagedSteps().rbegin()->second; }
+  bool VictimHolds(const core::StagedStep& staged) {
     std::uint64_t bytes = 0;
-    for (const auto& fragment : victim().node->store().Inventory(buffer.generation)) {
+    for (const auto& fragment : victim().node->store().Inventory(staged.generation)) {
       bytes += StoredBytes(fragment.length);
     }
-    return bytes == buffer.ShareOf(victim().id).bytes;
+    return bytes == staged.ShareOf(victim().id).bytes;
   }
   bool VictimHoldsAll() {
-    return std::ranges::all_of(std::views::values(Buffers()),
-                               [&](const core::Buffer& buffer) { return VictimHolds(buffer); });
+    return std::ranges::all_of(std::views::values(StagedSteps()),
+                               [&](const core::StagedStep& staged) { return VictimHolds(staged); });
   }
 
   Rig rig_{WithBacklog(), 1};

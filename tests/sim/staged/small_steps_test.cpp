@@ -86,7 +86,7 @@ TEST_P(SmallSteps, LeaveNothingBehindARewind) {
   EXPECT_TRUE(Empties());
 
   a_.user().Put(a_.user().OpenWriter("a"), kNext + 1);
-  EXPECT_EQ(state().buffers.begin()->second.state(), BufferState::kReady);
+  EXPECT_EQ(state().steps.begin()->second.state(), BufferState::kReady);
 }
 
 class OneSmallStep : public SmallSteps {};
@@ -101,7 +101,7 @@ TEST_F(OneSmallStep, IsDroppedIfItsDeclarationDiesWithItsGateway) {
     cluster_.Kill(gateway);
   }
   EXPECT_TRUE(Empties());
-  EXPECT_TRUE(state().buffers.empty());
+  EXPECT_TRUE(state().steps.empty());
   Must(a_.user().Wait(a_.StartPut(kNext)));
   Read(b_, kNext);
 }
@@ -112,7 +112,7 @@ TEST_F(OneSmallStep, IsNotPinnedByAnOpenThatTimedOut) {
   ASSERT_EQ(state().streams.at("a").early_pins.waiting.size(), 1);
   ASSERT_TRUE(FailsWith(b_.user().Wait(open), Code::kNotYet));
   Must(a_.user().Wait(a_.StartPut(kNext)));
-  EXPECT_EQ(state().buffers.begin()->second.state(), BufferState::kReady);
+  EXPECT_EQ(state().steps.begin()->second.state(), BufferState::kReady);
 }
 
 TEST_F(OneSmallStep, IsReadElsewhereIfItCameDamaged) {

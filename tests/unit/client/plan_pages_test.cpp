@@ -41,14 +41,14 @@ class Pages : public testing::Test {
 
   // With `stale`, every third bookmark is of a tiling that the step no longer has.
   void ExpectAllMatches(const core::Layout& wanted, std::size_t page_size, bool stale = false) {
-    const core::Buffer& buffer = *rig_.Find("sst", 0);
+    const core::StagedStep& staged = *rig_.Find("sst", 0);
     client::PlanPages pages(wanted);
     for (int asked = 0; !pages.done(); ++asked) {
       core::Page page{pages.bookmark(), page_size};
       if (stale && page.from && asked % 3 == 2) ++page.from->tiling;
       const core::Layout next = pages.NextWanted();
-      ASSERT_TRUE(core::Matches(next, buffer.declaration()));
-      core::Plan plan = core::PlanFor(buffer, next, {}, page);
+      ASSERT_TRUE(core::Matches(next, staged.declaration()));
+      core::Plan plan = core::PlanFor(staged, next, {}, page);
       ASSERT_LE(plan.matches.size(), page_size);
       ASSERT_TRUE(pages.Add(std::move(plan)));
     }

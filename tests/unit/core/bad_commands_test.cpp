@@ -1,7 +1,7 @@
 // Commands that no correct client sends.
 #include <gtest/gtest.h>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {

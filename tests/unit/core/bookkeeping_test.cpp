@@ -3,13 +3,14 @@
 
 #include <algorithm>
 
-#include "core/admission/line.h"
-#include "core/admission/promise.h"
-#include "core/admission/room.h"
-#include "core/admission/window.h"
-#include "core/budget/metadata.h"
+#include "core/budget/dormancy.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
+#include "core/steps/line.h"
 #include "core/steps/verdicts.h"
-#include "core/streams/streams.h"
+#include "core/sums.h"
+#include "core/windows/promise.h"
+#include "core/windows/window.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {
@@ -22,25 +23,26 @@ void ExpectSumsAgree(const core::State& state) {
   std::uint64_t promised_metadata = 0;
   std::map<NodeId, std::uint64_t> placed;
   std::map<NodeId, std::uint64_t> resident;
-  for (const auto& [generation, buffer] : state.buffers) {
-    EXPECT_GE(buffer.metadata_bytes, core::MetadataOf(buffer));
-    const auto& live = state.streams.at(buffer.stream).live;
+  for (const auto& [generation, staged] : state.steps) {
+    EXPECT_GE(staged.metadata.own, core::MetadataOf(staged));
+    const auto& live = state.streams.at(staged.stream).steps.live;
     const auto first_waiting = std::ranges::find_if(
-        live, [&](const auto& entry) { return !state.buffers.at(entry.second).reservation; });
+        live, [&](const auto& entry) { return !state.steps.at(entry.second).room.reservation; });
     if (first_waiting != live.end() && first_waiting->second == generation &&
-        !core::OverQueueLimit(state, buffer)) {
+        !core::OverQueueLimit(state, staged)) {
       line.insert(generation);
     }
-    if (!buffer.complete() && buffer.reservation) {
-      promised += core::RoomToFill(buffer, *buffer.reservation);
-      EXPECT_GE(buffer.stored_bytes + buffer.promised_bytes, *buffer.reservation);
+    if (!staged.complete() && staged.room.reservation) {
+      promised += core::RoomToFill(staged, *staged.room.reservation);
+      EXPECT_GE(staged.contents.stored_bytes + staged.room.promised_bytes,
+                *staged.room.reservation);
     }
-    if (!buffer.complete()) promised_metadata += buffer.promised_metadata;
-    for (const auto& [node, share] : buffer.shares) {
+    if (!staged.complete()) promised_metadata += staged.metadata.promised;
+    for (const auto& [node, share] : staged.storage.shares) {
       resident[node] += share.resident();
       evictable.Note(generation, {}, share);
     }
-    for (const core::PlacementView placement : buffer.placements) {
+    for (const core::PlacementView placement : staged.contents.placements) {
       for (std::size_t index = 0; index < placement.nodes.size(); ++index) {
         placed[placement.nodes[index]] += StoredBytes(placement.Length(index));
       }
@@ -93,6 +95,25 @@ TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
     EXPECT_TRUE(rig.state().tilings.empty());
     EXPECT_EQ(rig.state().metadata_bytes, rig.state().stream_metadata_bytes);
   }
+}
+
+TEST(Bookkeeping, ARecountNoticesASumThatHasDrifted) {
+  using core::State;
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  EXPECT_EQ(core::WrongSums(rig.state()), "");
+  const std::vector<std::uint64_t State::*> sums{
+      &State::metadata_bytes,    &State::stream_metadata_bytes, &State::settled_metadata,
+      &State::page_bytes,        &State::index_bytes,           &State::promised_bytes,
+      &State::promised_metadata, &State::backlog_loan_bytes};
+  for (const auto sum : sums) {
+    State drifted = rig.state();
+    ++(drifted.*sum);
+    EXPECT_NE(core::WrongSums(drifted), "");
+  }
+  State drifted = rig.state();
+  ++drifted.nodes[1].resident_bytes;
+  EXPECT_EQ(core::WrongSums(drifted), "A node's resident_bytes is 1, not 0. ");
 }
 
 TEST(Bookkeeping, AnUnpinIsCountedAtOnce) {
@@ -153,7 +174,8 @@ TEST_F(ManyStreams, FinishedOnesGoDormantAndNoOthers) {
   EXPECT_NE(rig_.state().FindStream(fmt::format("run{}", core::kMaxStreams)), nullptr);
   for (std::size_t run = 0; run <= core::kMaxStreams; ++run) {
     const core::Stream stream = StreamOf(fmt::format("run{}", run));
-    ASSERT_TRUE(stream.closed() && stream.freed.Has(0) && stream.attempt == 1) << run;
+    ASSERT_TRUE(stream.closed() && stream.history.freed.Has(0) && stream.epochs.attempt == 1)
+        << run;
   }
   EXPECT_EQ(rig_.StreamOf("computing").writers.leases.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
@@ -184,7 +206,7 @@ TEST_F(ManyStreams, PastTheLimitNewNamesAreRefusedUntilAnOperatorForgetsTheOld) 
   for (std::size_t run = 0; run < 1000; ++run) UseAndClose(fmt::format("new{}", run));
   ASSERT_EQ(rig_.state().FindStream("new0"), nullptr);
   rig_.Apply(forget);  // A late copy.
-  EXPECT_TRUE(StreamOf("new0").freed.Has(0));
+  EXPECT_TRUE(StreamOf("new0").history.freed.Has(0));
 }
 
 TEST_F(ManyStreams, NewNamesWaitWhileStepsHoldTheMemoryThatTheyWouldBorrow) {
@@ -247,7 +269,7 @@ TEST_P(DesertedStream, OutlivesAFullLedger) {
   EXPECT_LT(rig_.StreamOf("ocean").metadata_bytes, core::MetadataBudget(rig_.state()) / 8);
   EXPECT_EQ(rig_.Apply("ocean", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
             Code::kAlreadyFreed);
-  EXPECT_EQ(core::BufferToRead(rig_.state(), "ocean", ocean, 1, {"analysis", 0}).error().code,
+  EXPECT_EQ(core::StepToRead(rig_.state(), "ocean", ocean, 1, {"analysis", 0}).error().code,
             Code::kProducerLost);
   ExpectSumsAgree(rig_.state());
   ExpectWritersCounted(ocean);
@@ -268,7 +290,7 @@ TEST_F(ManyStreams, OneWhoseProducerKeepsDyingOutlivesAFullLedger) {
   std::size_t others = 0;
   while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
 
-  EXPECT_TRUE(StreamOf("ocean").freed.Has(0));
+  EXPECT_TRUE(StreamOf("ocean").history.freed.Has(0));
 }
 
 TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
@@ -306,10 +328,10 @@ TEST(Bookkeeping, StepsAtTheirQueueLimitsStayOutOfLineUntilARelease) {
     ASSERT_FALSE(rig.Apply(name, rig.Store(name, {0, 0, 0, 100})).error);
   }
   EXPECT_TRUE(rig.state().line->empty());
-  EXPECT_FALSE(rig.Find("7", 1)->reservation);
+  EXPECT_FALSE(rig.Find("7", 1)->room.reservation);
   rig.Apply("7", core::Release{0, {"analysis", 0}});
-  EXPECT_TRUE(rig.Find("7", 1)->reservation);
-  EXPECT_FALSE(rig.Find("8", 1)->reservation);
+  EXPECT_TRUE(rig.Find("7", 1)->room.reservation);
+  EXPECT_FALSE(rig.Find("8", 1)->room.reservation);
 }
 
 TEST(StreamLimit, AsManyStreamsAsItAllowsAreAllAdmitted) {

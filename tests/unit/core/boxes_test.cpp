@@ -1,7 +1,7 @@
 // Packed layouts: what readers are told of them, and what repeating their boxes costs.
 #include <gtest/gtest.h>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 #include "core/steps/plans.h"
 #include "geometry/box.h"
 #include "scenarios/rig.h"
@@ -96,8 +96,8 @@ TEST(PackedLayouts, GiveReadersEveryBoxAtItsOffset) {
       Add(wanted, array, {{{0, 0}, {2, AnyCut::kCells}}});
     }
     Offsets found;
-    const core::Buffer& buffer = restored.state().buffers.begin()->second;
-    for (const auto& match : core::PlanFor(buffer, wanted).matches) Note(match.stored, found);
+    const core::StagedStep& staged = restored.state().steps.begin()->second;
+    for (const auto& match : core::PlanFor(staged, wanted).matches) Note(match.stored, found);
     EXPECT_EQ(found, expected);
 
     // Any one cell more overlaps.

@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/budget/metadata.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/catalogs/contents.h"
+#include "core/catalogs/edition.h"
+#include "core/records/metadata.h"
 #include "core/steps/moves.h"
-#include "core/steps/views.h"
+#include "core/views.h"
 #include "node/leader/catalog_policy.h"
 #include "node/timeouts.h"
 #include "support/results.h"
@@ -29,19 +30,19 @@ class CatalogNodes {
     for (const auto& [generation, record] : state_.catalogs.records) {
       if (!record.edition) continue;
       const core::Edition& edition = *record.edition;
-      const core::Buffer& buffer = *state_.FindBuffer(generation);
+      const core::StagedStep& staged = *state_.FindStep(generation);
       Bytes& whole = written_[{generation, edition.cut_at}];
-      if (whole.empty()) whole = core::EncodeCatalog(buffer);
+      if (whole.empty()) whole = core::EncodeCatalog(staged);
       for (const NodeId node : core::HoldersOffDisk(edition)) {
         const core::ReportPages report{rig_.ReceiptOf(node), edition.cut_at, edition.checksum,
                                        core::PagesOnNode::kHeld};
-        commands.emplace_back(core::BufferCommand{generation, report});
+        commands.emplace_back(core::StepCommand{generation, report});
       }
-      if (buffer.catalog.stage != core::CatalogStage::kReturning) continue;
+      if (staged.catalog.stage != core::CatalogStage::kReturning) continue;
       for (std::uint32_t page = 0; page < edition.pages.size(); ++page) {
         const auto bytes = ByteView(whole).subspan(edition.OffsetOf(page), edition.LengthOf(page));
         commands.emplace_back(
-            core::BufferCommand{generation, core::ReturnPage{page, {bytes.begin(), bytes.end()}}});
+            core::StepCommand{generation, core::ReturnPage{page, {bytes.begin(), bytes.end()}}});
       }
     }
     return commands;
@@ -78,7 +79,7 @@ Step PileUp(Rig& rig, CatalogNodes& nodes, Step most, Rank ranks, std::uint64_t 
 }
 
 core::Command WantOf(const Rig& rig, Step step, core::CatalogUse use) {
-  return core::BufferCommand{rig.Find("s", step)->generation, core::WantCatalog{use}};
+  return core::StepCommand{rig.Find("s", step)->generation, core::WantCatalog{use}};
 }
 
 TEST(Catalogs, OfAMillionFragmentsAreSummarisedOverSeveralEntriesThoughOneMovesMeanwhile) {
@@ -91,35 +92,35 @@ TEST(Catalogs, OfAMillionFragmentsAreSummarisedOverSeveralEntriesThoughOneMovesM
         rig.Apply("s", rig.Store("s", {0, rank, rank * kBytes, (rank + 1) * kBytes})).error);
   }
   const core::State& state = rig.state();
-  const core::Buffer& buffer = *rig.Find("s", 0);
+  const core::StagedStep& staged = *rig.Find("s", 0);
   CatalogNodes nodes(rig, {.longest_stay = 300ms});
   const auto summarised = [&] {
-    const core::CatalogRecord* record = state.catalogs.Find(buffer.generation);
+    const core::CatalogRecord* record = state.catalogs.Find(staged.generation);
     return record != nullptr ? record->summary.puts : 0;
   };
   for (int round = 0; round < 8 && summarised() == 0; ++round) nodes.Settle(1);
   ASSERT_GT(summarised(), 0);
   EXPECT_LT(summarised(), kRanks / 3);
 
-  const core::PlacementView first = buffer.placements[0];
+  const core::PlacementView first = staged.contents.placements[0];
   NodeId adopter = 0;
   while (std::ranges::count(first.StripeAt(0), adopter) > 0) ++adopter;
   const Receipt holder = rig.ReceiptOf(first.nodes[0]);
   const core::Adopt adopt{rig.ReceiptOf(adopter), first.put, 0, state.map_version};
-  rig.Apply({core::BufferCommand{buffer.generation, core::Shed{holder, core::Shedding::kOnFlash}},
-             core::BufferCommand{buffer.generation, adopt},
-             core::BufferCommand{buffer.generation, core::Shed{holder, core::Shedding::kNo}}});
-  ASSERT_EQ(buffer.placements[0].nodes[0], adopter);
+  rig.Apply({core::StepCommand{staged.generation, core::Shed{holder, core::Shedding::kOnFlash}},
+             core::StepCommand{staged.generation, adopt},
+             core::StepCommand{staged.generation, core::Shed{holder, core::Shedding::kNo}}});
+  ASSERT_EQ(staged.contents.placements[0].nodes[0], adopter);
   std::vector<std::uint64_t> marks(state.nodes.size());
-  for (const core::PlacementView placement : buffer.placements) {
+  for (const core::PlacementView placement : staged.contents.placements) {
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       marks[placement.nodes[index]] += core::FragmentMark(placement.put, index);
     }
   }
 
   nodes.Settle(16);
-  ASSERT_FALSE(buffer.catalog.present());
-  const core::PlacementSummary& summary = state.catalogs.Find(buffer.generation)->summary;
+  ASSERT_FALSE(staged.catalog.present());
+  const core::PlacementSummary& summary = state.catalogs.Find(staged.generation)->summary;
   EXPECT_FALSE(summary.any_misplaced);
   for (std::size_t node = 0; node < marks.size(); ++node) {
     EXPECT_EQ(summary.PartOf(node).fragments, marks[node]);
@@ -140,11 +141,11 @@ TEST(Catalogs, ReturnAsTheyLeftHoweverCommandsAreRepeatedOrDelayed) {
       const Bytes snapshot = rig.ledger().Snapshot();
       ASSERT_TRUE(twin.Snapshot() == snapshot);
       Must(twin.Replace(snapshot));
-      for (const auto& [generation, buffer] : state.buffers) {
-        returns += buffer.catalog.returned_at == state.index ? 1 : 0;
+      for (const auto& [generation, staged] : state.steps) {
+        returns += staged.catalog.returned_at == state.index ? 1 : 0;
         const core::Edition* edition = state.catalogs.FindEdition(generation);
-        if (edition == nullptr || !buffer.catalog.present()) continue;
-        ASSERT_EQ(ChecksumOf(core::EncodeCatalog(buffer)), edition->checksum);
+        if (edition == nullptr || !staged.catalog.present()) continue;
+        ASSERT_EQ(ChecksumOf(core::EncodeCatalog(staged)), edition->checksum);
       }
     };
     sim::Rng rng(seed);
@@ -153,10 +154,10 @@ TEST(Catalogs, ReturnAsTheyLeftHoweverCommandsAreRepeatedOrDelayed) {
     for (int round = 0; round < 200; ++round) {
       churn.Run(3);
       std::vector<core::Command> entry = nodes.Commands();
-      for (const Generation generation : std::views::keys(state.buffers)) {
+      for (const Generation generation : std::views::keys(state.steps)) {
         const auto use = rng.OneOf({core::CatalogUse::kRepair, core::CatalogUse::kCall});
         if (rng.Percent(10))
-          entry.emplace_back(core::BufferCommand{generation, core::WantCatalog{use}});
+          entry.emplace_back(core::StepCommand{generation, core::WantCatalog{use}});
       }
       sent.insert(sent.end(), entry.begin(), entry.end());
       std::erase_if(entry, [&](const auto&) { return rng.Percent(10); });
@@ -285,12 +286,12 @@ TEST(Catalogs, ThatAreAllWantedAtOnceTakeTurnsWithinTheBudget) {
     CatalogNodes nodes(rig);
     ASSERT_EQ(PileUp(rig, nodes, kSteps, 500, 4096), kSteps);
     std::vector<Generation> away;
-    for (const auto& [generation, buffer] : state.buffers) {
-      if (!buffer.catalog.present()) away.push_back(generation);
+    for (const auto& [generation, staged] : state.steps) {
+      if (!staged.catalog.present()) away.push_back(generation);
     }
     rig.on_applied = [&](const auto&...) {
       ASSERT_LE(state.metadata_bytes,
-                core::MetadataBudget(state) + rig.Find("s", 0)->whole_metadata);
+                core::MetadataBudget(state) + rig.Find("s", 0)->metadata.whole);
     };
     std::vector<core::Command> wants;
     for (Step step = 0; step < kSteps; ++step) wants.push_back(WantOf(rig, step, use));
@@ -300,7 +301,7 @@ TEST(Catalogs, ThatAreAllWantedAtOnceTakeTurnsWithinTheBudget) {
     }
     EXPECT_GT(away.size(), kSteps / 2);
     for (const Generation generation : away) {
-      EXPECT_GT(state.FindBuffer(generation)->catalog.returned_at, 0);
+      EXPECT_GT(state.FindStep(generation)->catalog.returned_at, 0);
     }
   }
 }
@@ -323,21 +324,23 @@ TEST(Catalogs, AnAdoptionThatWasRefusedWhileOneWasAwayStaysRefused) {
   Rig rig;
   CatalogNodes nodes(rig, {.longest_stay = 10s});
   PileUp(rig, nodes, 1, 1, 4096);
-  const core::Buffer& buffer = *rig.Find("s", 0);
-  ASSERT_FALSE(buffer.catalog.present());
+  const core::StagedStep& staged = *rig.Find("s", 0);
+  ASSERT_FALSE(staged.catalog.present());
   rig.Apply(WantOf(rig, 0, core::CatalogUse::kRepair));
   nodes.Settle();
-  const NodeId dead = buffer.placements[0].nodes[0];
+  const NodeId dead = staged.contents.placements[0].nodes[0];
   rig.Apply(core::DeclareDead{rig.ReceiptOf(dead)});
-  const NodeId adopter = core::AdopterOf(rig.state(), buffer, buffer.placements[0], 0, 0, false);
-  core::Adopt adopt{rig.ReceiptOf(adopter), buffer.placements[0].put, 0, rig.state().map_version};
-  rig.Apply(core::BufferCommand{buffer.generation, adopt});
-  EXPECT_EQ(buffer.placements[0].nodes[0], dead);
+  const NodeId adopter =
+      core::AdopterOf(rig.state(), staged, staged.contents.placements[0], 0, 0, false);
+  core::Adopt adopt{rig.ReceiptOf(adopter), staged.contents.placements[0].put, 0,
+                    rig.state().map_version};
+  rig.Apply(core::StepCommand{staged.generation, adopt});
+  EXPECT_EQ(staged.contents.placements[0].nodes[0], dead);
 
-  adopt.catalog_returned_at = buffer.catalog.returned_at;
-  rig.Apply(core::BufferCommand{buffer.generation, adopt});
-  EXPECT_EQ(buffer.placements[0].nodes[0], adopter);
-  EXPECT_EQ(rig.state().catalogs.FindEdition(buffer.generation), nullptr);
+  adopt.catalog_returned_at = staged.catalog.returned_at;
+  rig.Apply(core::StepCommand{staged.generation, adopt});
+  EXPECT_EQ(staged.contents.placements[0].nodes[0], adopter);
+  EXPECT_EQ(rig.state().catalogs.FindEdition(staged.generation), nullptr);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "unit/core/churn.h"
 
-#include "core/membership/membership.h"
+#include "core/cluster/domains.h"
 #include "core/steps/moves.h"
 
 namespace sluice::test {
@@ -56,7 +56,7 @@ core::Command Churn::Invent() {
 // Near the oldest step that is not yet freed.
 Step Churn::StepIn(const std::string& stream) {
   Step oldest = 0;
-  while (rig_.StreamOf(stream).freed.Has(oldest)) ++oldest;
+  while (rig_.StreamOf(stream).history.freed.Has(oldest)) ++oldest;
   return oldest + rng_.Below(rng_.OneOf({1, 6}));
 }
 
@@ -125,14 +125,14 @@ core::Command Churn::InventForNodes() {
   const core::State& state = rig_.state();
   if (rng_.Percent(25)) return rig_.Restart(0);
   if (rng_.Percent(25)) return core::Recovered{rig_.ReceiptOf(0)};
-  for (const auto& [generation, buffer] : state.buffers) {
-    for (const core::PlacementView placement : buffer.placements) {
+  for (const auto& [generation, staged] : state.steps) {
+    for (const core::PlacementView placement : staged.contents.placements) {
       for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
         if (!core::Misplaced(state, placement, fragment)) continue;
-        const NodeId adopter = core::AdopterOf(state, buffer, placement, fragment, 0, false);
+        const NodeId adopter = core::AdopterOf(state, staged, placement, fragment, 0, false);
         if (adopter == kNoNode) continue;
-        return core::BufferCommand{generation, core::Adopt{rig_.ReceiptOf(adopter), placement.put,
-                                                           fragment, state.map_version}};
+        return core::StepCommand{generation, core::Adopt{rig_.ReceiptOf(adopter), placement.put,
+                                                         fragment, state.map_version}};
       }
     }
   }

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "core/admission/room.h"
-#include "core/steps/views.h"
+#include "core/cluster/room.h"
+#include "core/views.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 
@@ -36,7 +36,7 @@ bool TryPut(sim::Rng& rng, Rig& rig, const Flow& flow, Step step, Rank rank) {
   if (rig.Find(flow.stream, step) == nullptr) {
     rig.Apply(flow.stream, DeclareOf(step, flow.declaration));
   }
-  if (!rig.Find(flow.stream, step)->reservation) return false;
+  if (!rig.Find(flow.stream, step)->room.reservation) return false;
   const std::uint64_t share = flow.declaration.arrays[0].shape[0] / flow.declaration.participants;
   const Slice slice{step, rank, rank * share, rank * share + share / rng.OneOf({1, 1, 8})};
   EXPECT_FALSE(rig.Apply(flow.stream, rig.Store(flow.stream, slice)).error);
@@ -58,7 +58,7 @@ class Programs {
       if (idle_turns_ % 100 == 99) rig_.Advance(300ms);
       if (idle_turns_ == 3000) return Stuck();
     }
-    return testing::AssertionResult(rig_.state().buffers.empty());
+    return testing::AssertionResult(rig_.state().steps.empty());
   }
 
  protected:
@@ -129,8 +129,8 @@ class Workflow : public Programs {
 
   bool Read() {
     const auto ready = [this](const Flow& flow) {
-      const core::Buffer* buffer = rig_.Find(flow.stream, read_);
-      return buffer != nullptr && buffer->complete();
+      const core::StagedStep* staged = rig_.Find(flow.stream, read_);
+      return staged != nullptr && staged->complete();
     };
     if (!std::ranges::all_of(flows_, ready)) return false;
     for (const Flow& flow : flows_) rig_.Apply(flow.stream, core::Release{read_, Analyst()});
@@ -189,8 +189,8 @@ class Jumble : public Programs {
   bool Read() {
     for (const Numbered& flow : flows_) {
       rig_.Apply(flow.stream, core::Pin{flow.At(read_), Analyst(), Token{1}});
-      const core::Buffer* buffer = rig_.Find(flow.stream, flow.At(read_));
-      if (buffer == nullptr || !buffer->complete()) return false;
+      const core::StagedStep* staged = rig_.Find(flow.stream, flow.At(read_));
+      if (staged == nullptr || !staged->complete()) return false;
     }
     for (const Numbered& flow : flows_) {
       rig_.Apply(flow.stream, core::Release{flow.At(read_), Analyst()});

@@ -15,7 +15,7 @@ class EarlyPinTest : public testing::Test {
     pin_.as_of = rig_.state().index;
   }
   void Declare(Step step) { rig_.Apply("sst", test::DeclareOf(step, test::StepOf(64))); }
-  bool Pinned(Step step) { return !rig_.Find("sst", step)->pins.empty(); }
+  bool Pinned(Step step) { return !rig_.Find("sst", step)->opens.pins.empty(); }
 
   test::Rig rig_{{.nodes = 3}};
   Pin pin_{.step = 2, .consumer = {"analysis", 0}, .token = Token{7}, .early = true};

@@ -1,10 +1,10 @@
-// The rule: a buffer that is being filled or read is never evicted.
+// The rule: a step that is being filled or read is never evicted.
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "core/admission/admission.h"
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {
@@ -12,8 +12,8 @@ namespace {
 
 struct Tally {
   int ready = 0;       // Evictions.
-  int incomplete = 0;  // Entries after which an incomplete buffer stayed, though room was wanted.
-  int spared = 0;      // Entries after which a buffer in use stayed, though on flash and wanted.
+  int incomplete = 0;  // Entries after which an incomplete step stayed, though room was wanted.
+  int spared = 0;      // Entries after which a step in use stayed, though on flash and wanted.
   int lapsed_pins = 0;
 };
 
@@ -27,7 +27,7 @@ class Watcher {
     for (std::size_t index = 0; index < commands.size(); ++index) {
       if (!applied.answered[0].outcomes[index].error) Follow(commands[index]);
     }
-    for (const auto& [generation, buffer] : rig_.state().buffers) Judge(buffer);
+    for (const auto& [generation, staged] : rig_.state().steps) Judge(staged);
   }
 
  private:
@@ -37,7 +37,7 @@ class Watcher {
   };
 
   void Follow(const core::Command& command) {
-    if (const auto* upkeep = std::get_if<core::BufferCommand>(&command)) {
+    if (const auto* upkeep = std::get_if<core::StepCommand>(&command)) {
       tally_.lapsed_pins += std::holds_alternative<core::EndPins>(upkeep->action) ? 1 : 0;
     }
     const auto* about = std::get_if<core::StreamCommand>(&command);
@@ -57,27 +57,28 @@ class Watcher {
     return std::holds_alternative<core::Retire>(action);
   }
 
-  [[nodiscard]] bool InUse(const core::Buffer& buffer) const {
-    if (!buffer.complete()) return true;
+  [[nodiscard]] bool InUse(const core::StagedStep& staged) const {
+    if (!staged.complete()) return true;
     return std::ranges::any_of(readers_, [&](const Reader& reader) {
-      return reader.stream == buffer.stream && reader.pin.step == buffer.step &&
+      return reader.stream == staged.stream && reader.pin.step == staged.step &&
              std::ranges::count(rig_.clients.sessions, reader.pin.session) > 0;
     });
   }
 
-  void Judge(const core::Buffer& buffer) {
+  void Judge(const core::StagedStep& staged) {
     core::Share sum;
-    for (const auto& [node, share] : buffer.shares) {
+    for (const auto& [node, share] : staged.storage.shares) {
       EXPECT_LE(share.evicted, share.spilled) << "memory was given up before flash had the bytes";
       sum.spilled += share.spilled;
       sum.evicted += share.evicted;
     }
-    if (sum.evicted > std::exchange(evicted_[buffer.generation], sum.evicted)) {
-      EXPECT_FALSE(InUse(buffer)) << buffer.Name() << " at entry " << rig_.state().index;
+    if (sum.evicted > std::exchange(evicted_[staged.generation], sum.evicted)) {
+      EXPECT_FALSE(InUse(staged)) << staged.Name() << " at entry " << rig_.state().index;
       ++tally_.ready;
-    } else if (buffer.expired && buffer.stored_bytes > 0 && !rig_.state().line->empty()) {
+    } else if (staged.fill.expired && staged.contents.stored_bytes > 0 &&
+               !rig_.state().line->empty()) {
       ++tally_.incomplete;
-    } else if (sum.spilled > sum.evicted && InUse(buffer) && !rig_.state().line->empty()) {
+    } else if (sum.spilled > sum.evicted && InUse(staged) && !rig_.state().line->empty()) {
       ++tally_.spared;
     }
   }
@@ -114,14 +115,14 @@ TEST(Eviction, MakesRoomForALargePutAmongUnevenNodes) {
   }
   EXPECT_FALSE(core::RoomIsVital(rig.state()));
   rig.Apply("new", DeclareOf(0, StepOf(14 * kMiB)));
-  ASSERT_TRUE(rig.Find("new", 0)->reservation);
+  ASSERT_TRUE(rig.Find("new", 0)->room.reservation);
   EXPECT_TRUE(core::RoomIsVital(rig.state()));
 
-  const core::Buffer& old = *rig.Find("old", 0);
-  rig.Apply(core::BufferCommand{old.generation, core::StartSpill{}});
+  const core::StagedStep& old = *rig.Find("old", 0);
+  rig.Apply(core::StepCommand{old.generation, core::StartSpill{}});
   for (NodeId node = 0; node < 4; ++node) {
-    rig.Apply(core::BufferCommand{old.generation,
-                                  core::Spilled{rig.ReceiptOf(node), old.ShareOf(node).bytes}});
+    rig.Apply(core::StepCommand{old.generation,
+                                core::Spilled{rig.ReceiptOf(node), old.ShareOf(node).bytes}});
   }
   EXPECT_TRUE(old.evicted());
   EXPECT_FALSE(core::RoomIsVital(rig.state()));
@@ -136,10 +137,10 @@ class ReportedRepair : public testing::Test {
     rig_.Apply("sst", commit);
     node_ = rig_.ReceiptOf(core::PlacementView::Of(commit.placement.value()).nodes[0]);
     unspilled_ = core::PlacementView::Of(commit.placement.value()).nodes[1];
-    const core::Buffer& buffer = *rig_.Find("sst", 0);
-    rig_.Apply(core::BufferCommand{buffer.generation, core::StartSpill{}});
-    rig_.Apply(core::BufferCommand{buffer.generation,
-                                   core::Spilled{node_, buffer.ShareOf(node_.node).bytes}});
+    const core::StagedStep& staged = *rig_.Find("sst", 0);
+    rig_.Apply(core::StepCommand{staged.generation, core::StartSpill{}});
+    rig_.Apply(core::StepCommand{staged.generation,
+                                 core::Spilled{node_, staged.ShareOf(node_.node).bytes}});
   }
 
   [[nodiscard]] core::ReportRepair Report(std::uint64_t unspilled_bytes, bool lacking) const {
@@ -177,9 +178,9 @@ TEST_F(ReportedRepair, EvictsOnlyForANodeThatIsBothFullAndLacking) {
   rig_.Apply(Report(kMemory, false));
   EXPECT_FALSE(Evicted());
   rig_.Apply(Report(kMemory, true));
-  const core::Buffer& buffer = *rig_.Find("sst", 0);
-  EXPECT_EQ(buffer.ShareOf(node_.node).resident(), 0);
-  EXPECT_EQ(buffer.ShareOf(unspilled_).evicted, 0);
+  const core::StagedStep& staged = *rig_.Find("sst", 0);
+  EXPECT_EQ(staged.ShareOf(node_.node).resident(), 0);
+  EXPECT_EQ(staged.ShareOf(unspilled_).evicted, 0);
 }
 
 TEST_F(ReportedRepair, EvictsNothingThatIsNotOnFlash) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
-#include "core/state.h"
+#include "core/records/state.h"
 
 namespace sluice::test {
 

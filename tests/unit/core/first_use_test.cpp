@@ -1,7 +1,7 @@
 // A stream that no disk knows to be in use would be lost at a reboot with no report.
 #include <gtest/gtest.h>
 
-#include "core/membership/disk_copies.h"
+#include "core/cluster/disk_copies.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {

@@ -9,8 +9,9 @@
 #include <vector>
 
 #include "core/admission/waits.h"
+#include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
-#include "core/streams/skips.h"
+#include "core/windows/promise.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -41,8 +42,8 @@ struct Followed {
   [[nodiscard]] bool Puts(Step first, Step end) const {
     for (Step step = first; step < end; ++step) {
       rig.Apply(name, DeclareOf(step, declaration));
-      const core::Buffer* buffer = rig.Find(name, step);
-      if (buffer == nullptr || core::PutsWait(*buffer)) return false;
+      const core::StagedStep* staged = rig.Find(name, step);
+      if (staged == nullptr || core::PutsWait(*staged)) return false;
       Must(rig.Store(name, {step, 0, 0, declaration.arrays[0].shape[0]}));
     }
     return true;
@@ -54,7 +55,7 @@ struct Followed {
   }
   [[nodiscard]] Result<Step> Next(const core::Consumer& consumer) const {
     return core::NextToRead(rig.state(), name, stream(), consumer, {}, {})
-        .map([](const core::Buffer* buffer) { return buffer->step; });
+        .map([](const core::StagedStep* staged) { return staged->step; });
   }
   // Gives the skips that it is told of.
   std::vector<Step> Open(const core::Consumer& consumer, Step step) {
@@ -70,7 +71,7 @@ struct Followed {
     return read;
   }
   [[nodiscard]] std::vector<Step> Live() const {
-    const auto steps = std::views::keys(stream().live);
+    const auto steps = std::views::keys(stream().steps.live);
     return {steps.begin(), steps.end()};
   }
 };

@@ -1,7 +1,7 @@
 // What a stream has forgotten is answered as unknown, and lets no late command through.
 #include <gtest/gtest.h>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 #include "core/steps/verdicts.h"
 #include "scenarios/rig.h"
 #include "support/results.h"
@@ -81,7 +81,7 @@ TEST_F(Forgetting, SparesAShortHistoryWhateverElseFillsTheLedger) {
   for (int idle = 0; idle < 1000; ++idle) use(fmt::format("idle{}", idle), 0);
   use("sst", 100);
   for (int member = 0; member < 16; ++member) use(fmt::format("member{}", member), 2000);
-  EXPECT_GT(rig_.StreamOf("member0").known_from, 0);
+  EXPECT_GT(rig_.StreamOf("member0").history.known_from, 0);
   HandOver(2);
 }
 
@@ -117,7 +117,7 @@ TEST_F(ManyGiveUps, AreAllToldToEachRankThatLags) {
   EXPECT_EQ(CatchUp(1), std::vector(std::ranges::upper_bound(steps, 1500), steps.end()));
   rig_.Apply("sst", core::Rewind{300, Token{1}});
   EXPECT_EQ(CatchUp(2), std::vector(steps.begin(), std::ranges::lower_bound(steps, 300)));
-  EXPECT_TRUE(rig_.StreamOf("sst").untold.empty());
+  EXPECT_TRUE(rig_.StreamOf("sst").give_ups.older.empty());
 }
 
 TEST_F(ManyGiveUps, AreToldOnceToAReaderThatReleasesOnlySome) {

@@ -8,7 +8,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
-#include "core/steps/views.h"
+#include "core/views.h"
 #include "scenarios/rig.h"
 #include "support/results.h"
 #include "unit/core/examples.h"

@@ -1,8 +1,8 @@
 // A group that returns with another number of ranks is known, whatever has happened in between.
 #include <gmock/gmock.h>
 
+#include "core/rules/subscriptions.h"
 #include "core/streams/portable.h"
-#include "core/streams/subscriptions.h"
 #include "scenarios/rig.h"
 #include "unit/core/followed.h"
 

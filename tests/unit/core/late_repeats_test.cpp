@@ -51,7 +51,7 @@ TEST(LateRepeats, FencesTakeBoundedRoomAndStillHold) {
   core::Commit fenced = rig.Store("sst", {0, 0, 0, 100});
   fenced.as_of = rig.state().index;
   const auto fence = [&](PutId put) {
-    rig.Apply(core::BufferCommand{fenced.generation, core::Fence{put}});
+    rig.Apply(core::StepCommand{fenced.generation, core::Fence{put}});
   };
   fence(fenced.placement.value().put);
   const std::uint64_t metadata_bytes = rig.state().metadata_bytes;
@@ -80,7 +80,7 @@ TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
     rig.Apply("sst", rig.Store("sst", {step, 0, 0, 100}));
     rig.Apply("sst", core::Release{step, {"analysis", 0}});
   }
-  ASSERT_FALSE(rig.StreamOf("sst").remembered.contains(0));
+  ASSERT_FALSE(rig.StreamOf("sst").steps.remembered.contains(0));
 
   EXPECT_FALSE(rig.Apply("sst", unanswered).error);
   EXPECT_EQ(rig.Apply("sst", other).error.value().code, Code::kAlreadyFreed);

@@ -23,14 +23,14 @@ class LeftCopies : public testing::Test {
     rig_.Apply(core::Recovered{rig_.ReceiptOf(first_)});
   }
 
-  [[nodiscard]] const core::Buffer& step() const { return *rig_.Find("s", 0); }
-  [[nodiscard]] NodeId Holder() const { return step().placements[0].nodes[0]; }
-  void Apply(const core::BufferCommand::Action& action) {
-    rig_.Apply(core::BufferCommand{step().generation, action});
+  [[nodiscard]] const core::StagedStep& step() const { return *rig_.Find("s", 0); }
+  [[nodiscard]] NodeId Holder() const { return step().contents.placements[0].nodes[0]; }
+  void Apply(const core::StepCommand::Action& action) {
+    rig_.Apply(core::StepCommand{step().generation, action});
   }
   void Adopt(NodeId node, bool on_flash) {
-    Apply(core::Adopt{rig_.ReceiptOf(node), step().placements[0].put, 0, rig_.state().map_version,
-                      on_flash});
+    Apply(core::Adopt{rig_.ReceiptOf(node), step().contents.placements[0].put, 0,
+                      rig_.state().map_version, on_flash});
   }
   void RepairAroundHolder() {
     const NodeId dead = Holder();

@@ -65,7 +65,7 @@ TEST_F(ListedSteps, HaveRoomForAllTheirListsFromTheFirstPutOn) {
   rig_.Apply("mesh", DeclareOf(1, StepOf(4 * kShare, 4)));
   rig_.Apply("boxes", DeclareOf(0, StepOf(4 * (kShare + kTable), 4)));
   for (const Step step : {0, 1}) {
-    EXPECT_EQ(rig_.Find("mesh", step)->reservation, rig_.Find("boxes", 0)->reservation);
+    EXPECT_EQ(rig_.Find("mesh", step)->room.reservation, rig_.Find("boxes", 0)->room.reservation);
   }
 }
 

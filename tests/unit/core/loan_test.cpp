@@ -1,8 +1,8 @@
 // The ledger borrows from the arenas for steps that outgrow its own share, and gives it back.
 #include <gtest/gtest.h>
 
-#include "core/admission/room.h"
-#include "core/budget/metadata.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {

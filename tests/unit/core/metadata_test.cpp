@@ -1,5 +1,5 @@
 // The ledger's count of its own memory is a true bound, and it stays within its budget.
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 
 #include <gtest/gtest.h>
 #include <malloc.h>
@@ -191,8 +191,8 @@ class Race {
   }
 
   bool Read() {
-    const core::Buffer* buffer = rig_.Find("sst", read_);
-    if (buffer == nullptr || !buffer->complete()) return false;
+    const core::StagedStep* staged = rig_.Find("sst", read_);
+    if (staged == nullptr || !staged->complete()) return false;
     rig_.Apply("sst", core::Release{read_++, {NameFor(habit_, 0), 0}});
     return true;
   }
@@ -238,7 +238,7 @@ TEST(MetadataBudget, TwoStepsThatFillItBetweenThemFinishInTurn) {
         if (++rank == habit.ranks) rig.Apply(stream, core::Release{0, {NameFor(habit, 0), 0}});
       }
     }
-    EXPECT_TRUE(rig.state().buffers.empty()) << ledger_bytes;
+    EXPECT_TRUE(rig.state().steps.empty()) << ledger_bytes;
   }
   EXPECT_TRUE(overdrawn);
 }

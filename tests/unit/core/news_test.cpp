@@ -114,7 +114,7 @@ TEST_F(News, IsNotConfirmedByALateCommandThatWasSentBeforeItWasShown) {
   EXPECT_EQ(ResumesIn(first_), 0);
   rig_.Apply("sst", core::Confirm{.consumer = first_, .postponed_by = rig_.state().index});
   EXPECT_EQ(ResumesIn(first_), 1);
-  EXPECT_TRUE(rig_.StreamOf("sst").postponed.empty());
+  EXPECT_TRUE(rig_.StreamOf("sst").news.postponed.empty());
 }
 
 TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {
@@ -125,7 +125,7 @@ TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {
     Confirm(consumer, 1);
     Open(1, consumer);
   }
-  EXPECT_TRUE(rig_.StreamOf("sst").groups.at("analysis").behind.empty());
+  EXPECT_TRUE(rig_.StreamOf("sst").news.groups.at("analysis").behind.empty());
 }
 
 TEST_F(News, TakesRoomOnlyForRanksThatDiffer) {
@@ -172,7 +172,7 @@ TEST_F(News, OutlastsAnyNumberOfOtherGroupsAndARewindThatCouldNotBeToldIsRefused
     declaration.consumers = {{std::to_string(step), 1}};
     ASSERT_FALSE(rig_.Apply("sst", DeclareOf(step, declaration)).error);
   }
-  EXPECT_EQ(rig_.StreamOf("sst").groups.size(), core::kMaxGroupsNoted + 1);
+  EXPECT_EQ(rig_.StreamOf("sst").news.groups.size(), core::kMaxGroupsNoted + 1);
   EXPECT_EQ(ResumesIn(first_), 0);
   EXPECT_EQ(rig_.Apply("sst", core::Rewind{0, Token{1}}).error.value_or(Error{}).code,
             Code::kTooLarge);

@@ -1,9 +1,9 @@
-// The flat forms in which a buffer keeps its placements and shares.
-#include "core/steps/placements.h"
+// The flat forms in which a step keeps its placements and shares.
+#include "core/records/placements.h"
 
 #include <gtest/gtest.h>
 
-#include "core/state.h"
+#include "core/records/state.h"
 #include "sim/fakes/rng.h"
 
 namespace sluice::test {
@@ -61,13 +61,13 @@ TEST(Shares, AreFoundWhateverNodesAreLeftOut) {
   sim::Rng rng(3);
   for (int trial = 0; trial < 200; ++trial) {
     core::State state{{.nodes = std::vector<core::Node>(rng.Between(1, 40))}};
-    core::Buffer buffer;
+    core::StagedStep staged;
     for (int change = 0; change < 100; ++change) {
       const auto node = static_cast<NodeId>(rng.Below(state.nodes.size()));
-      rng.Percent(10) ? state.SetShare(buffer, node, {}) : state.GrowShare(buffer, node, 256);
+      rng.Percent(10) ? state.SetShare(staged, node, {}) : state.GrowShare(staged, node, 256);
     }
     for (NodeId node = 0; node < std::ssize(state.nodes); ++node) {
-      ASSERT_EQ(buffer.ShareOf(node).bytes, state.nodes[node].stored_bytes);
+      ASSERT_EQ(staged.ShareOf(node).bytes, state.nodes[node].stored_bytes);
     }
   }
 }

@@ -1,17 +1,16 @@
 // An admitted step keeps all that it needs, in memory and in the ledger, however it is cut.
-#include "core/admission/promise.h"
+#include "core/windows/promise.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 #include <ctime>
 
-#include "core/admission/room.h"
-#include "core/admission/shortfall.h"
 #include "core/admission/waits.h"
 #include "core/budget/loan.h"
-#include "core/budget/metadata.h"
-#include "core/membership/membership.h"
+#include "core/cluster/domains.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "core/steps/moves.h"
 #include "protocol/listing.h"
 #include "scenarios/rig.h"
@@ -20,7 +19,7 @@
 namespace sluice::test {
 namespace {
 
-core::Consumer Analyst() { return {"analysis", 0}; }
+core::Consumer AnalystOf() { return {"analysis", 0}; }
 
 Declaration Patient(std::uint64_t bytes, Rank ranks) {
   Declaration declaration = StepOf(bytes, ranks);
@@ -45,8 +44,8 @@ struct Producer {
   }
   bool TryPut(Rig& rig) {
     if (rig.Find(stream, step) == nullptr) rig.Apply(stream, DeclareOf(step, declaration));
-    const core::Buffer* buffer = rig.Find(stream, step);
-    if (buffer == nullptr || !buffer->has_room()) return false;
+    const core::StagedStep* staged = rig.Find(stream, step);
+    if (staged == nullptr || !staged->has_room()) return false;
     const std::uint64_t share = declaration.arrays[0].shape[0] / declaration.participants;
     const std::uint64_t end = std::min(done + piece_bytes, share);
     const Slice slice{step, rank, rank * share + done, rank * share + end, end == share};
@@ -206,16 +205,16 @@ TEST(Promise, AlsoByProcessesThatTakeTurns) {
 TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {
   Rig rig({.nodes = 10});
   Ranks("sst", Patient(48 * kMiB, 8), kSmall)[0].PutUntil(rig, 1);
-  const core::Buffer& step = *rig.Find("sst", 0);
-  EXPECT_GE(step.promised_bytes, step.stored_bytes * 7 / 100 * 99);
-  EXPECT_GE(step.promised_metadata, step.added_metadata * 7 / 100 * 99);
+  const core::StagedStep& step = *rig.Find("sst", 0);
+  EXPECT_GE(step.room.promised_bytes, step.contents.stored_bytes * 7 / 100 * 99);
+  EXPECT_GE(step.metadata.promised, step.metadata.added * 7 / 100 * 99);
 }
 
 TEST(Promise, ABacklogLeavesWhatAStreamsStepsReallyTake) {
   Rig rig({.nodes = 10});
   Producer fine{"fine", Patient(64 * kMiB, 1), 0, kSmall};
   fine.PutUntil(rig, 1);
-  rig.Apply("fine", core::Release{0, Analyst()});
+  rig.Apply("fine", core::Release{0, AnalystOf()});
   Producer backlog{"backlog", Patient(4 * kMiB, 1), 0, kGiB};
   backlog.PutUntil(rig, 100);
   ASSERT_TRUE(fine.TryPut(rig));
@@ -293,10 +292,10 @@ TEST(Promise, AStepThatWasAdmittedLaterWaitsWithWhatItHas) {
   Producer second{"second", Patient(55 * kMiB, 1), 0, kMiB};
   ASSERT_TRUE(first.TryPut(rig) && second.TryPut(rig));
   while (first.done < 50 * kMiB) ASSERT_TRUE(first.TryPut(rig));
-  EXPECT_TRUE(core::IsSuspended(*rig.Find("second", 0)));
+  EXPECT_TRUE(rig.Find("second", 0)->suspended());
   first.PutUntil(rig, 1);
   EXPECT_TRUE(rig.Find("first", 0)->complete());
-  rig.Apply("first", core::Release{0, Analyst()});
+  rig.Apply("first", core::Release{0, AnalystOf()});
   second.PutUntil(rig, 1);
   EXPECT_TRUE(rig.Find("second", 0)->complete());
 }
@@ -325,8 +324,8 @@ TEST(Promise, AStepThatOutgrowsTheClusterIsToldSo) {
 TEST(Promise, APutIsTooLargeForUnevenNodesOnlyOnceTheyHaveRefusedIt) {
   Rig rig({.nodes = 5});
   rig.Apply("sst", DeclareOf(0, Patient(36 * kMiB, 1)));
-  const core::Buffer& buffer = *rig.Find("sst", 0);
-  for (std::uint64_t put = 0; core::CheckStillFits(rig.state(), buffer, kSmall); ++put) {
+  const core::StagedStep& staged = *rig.Find("sst", 0);
+  for (std::uint64_t put = 0; core::CheckStillFits(rig.state(), staged, kSmall); ++put) {
     core::Commit commit = rig.Store("sst", {0, 0, put * kSmall, (put + 1) * kSmall, false});
     const auto first = static_cast<NodeId>(put % 2);
     commit.placement = core::Pack(Placement{PutId{put + 1},
@@ -334,12 +333,12 @@ TEST(Promise, APutIsTooLargeForUnevenNodesOnlyOnceTheyHaveRefusedIt) {
                                             {first, static_cast<NodeId>(first + 2)}});
     ASSERT_FALSE(rig.Apply("sst", commit).error);
   }
-  EXPECT_THAT(core::CheckStillFits(rig.state(), buffer, kSmall).error().message,
+  EXPECT_THAT(core::CheckStillFits(rig.state(), staged, kSmall).error().message,
               testing::HasSubstr("can no longer fit"));
   for (const core::Node& node : rig.state().nodes) {
     EXPECT_LE(node.memory_used() + StoredBytes(kSmall), node.info.memory_bytes);
   }
-  EXPECT_TRUE(core::CheckStillFits(rig.state(), buffer, kSmall, /*unrefused=*/true));
+  EXPECT_TRUE(core::CheckStillFits(rig.state(), staged, kSmall, /*unrefused=*/true));
 }
 
 // Memory holds one step of each stream, as it is really stored. One reader needs them all at once.
@@ -370,7 +369,7 @@ bool FinishesWithinMemory(std::uint64_t seed) {
     if (!std::ranges::all_of(ranks, [&](const Producer& rank) { return rank.step > read; }))
       continue;
     for (std::uint64_t stream = 0; stream < streams; ++stream) {
-      rig.Apply(std::to_string(stream), core::Release{read, Analyst()});
+      rig.Apply(std::to_string(stream), core::Release{read, AnalystOf()});
     }
     ++read;
     idle = 0;
@@ -405,7 +404,7 @@ class LateRank : public testing::Test {
  protected:
   LateRank() {
     RunUntil(rig_, ranks_, 2);
-    for (const Step step : {0, 1}) rig_.Apply("sst", core::Release{step, Analyst()});
+    for (const Step step : {0, 1}) rig_.Apply("sst", core::Release{step, AnalystOf()});
     RunUntil(rig_, std::span(ranks_).subspan(1), 1000);
   }
   bool RepeatsStep0() { return !rig_.Apply("sst", rig_.Store("sst", {0, 0, 0, 64})).error; }
@@ -423,7 +422,7 @@ TEST_F(LateRank, AndAfterAnotherStreamHasFilledTheLedger) {
   Producer other{"other", Patient(64, 1), 0, 64};
   other.PutUntil(rig_, 1000);
   EXPECT_LT(other.step, 1000);
-  for (const Step step : {0, 1, 2}) rig_.Apply("other", core::Release{step, Analyst()});
+  for (const Step step : {0, 1, 2}) rig_.Apply("other", core::Release{step, AnalystOf()});
   EXPECT_TRUE(RepeatsStep0());
 }
 
@@ -435,7 +434,7 @@ TEST(Promise, NorDoesASecondStepForgetWhatALateRankMayRepeat) {
     std::vector<Producer> ranks = Ranks("sst", Patient(512 * 64, 512), 64);
     for (const Step step : {0, 1}) {
       RunUntil(rig, ranks, step + 1);
-      rig.Apply("sst", core::Release{step, Analyst()});
+      rig.Apply("sst", core::Release{step, AnalystOf()});
     }
     RunUntil(rig, std::span(ranks).subspan(1), 3);
     const std::size_t remembered = rig.state().remembered.size();
@@ -467,10 +466,10 @@ TEST(Promise, AndTheStepAfterThoseThatAreOpen) {
   Producer{"unread", Patient(64, 1), 0, 64}.PutUntil(rig, 100'000);
   EXPECT_THAT(core::WhyLedgerIsFull(rig.state()), testing::HasSubstr("stream 'unread' holds"));
   for (const Step step : {0, 1, 2}) {
-    ASSERT_FALSE(rig.Apply("ice", core::Pin{step, Analyst(), Token{1}}).error);
+    ASSERT_FALSE(rig.Apply("ice", core::Pin{step, AnalystOf(), Token{1}}).error);
     ASSERT_TRUE(ice.TryPut(rig)) << "after step " << step;
   }
-  for (Step step = 0; step < 20; ++step) rig.Apply("unread", core::Release{step, Analyst()});
+  for (Step step = 0; step < 20; ++step) rig.Apply("unread", core::Release{step, AnalystOf()});
   EXPECT_EQ(core::WhyLedgerIsFull(rig.state()), "");
 }
 
@@ -581,12 +580,12 @@ TEST(Adoption, TakesLessTimeThanThePutsInALongBacklog) {
   const std::clock_t putting = std::clock() - began;
   rig.Apply(core::DeclareDead{rig.ReceiptOf(0)});
   std::vector<core::Command> adoptions;
-  for (const auto& [generation, buffer] : rig.state().buffers) {
-    const core::PlacementView put = buffer.placements[0];
+  for (const auto& [generation, staged] : rig.state().steps) {
+    const core::PlacementView put = staged.contents.placements[0];
     for (const std::uint32_t fragment : core::FindMisplaced(rig.state(), put)) {
       const Receipt adopter =
-          rig.ReceiptOf(core::AdopterOf(rig.state(), buffer, put, fragment, 0, false));
-      adoptions.emplace_back(core::BufferCommand{
+          rig.ReceiptOf(core::AdopterOf(rig.state(), staged, put, fragment, 0, false));
+      adoptions.emplace_back(core::StepCommand{
           generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
     }
   }
@@ -603,8 +602,8 @@ TEST(Eviction, OfManyStepsTakesLessTimeThanPuttingThem) {
   Producer{"backlog", Patient(2 * kKiB, 1), 0, kGiB}.PutUntil(rig, kSteps);
   const std::clock_t putting = std::clock() - began;
   std::vector<core::Command> spills;
-  for (const auto& [generation, buffer] : rig.state().buffers) {
-    spills.emplace_back(core::BufferCommand{generation, core::StartSpill{}});
+  for (const auto& [generation, staged] : rig.state().steps) {
+    spills.emplace_back(core::StepCommand{generation, core::StartSpill{}});
   }
   rig.Apply(std::move(spills));
   rig.Advance(50ms);

@@ -1,10 +1,11 @@
 // What is promised to steps leaves repair its room.
 #include <gtest/gtest.h>
 
-#include "core/admission/grants.h"
-#include "core/admission/room.h"
+#include "core/cluster/domains.h"
+#include "core/cluster/room.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
+#include "core/windows/grants.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -12,16 +13,16 @@ namespace {
 
 // As the keepers would. Whether every fragment found room.
 bool Repairs(Rig& rig, const std::string& stream) {
-  const core::Buffer& buffer = *rig.Find(stream, 0);
-  for (std::size_t index = 0; index < buffer.puts.size(); ++index) {
+  const core::StagedStep& staged = *rig.Find(stream, 0);
+  for (std::size_t index = 0; index < staged.contents.puts.size(); ++index) {
     for (const std::uint32_t fragment :
-         core::FindMisplaced(rig.state(), buffer.placements[index])) {
-      const core::PlacementView put = buffer.placements[index];
+         core::FindMisplaced(rig.state(), staged.contents.placements[index])) {
+      const core::PlacementView put = staged.contents.placements[index];
       if (StoredBytes(put.Length(fragment)) > core::RoomToAdopt(rig.state())) return false;
       const Receipt adopter =
-          rig.ReceiptOf(core::AdopterOf(rig.state(), buffer, put, fragment, 0, false));
-      rig.Apply(core::BufferCommand{
-          buffer.generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
+          rig.ReceiptOf(core::AdopterOf(rig.state(), staged, put, fragment, 0, false));
+      rig.Apply(core::StepCommand{
+          staged.generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
     }
   }
   return true;
@@ -37,7 +38,7 @@ void ExpectRepairBehindSteps(NodeId nodes, std::uint64_t bytes) {
   for (Step step = 0; step == 0 || rig.Find("ahead", step - 1)->has_room(); ++step) {
     ASSERT_FALSE(rig.Apply("ahead", DeclareOf(step, StepOf(bytes, 1))).error);
   }
-  const NodeId lost = rig.Find("done", 0)->placements[0].nodes[0];
+  const NodeId lost = rig.Find("done", 0)->contents.placements[0].nodes[0];
   rig.Apply(core::DeclareDead{rig.ReceiptOf(lost)});
   EXPECT_TRUE(Repairs(rig, "done"));
   EXPECT_EQ(rig.state().nodes[lost].stored_bytes, 0);
@@ -84,7 +85,7 @@ TEST(RepairRoom, IsAllThatAnEmptyReplacementHasBeyondItsPartOfThePromises) {
   rig.Apply("done", DeclareOf(0, StepOf(4 * kMiB, 1)));
   ASSERT_FALSE(rig.Apply("done", rig.Store("done", {0, 0, 0, 4 * kMiB})).error);
   rig.Apply("late", DeclareOf(0, StepOf(11 * kMiB, 1)));
-  const NodeId lost = rig.Find("done", 0)->placements[0].nodes[0];
+  const NodeId lost = rig.Find("done", 0)->contents.placements[0].nodes[0];
   rig.Apply(core::DeclareDead{rig.ReceiptOf(lost)});
   core::Join empty{rig.state().nodes[lost].info};
   empty.node.id = 3;
@@ -118,11 +119,12 @@ TEST(RepairRoom, IsSoughtOnEveryNodeInTurn) {
   Rig rig({.nodes = kNodes});
   rig.Apply("s", DeclareOf(0, StepOf(kKiB, 1)));
   ASSERT_FALSE(rig.Apply("s", rig.Store("s", {0, 0, 0, kKiB})).error);
-  const core::Buffer& buffer = *rig.Find("s", 0);
-  rig.Apply(core::DeclareDead{rig.ReceiptOf(buffer.placements[0].nodes[0])});
+  const core::StagedStep& staged = *rig.Find("s", 0);
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(staged.contents.placements[0].nodes[0])});
   std::set<NodeId> asked;
   for (std::uint64_t round = 1; round <= kNodes; ++round) {
-    asked.insert(core::AdopterOf(rig.state(), buffer, buffer.placements[0], 0, round, false));
+    asked.insert(
+        core::AdopterOf(rig.state(), staged, staged.contents.placements[0], 0, round, false));
   }
   EXPECT_EQ(asked.size(), kNodes - 2);  // All but the dead one, and the one with the other copy.
 }

@@ -80,7 +80,7 @@ TEST_F(SalvageTest, AStreamThatIsNeverResumedGivesUpItsRoom) {
   EXPECT_FALSE(Do(0, Declaring(7)));
   Salvage();
   ASSERT_EQ(stream().phase(), Phase::kIdle);
-  EXPECT_FALSE(Do(stream().epoch(), LapseClaim{stream().finished_at}));
+  EXPECT_FALSE(Do(stream().epoch(), LapseClaim{stream().dormancy.finished_at}));
   EXPECT_EQ(stream().phase(), Phase::kAbandoned);
 }
 
@@ -119,11 +119,11 @@ TEST_F(SalvageTest, AWriterFromBeforeRevealsTheGapBelowAStreamThatWasBegunAnew) 
 TEST_F(SalvageTest, AReleaseFromBeforeSparesTheStepThatTookItsNumber) {
   EXPECT_FALSE(Do(0, Declaring(0)));
   Salvage();
-  EXPECT_TRUE(ledger_.state().buffers.empty());
+  EXPECT_TRUE(ledger_.state().steps.empty());
   EXPECT_FALSE(Do(kEraSpan, Rewind{0, Token{1}}));
   EXPECT_FALSE(Do(kEraSpan + 1, Declaring(0)));
   EXPECT_FALSE(Do(0, Release{0, {"g", 0}}));
-  EXPECT_EQ(ledger_.state().buffers.at(Generation{kEraSpan + 1}).groups[0].released.count, 0);
+  EXPECT_EQ(ledger_.state().steps.at(Generation{kEraSpan + 1}).holders.groups[0].released.count, 0);
 }
 
 }  // namespace

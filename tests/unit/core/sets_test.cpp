@@ -1,11 +1,11 @@
-#include "core/sets.h"
+#include "core/records/sets.h"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <set>
 
-#include "core/rank_runs.h"
+#include "core/records/rank_runs.h"
 #include "sim/fakes/rng.h"
 
 namespace sluice::core {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include <boost/mp11/algorithm.hpp>
+
 #include "core/steps/plans.h"
 #include "support/results.h"
 #include "unit/core/churn.h"
@@ -10,14 +12,14 @@
 namespace sluice::test {
 namespace {
 
-// Where a reader would be sent for all of each buffer. It comes from lookups that are not saved.
+// Where a reader would be sent for all of each step. It comes from lookups that are not saved.
 std::set<Bytes> PlansOf(const core::State& state) {
   std::set<Bytes> found;
-  for (const auto& [generation, buffer] : state.buffers) {
+  for (const auto& [generation, staged] : state.steps) {
     core::Layout whole;
-    core::Append(whole, 0, 1, {{0}, buffer.declaration().arrays[0].shape});
-    const core::Plan plan = core::PlanFor(buffer, whole);
-    EXPECT_EQ(plan.matches.size(), buffer.puts.size());
+    core::Append(whole, 0, 1, {{0}, staged.declaration().arrays[0].shape});
+    const core::Plan plan = core::PlanFor(staged, whole);
+    EXPECT_EQ(plan.matches.size(), staged.contents.puts.size());
     for (const core::Plan::Match& match : plan.matches) {
       found.insert(Encode(std::pair(plan.puts[match.put], match.stored)));
     }
@@ -73,23 +75,29 @@ TEST(Snapshot, AtAnyIndexContinuesIdentically) {
   }
 }
 
+// These have a number for each of their fields.
+using NumberedParts =
+    boost::mp11::mp_list<core::StepSet, core::Epochs, core::StreamSteps, core::EndedSteps,
+                         core::Beginning, core::Writers, core::Readers, core::Subscriptions,
+                         core::StreamNews, core::GiveUps, core::StreamRoom, core::StreamLists,
+                         core::DiskMarks, core::LateMarks, core::Dormancy, core::StepRoom,
+                         core::FillTimeout, core::StepContents, core::Fences, core::StepStorage,
+                         core::FlashRecord, core::StepHolders, core::Opens, core::StepMetadata>;
+
+template <class Field>
+void NoteSavedFields(const Field& field, std::set<const void*>& saved) {
+  if constexpr (boost::mp11::mp_contains<NumberedParts, Field>::value) {
+    boost::pfr::for_each_field(field, [&](const auto& inner) { NoteSavedFields(inner, saved); });
+  } else if constexpr (!codec::kIs<Field, Unsaved>) {
+    saved.insert(&field);
+  }
+}
+
 template <class Record, class Part = Record, class... OtherParts>
 void ExpectEveryFieldTagged() {
   const Record record{};
   std::set<const void*> saved;
-  const auto note = [&]<class Field>(const Field& field) {
-    // These have a number for each of their parts.
-    if constexpr (std::is_same_v<Field, core::StepSet> || std::is_same_v<Field, core::Writers> ||
-                  std::is_same_v<Field, core::FlashRecord> ||
-                  std::is_same_v<Field, core::Subscriptions> ||
-                  std::is_same_v<Field, core::StreamRoom>) {
-      boost::pfr::for_each_field(field, [&]<class Inner>(const Inner& part) {
-        if constexpr (!codec::kIs<Inner, Unsaved>) saved.insert(&part);
-      });
-    } else if constexpr (!codec::kIs<Field, Unsaved>) {
-      saved.insert(&field);
-    }
-  };
+  const auto note = [&](const auto& field) { NoteSavedFields(field, saved); };
   boost::pfr::for_each_field(static_cast<const Part&>(record), note);
   (boost::pfr::for_each_field(static_cast<const OtherParts&>(record), note), ...);
   unsigned last = 0;
@@ -97,14 +105,14 @@ void ExpectEveryFieldTagged() {
     EXPECT_GT(tag, std::exchange(last, tag));
     EXPECT_EQ(saved.erase(&field), 1) << "field " << tag;
   });
-  EXPECT_EQ(saved.size(), 0) << "a field has no number in core/tags.h";
+  EXPECT_EQ(saved.size(), 0) << "a field has no number in core/records/tags.h";
 }
 
 TEST(Snapshot, HasANumberForEveryField) {
   ExpectEveryFieldTagged<core::State, core::Overview, core::Records>();
   ExpectEveryFieldTagged<core::Node>();
   ExpectEveryFieldTagged<core::Stream>();
-  ExpectEveryFieldTagged<core::Buffer>();
+  ExpectEveryFieldTagged<core::StagedStep>();
 }
 
 TEST(Snapshot, GivesAMissingFieldItsDefaultAndRefusesAnUnknownOne) {

@@ -17,10 +17,10 @@ TEST(SparingRewind, IsRefusedOnlyIfItWouldDiscardAStep) {
   const core::Stream& stream = rig.state().streams.at("sst");
 
   for (const Step first : {0, 3}) EXPECT_EQ(rewind(first).value_or(Error{}).code, Code::kConflict);
-  EXPECT_EQ(stream.attempt, 0);
+  EXPECT_EQ(stream.epochs.attempt, 0);
   EXPECT_FALSE(rewind(4));
-  EXPECT_EQ(stream.attempt, 1);
-  ASSERT_TRUE(stream.live.contains(3));
+  EXPECT_EQ(stream.epochs.attempt, 1);
+  ASSERT_TRUE(stream.steps.live.contains(3));
 
   ASSERT_FALSE(rig.Apply("sst", core::Release{3, {"analysis", 0}}).error);
   EXPECT_FALSE(rewind(0));

@@ -1,19 +1,18 @@
 // Groups that join and leave a stream. See docs/subscriptions.md.
-#include "core/streams/subscriptions.h"
+#include "core/rules/subscriptions.h"
 
 #include <gmock/gmock.h>
 
 #include <ranges>
 
-#include "core/admission/promise.h"
 #include "core/admission/waits.h"
-#include "core/budget/metadata.h"
-#include "core/membership/disk_copies.h"
-#include "core/steps/buffers.h"
+#include "core/budget/dormancy.h"
+#include "core/cluster/disk_copies.h"
+#include "core/records/metadata.h"
+#include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/portable.h"
-#include "core/streams/skips.h"
-#include "core/streams/streams.h"
+#include "core/windows/promise.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 #include "unit/core/churn.h"
@@ -121,7 +120,7 @@ TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
   ASSERT_TRUE(ocean_.Puts(0, 3));
   for (const Step step : {0, 1}) ocean_.Open({"g"}, step);
   const LogIndex opened_at = ocean_.now();
-  rig_.Apply(core::BufferCommand{rig_.Find("ocean", 1)->generation, core::EndPins{}});
+  rig_.Apply(core::StepCommand{rig_.Find("ocean", 1)->generation, core::EndPins{}});
   ocean_.Subscribe("g");
   for (const Step step : {0, 1}) {
     ocean_.Open({"g"}, step);
@@ -412,18 +411,18 @@ TEST(MaxLagInFullMemory, AnOpenStepTakesNothingFromTheWindow) {
   }
 }
 
-void ExpectHeldAsSubscribed(const core::Buffer& buffer, const std::string& name,
+void ExpectHeldAsSubscribed(const core::StagedStep& staged, const std::string& name,
                             const core::Subscriber& subscriber) {
-  const auto place = core::FindGroup(buffer, name);
+  const auto place = core::FindGroup(staged, name);
   const Subscription& terms = subscriber.terms;
-  EXPECT_TRUE(place || buffer.step < subscriber.first || buffer.step % terms.every != 0);
-  const bool holds =
-      place && !buffer.groups[*place].released.full() && !buffer.groups[*place].subscriber.empty();
-  EXPECT_TRUE(holds || !subscriber.lag.held.contains(buffer.step));
+  EXPECT_TRUE(place || staged.step < subscriber.first || staged.step % terms.every != 0);
+  const bool holds = place && !staged.holders.groups[*place].released.full() &&
+                     !staged.holders.groups[*place].subscriber.empty();
+  EXPECT_TRUE(holds || !subscriber.lag.held.contains(staged.step));
   if (!holds) return;
-  EXPECT_EQ(buffer.groups[*place].released.members.size(), terms.ranks);
-  EXPECT_FALSE(subscriber.lag.untold.Has(buffer.step));
-  EXPECT_TRUE(!terms.max_lag || !buffer.complete() || subscriber.lag.held.contains(buffer.step));
+  EXPECT_EQ(staged.holders.groups[*place].released.members.size(), terms.ranks);
+  EXPECT_FALSE(subscriber.lag.untold.Has(staged.step));
+  EXPECT_TRUE(!terms.max_lag || !staged.complete() || subscriber.lag.held.contains(staged.step));
 }
 
 TEST(SubscriptionsInDisorder, AgreeWithTheStepsAndWithASnapshot) {
@@ -439,13 +438,13 @@ TEST(SubscriptionsInDisorder, AgreeWithTheStepsAndWithASnapshot) {
         EXPECT_TRUE(copy.Snapshot() == churn.rig().ledger().Snapshot());
       }
       ASSERT_TRUE(copy.Replace(churn.rig().ledger().Snapshot()));
-      for (const core::Buffer& buffer : std::views::values(state.buffers)) {
-        EXPECT_EQ(buffer.metadata_bytes, core::MetadataOf(buffer));
-        EXPECT_TRUE(!buffer.complete() || !core::AllReleased(buffer) ||
-                    buffer.declaration().keep_newest);
+      for (const core::StagedStep& staged : std::views::values(state.steps)) {
+        EXPECT_EQ(staged.metadata.own, core::MetadataOf(staged));
+        EXPECT_TRUE(!staged.complete() || !core::AllReleased(staged) ||
+                    staged.declaration().keep_newest);
         for (const auto& [name, subscriber] :
-             state.streams.at(buffer.stream).subscriptions.groups) {
-          ExpectHeldAsSubscribed(buffer, name, subscriber);
+             state.streams.at(staged.stream).subscriptions.groups) {
+          ExpectHeldAsSubscribed(staged, name, subscriber);
           skips = std::max(skips, subscriber.lag.skipped_steps);
         }
       }

@@ -1,9 +1,9 @@
 // Each stream has a window that no other takes, and may have a cap. See docs/admission.md.
 #include <gmock/gmock.h>
 
-#include "core/admission/grants.h"
-#include "core/admission/quotas.h"
 #include "core/admission/waits.h"
+#include "core/windows/grants.h"
+#include "core/windows/quotas.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 
@@ -31,8 +31,8 @@ struct Program {
   bool TryPut() {
     if (rig.Find(stream, put * stride) == nullptr)
       rig.Apply(stream, DeclareOf(put * stride, declaration));
-    const core::Buffer* buffer = rig.Find(stream, put * stride);
-    if (buffer == nullptr || core::PutsWait(*buffer)) return false;
+    const core::StagedStep* staged = rig.Find(stream, put * stride);
+    if (staged == nullptr || core::PutsWait(*staged)) return false;
     const Slice whole{put++ * stride, 0, 0, declaration.arrays[0].shape[0]};
     return !rig.Apply(stream, rig.Store(stream, whole)).error;
   }
@@ -354,7 +354,7 @@ TEST(Quota, IsNotTakenUpByWhatADeadNodeCannotSpill) {
 TEST(Quota, WaitsForNoSpillOfAStreamOutsideIt) {
   Rig rig({.nodes = 10, .flash_bytes = kGiB});
   ASSERT_TRUE((Program{rig, "other", WindowOf(kMiB)}.TryPut()));
-  rig.Apply(core::BufferCommand{rig.Find("other", 0)->generation, core::CopyAhead{}});
+  rig.Apply(core::StepCommand{rig.Find("other", 0)->generation, core::CopyAhead{}});
   ExpectEachNewStreamToGetRoom(rig);
 }
 

@@ -1,9 +1,10 @@
 // Groups whose steps each go to one worker. See docs/workers.md.
-#include "core/streams/workers.h"
+#include "core/steps/workers.h"
 
 #include <gmock/gmock.h>
 
 #include "core/admission/waits.h"
+#include "core/streams/holders.h"
 #include "unit/core/followed.h"
 
 namespace sluice::test {
@@ -23,14 +24,14 @@ class Workers : public testing::Test {
   }
   void Lapse(std::uint64_t open, Step step) {
     rig_.Apply(
-        core::BufferCommand{rig_.Find("ocean", step)->generation, core::EndPins{SessionId{open}}});
+        core::StepCommand{rig_.Find("ocean", step)->generation, core::EndPins{SessionId{open}}});
   }
   [[nodiscard]] Result<Step> Offered(std::uint64_t open, const std::set<Step>& opened = {},
                                      bool stands_by = true, std::uint32_t races_lost = 0) const {
     return core::NextToTake(
                rig_.state(), "ocean", ocean_.stream(),
                {pool_, Token{open + 1000}, SessionId{open}, opened, {}, stands_by, races_lost})
-        .map([](const core::Buffer* buffer) { return buffer->step; });
+        .map([](const core::StagedStep* staged) { return staged->step; });
   }
   [[nodiscard]] std::uint32_t Deliveries(Step step) const {
     return core::DeliveriesOf(rig_.state(), *rig_.Find("ocean", step), "pool");

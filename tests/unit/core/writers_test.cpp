@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/budget/metadata.h"
+#include "core/records/metadata.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -221,7 +221,7 @@ TEST_F(Writers, ThatAreFencedRepeatTheirPutsButAddNone) {
   EXPECT_EQ(Apply(late).error.value().code, Code::kFenced);
   Apply(WithdrawalOf(next));
   EXPECT_EQ(Apply(late).error.value().code, Code::kFenced);
-  EXPECT_EQ(rig_.Find("sst", 0)->written_bytes, 50);
+  EXPECT_EQ(rig_.Find("sst", 0)->contents.written_bytes, 50);
 }
 
 TEST_F(Writers, ThatOnlyRepeatAPutLeaveALargeStreamClosed) {

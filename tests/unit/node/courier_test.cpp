@@ -98,7 +98,7 @@ TEST_F(CourierTest, ItsCommitMayBeRepeatedAfterTheStepIsForgotten) {
   ASSERT_TRUE(rig_.Find("sst", 1)->complete());
   Free(1);
   for (Step step = 2; step <= 5; ++step) PutAndFree(step);
-  ASSERT_FALSE(rig_.StreamOf("sst").remembered.contains(1));
+  ASSERT_FALSE(rig_.StreamOf("sst").steps.remembered.contains(1));
 
   EXPECT_FALSE(rig_.Apply(commit).error);
 }

@@ -154,7 +154,7 @@ TEST_F(RestingKeeper, WakesForFragmentsThatHaveReachedFlash) {
 }
 
 TEST_F(RestingKeeper, WakesForAFence) {
-  rig_.Apply(core::BufferCommand{generation_, core::Fence{kStray}});
+  rig_.Apply(core::StepCommand{generation_, core::Fence{kStray}});
   EXPECT_THAT(store_.dropped, IsEmpty());
   keeper_.Audit();
   EXPECT_THAT(store_.dropped, ElementsAre(kStray));
@@ -220,8 +220,8 @@ class RepairEviction : public RestingKeeper {
  protected:
   RepairEviction() {
     rig_.Apply("sst", rig_.Store("sst", {}));
-    rig_.Apply(core::BufferCommand{generation_, core::StartSpill{}});
-    rig_.Apply(core::BufferCommand{generation_, core::Spilled{self_.receipt(), Share().bytes}});
+    rig_.Apply(core::StepCommand{generation_, core::StartSpill{}});
+    rig_.Apply(core::StepCommand{generation_, core::Spilled{self_.receipt(), Share().bytes}});
   }
 
   [[nodiscard]] core::Share Share() const { return rig_.Find("sst", 0)->ShareOf(0); }

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/admission/room.h"
+#include "core/cluster/room.h"
 #include "scenarios/rig.h"
 
 namespace sluice::node {
@@ -31,7 +31,7 @@ class Lag : public testing::Test {
       computed_ += kLook;
       if (computed_ < kStepTime) continue;
       rig_.Apply("sst", test::DeclareOf(next_, test::StepOf(kStepBytes)));
-      if (!rig_.Find("sst", next_)->reservation) {
+      if (!rig_.Find("sst", next_)->room.reservation) {
         held += kLook;
         continue;
       }
@@ -55,17 +55,18 @@ class Lag : public testing::Test {
                                                  .as_of = rig_.state().index})
                      .error);
   }
-  void LoseAllOf(const core::Buffer& lost) {
+  void LoseAllOf(const core::StagedStep& lost) {
     for (NodeId node = 0; node < kNodes; ++node) {
       const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes,
                                0};
-      rig_.Apply(core::BufferCommand{lost.generation, all});
+      rig_.Apply(core::StepCommand{lost.generation, all});
     }
-    ASSERT_TRUE(lost.shares.empty());
+    ASSERT_TRUE(lost.storage.shares.empty());
   }
-  [[nodiscard]] Step Oldest() const { return rig_.StreamOf("sst").live.begin()->first; }
+  [[nodiscard]] Step Oldest() const { return rig_.StreamOf("sst").steps.live.begin()->first; }
   [[nodiscard]] std::int64_t Evicted() const {
-    return std::ranges::count_if(std::views::values(rig_.state().buffers), &core::Buffer::evicted);
+    return std::ranges::count_if(std::views::values(rig_.state().steps),
+                                 &core::StagedStep::evicted);
   }
 
   test::Rig rig_{{.nodes = kNodes, .memory_bytes = 20 * kMiB, .flash_bytes = kGiB}};
@@ -108,8 +109,8 @@ TEST_F(Lag, CopiesOneStepAheadAndEvictsItForAPutThatWouldTimeOut) {
   ReadTheFirstSteps();
   ASSERT_GT(RunModel(20s), 10s);
   ASSERT_EQ(Evicted(), 0);
-  EXPECT_EQ(std::ranges::count_if(std::views::values(rig_.state().buffers),
-                                  [](const auto& buffer) { return buffer.flash.sent(); }),
+  EXPECT_EQ(std::ranges::count_if(std::views::values(rig_.state().steps),
+                                  [](const auto& staged) { return staged.flash.sent(); }),
             1);
 
   rig_.clients.patience = {{rig_.Find("sst", next_)->generation, 0s}};
@@ -150,7 +151,7 @@ TEST_F(Lag, PassesOverAStepOfWhichNothingIsLeft) {
   TakeForAStep(100s);
   ReadTheFirstSteps();
   RunModel(2s);
-  const core::Buffer& lost = *rig_.Find("sst", next_ - 1);
+  const core::StagedStep& lost = *rig_.Find("sst", next_ - 1);
   LoseAllOf(lost);
   rig_.clients.flash_speed = FlashSpeed{kGiB, kGiB};
   EXPECT_EQ(RunModel(20s), 0s);
@@ -163,14 +164,14 @@ TEST_F(Lag, ExpectsNoRoomFromTheSpillOfSuchAStep) {
     ASSERT_FALSE(rig_.Apply(stream, rig_.Store(stream, {0, 0, 0, bytes})).error);
   };
   put("lost", kStepBytes);
-  const core::Buffer& lost = *rig_.Find("lost", 0);
-  rig_.Apply(core::BufferCommand{lost.generation, core::StartSpill{}});
+  const core::StagedStep& lost = *rig_.Find("lost", 0);
+  rig_.Apply(core::StepCommand{lost.generation, core::StartSpill{}});
   LoseAllOf(lost);
   put("sst", 4 * kStepBytes);
   rig_.Apply("sst", test::DeclareOf(1, test::StepOf(4 * kStepBytes)));
-  ASSERT_FALSE(rig_.Find("sst", 1)->reservation);
+  ASSERT_FALSE(rig_.Find("sst", 1)->room.reservation);
   rig_.Advance(5s);
-  EXPECT_TRUE(rig_.Find("sst", 1)->reservation);
+  EXPECT_TRUE(rig_.Find("sst", 1)->room.reservation);
 }
 
 TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
@@ -183,9 +184,9 @@ TEST_F(Lag, IsNotWeighedForTheFirstStepOfAnotherStream) {
   ReadTheFirstSteps();
   RunModel(20s);
   rig_.Apply("other", test::DeclareOf(0, test::StepOf(5 * kStepBytes)));
-  ASSERT_FALSE(rig_.Find("other", 0)->reservation);
+  ASSERT_FALSE(rig_.Find("other", 0)->room.reservation);
   rig_.Advance(1s);
-  EXPECT_TRUE(rig_.Find("other", 0)->reservation);
+  EXPECT_TRUE(rig_.Find("other", 0)->room.reservation);
 }
 
 // Writing one step and reading another take longer than the model, so the backlog would never end.
@@ -240,18 +241,18 @@ TEST(ACatchUp, LeavesAStepsRoomFreeForReadingAhead) {
 }
 
 TEST_F(Lag, EvictsTheRestOfAStepBeforeAnyOfAnother) {
-  const auto buffers = std::views::values(rig_.state().buffers);
-  const auto partly_evicted = [](const core::Buffer& buffer) {
-    return buffer.evicted() &&
-           std::ranges::any_of(std::views::values(buffer.shares), &core::Share::resident);
+  const auto steps = std::views::values(rig_.state().steps);
+  const auto partly_evicted = [](const core::StagedStep& staged) {
+    return staged.evicted() &&
+           std::ranges::any_of(std::views::values(staged.storage.shares), &core::Share::resident);
   };
   rig_.slow_to_spill = {1};
   while (Evicted() == 0) RunModel(100ms);
-  ASSERT_TRUE(std::ranges::any_of(buffers, partly_evicted));
+  ASSERT_TRUE(std::ranges::any_of(steps, partly_evicted));
   rig_.slow_to_spill.clear();
   const std::int64_t before = Evicted();
   while (Evicted() == before) RunModel(100ms);
-  EXPECT_FALSE(std::ranges::any_of(buffers, partly_evicted));
+  EXPECT_FALSE(std::ranges::any_of(steps, partly_evicted));
 }
 
 TEST_F(Lag, KeepsTheStepThatIsReadNextWhileOneNodeIsBehindWithItsCopies) {

@@ -1,0 +1,153 @@
+#include "client/archive_calls.h"
+
+#include "client/handles.h"
+#include "client/run_names.h"
+#include "protocol/declaration.h"
+
+namespace sluice::client {
+namespace {
+
+Writer NeverEnded(std::shared_ptr<Driver> driver, Session::WriterPtr state) {
+  auto handle = std::make_shared<WriterHandle>(std::move(driver), std::move(state));
+  handle->settled = true;
+  return Writer(std::move(handle));
+}
+
+Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout timeout) {
+  return driver.Run<wire::Outcome>(timeout, [&](Session& session, Tries& tries) {
+    return session.Import(tries, {stream, 0, wire::Sync{}});
+  });
+}
+
+}  // namespace
+
+Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
+  tries.Concern(request.stream, request.only);
+  auto asked = Insist<wire::StreamImage>(tries, std::move(request));
+  Result<wire::StreamImage> image = co_await asked;
+  if (!image) co_return image;
+  for (wire::StepImage& step : image->steps) {
+    step.fingerprint = FingerprintOf(step.fingerprint, step.put_in, step.generation);
+  }
+  co_return image;
+}
+
+Session::Steps<wire::StreamHistory> Session::ReadHistory(Tries& tries, wire::ReadHistory request) {
+  return Insist<wire::StreamHistory>(tries, std::move(request));
+}
+
+Session::Steps<wire::StreamListing> Session::ListStreams(Tries& tries, wire::ListStreams request) {
+  return Insist<wire::StreamListing>(tries, std::move(request));
+}
+
+Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
+  tries.Concern(command.stream);
+  return Submit(tries, std::move(command));
+}
+
+Result<wire::StreamImage> ArchiveCalls::Read(wire::ReadStream request, Timeout timeout) const {
+  return driver_->Run<wire::StreamImage>(timeout, [&](Session& session, Tries& tries) {
+    return session.ReadStream(tries, std::move(request));
+  });
+}
+
+Result<std::vector<Covering>> ArchiveCalls::CoveringsFrom(const OpenStep& step, std::uint32_t first,
+                                                          std::size_t most, Timeout timeout) {
+  return step.handle_->driver->Run<std::vector<Covering>>(
+      timeout, [&](Session& session, Tries& tries) {
+        return session.CoveringsFrom(tries, step.handle_->state, first, most);
+      });
+}
+
+Result<bool> ArchiveCalls::RewoundSince(const OpenStep& step, Timeout timeout) const {
+  const StepState& opened = *step.handle_->state;
+  return LookAt(*driver_, opened.reader->stream, timeout).map([&](const wire::Outcome& now) {
+    return core::AttemptOf(now.epoch) > core::AttemptOf(opened.epoch);
+  });
+}
+
+Result<wire::StreamHistory> ArchiveCalls::History(wire::ReadHistory request,
+                                                  Timeout timeout) const {
+  return driver_->Run<wire::StreamHistory>(timeout, [&](Session& session, Tries& tries) {
+    return session.ReadHistory(tries, std::move(request));
+  });
+}
+
+Result<wire::StreamListing> ArchiveCalls::List(wire::ListStreams request, Timeout timeout) const {
+  return driver_->Run<wire::StreamListing>(timeout, [&](Session& session, Tries& tries) {
+    return session.ListStreams(tries, std::move(request));
+  });
+}
+
+Result<core::Life> ArchiveCalls::LifeOf(const std::string& stream, Timeout timeout) const {
+  return LookAt(*driver_, stream, timeout).map([](const wire::Outcome& outcome) {
+    return outcome.life;
+  });
+}
+
+Result<core::Epoch> ArchiveCalls::Import(const std::string& stream, core::Epoch epoch,
+                                         wire::Import::Action action, Timeout timeout) const {
+  const auto import = [&](Session& session, Tries& tries) {
+    return session.Import(tries, {stream, epoch, wire::Import{std::move(action)}});
+  };
+  return driver_->Run<wire::Outcome>(timeout, import).map([](const wire::Outcome& outcome) {
+    return outcome.epoch;
+  });
+}
+
+Status ArchiveCalls::Rewind(const std::string& stream, const wire::Rewind& rewind,
+                            Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Administer(tries, stream, rewind);
+  });
+}
+
+Status ArchiveCalls::Mark(const std::string& stream, Bytes note, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Administer(tries, stream, wire::Mark{std::move(note)});
+  });
+}
+
+Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
+                                        Rank participant) const {
+  return NeverEnded(driver_,
+                    std::make_shared<WriterState>(WriterState{stream, participant, epoch}));
+}
+
+Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank participant,
+                                              const WriterOptions& options, Timeout timeout) const {
+  const WriterTerms terms{{GivenRunName(options.run)}, options.first_step};
+  const auto open = [&](Session& session, Tries& tries) {
+    return session.OpenWithoutLease(tries, stream, participant, terms);
+  };
+  return core::CheckName("stream", stream)
+      .and_then([&] { return driver_->Run<Session::WriterPtr>(timeout, open); })
+      .map([&](Session::WriterPtr state) { return NeverEnded(driver_, std::move(state)); });
+}
+
+Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consumer,
+                                        std::uint32_t ranks) const {
+  const Status named = core::CheckName("stream", stream).and_then([&] {
+    return core::CheckName("consumer group", consumer.group);
+  });
+  if (!named) return Fail(named.error());
+  const std::uint32_t subscribed = driver_->subscribed_ranks().Of(stream, consumer.group);
+  return Reader(std::make_shared<ReaderHandle>(
+      driver_, std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
+                                                         .consumer = std::move(consumer),
+                                                         .ranks = ranks,
+                                                         .subscribed_ranks = subscribed})));
+}
+
+Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,
+                             std::optional<Step> first_step, Timeout timeout) const {
+  return Schema::Of(declaration).and_then([&](const std::shared_ptr<const Schema>& schema) {
+    const wire::Declare declare{
+        .step = step, .declaration = {{schema->digest(), declaration}}, .first_step = first_step};
+    return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+      return session.Administer(tries, stream, declare);
+    });
+  });
+}
+
+}  // namespace sluice::client

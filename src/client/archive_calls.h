@@ -1,0 +1,58 @@
+// The calls that only an export, an import, the command or the ADIOS2 engine makes.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/lists/covering.h"
+#include "sluice/client.h"
+#include "wire/commands.h"
+#include "wire/export_messages.h"
+#include "wire/history_messages.h"
+
+namespace sluice::client {
+
+class ArchiveCalls {
+ public:
+  explicit ArchiveCalls(const Client& client) : driver_(client.driver_) {}
+
+  // Each step in the answer has its fingerprint.
+  [[nodiscard]] Result<wire::StreamImage> Read(wire::ReadStream request, Timeout timeout) const;
+  // As Session's.
+  [[nodiscard]] static Result<std::vector<Covering>> CoveringsFrom(const OpenStep& step,
+                                                                   std::uint32_t first,
+                                                                   std::size_t most,
+                                                                   Timeout timeout);
+  [[nodiscard]] Result<wire::StreamHistory> History(wire::ReadHistory request,
+                                                    Timeout timeout) const;
+  [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
+  [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
+  // Whether its stream has been rewound since the step was opened.
+  [[nodiscard]] Result<bool> RewoundSince(const OpenStep& step, Timeout timeout) const;
+  // Gives the stream's epoch afterwards. It does not wait for room.
+  [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
+                                           wire::Import::Action action, Timeout timeout) const;
+  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
+  [[nodiscard]] Status Rewind(const std::string& stream, const wire::Rewind& rewind,
+                              Timeout timeout) const;
+  // In the client's attempt. See wire::Mark.
+  [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;
+  // It takes no rank from the stream's own writers, and is neither closed nor detached.
+  [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
+                                          Rank participant) const;
+  // The same in the client's attempt. Its run has only a name that the user has given.
+  [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
+                                                const WriterOptions& options,
+                                                Timeout timeout) const;
+  // Its releases are refused unless its group has so many ranks. With 0, it does not say.
+  [[nodiscard]] Result<Reader> OpenReader(std::string stream, core::Consumer consumer,
+                                          std::uint32_t ranks = 0) const;
+  // As Client::Declare, and says the stream's first step.
+  [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
+                               std::optional<Step> first_step, Timeout timeout) const;
+
+ private:
+  std::shared_ptr<Driver> driver_;
+};
+
+}  // namespace sluice::client

@@ -1,0 +1,326 @@
+#include "core/cluster/room.h"
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <numeric>
+#include <ranges>
+
+#include "core/cluster/domains.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
+// that hear of a free a moment after the next step's producers do.
+constexpr std::uint64_t kSlack = 80;
+// Stripes are too wide if the survivors of a loss could hold less than one part in this many of
+// what they could in mirrors. Otherwise a tiny node that joined would put an end to backlogs.
+constexpr std::int64_t kTooSmallToSpare = 4;
+
+// What is left of a node when it refuses a fragment is of no use either.
+std::uint64_t SlackOf(const Overview& state, const Node& node) {
+  const std::uint64_t memory = node.info.memory_bytes;
+  return std::min(memory, std::max(memory / kSlack, StoredBytes(state.policy.max_fragment_bytes)));
+}
+
+struct Domain {
+  std::int64_t free = 0;
+  std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
+  std::int64_t nodes = 0;
+  std::int64_t size = 0;
+};
+
+// The roomiest first.
+template <class Counts>
+std::vector<Domain> Domains(const Overview& state, Counts counts, bool empty) {
+  std::vector<std::optional<Domain>> by_id(state.nodes.size());
+  for (const Node& node : state.nodes) {
+    if (!counts(node)) continue;
+    const std::uint64_t usable = node.info.memory_bytes - SlackOf(state, node);
+    const std::uint64_t used = empty ? state.dormant_loan_bytes : node.memory_used();
+    if (node.domain >= by_id.size()) by_id.resize(node.domain + 1);
+    Domain domain = by_id[node.domain].value_or(Domain{});
+    domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));
+    domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
+    ++domain.nodes;
+    domain.size += static_cast<std::int64_t>(usable);
+    by_id[node.domain] = domain;
+  }
+  std::vector<Domain> domains;
+  for (const std::optional<Domain>& domain : by_id) {
+    if (domain) domains.push_back(*domain);
+  }
+  std::ranges::sort(domains, std::greater(), &Domain::free);
+  return domains;
+}
+
+bool Live(const Node& node) { return TakesPuts(node.state()); }
+
+bool Staying(const Node& node) { return !node.removed && !node.draining; }
+
+std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
+  return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
+}
+
+// Clients know no sizes. They deal fragments evenly to the nodes that are not full, until too few
+// domains are left for a stripe.
+std::int64_t DealtEvenly(std::span<const Domain> domains, std::int64_t width) {
+  std::vector<std::int64_t> per_node;
+  per_node.reserve(domains.size());
+  for (const Domain& domain : domains) per_node.push_back(domain.free / domain.nodes);
+  const auto last = per_node.begin() + (width - 1);
+  std::ranges::nth_element(per_node, last, std::greater());
+  std::int64_t dealt = 0;
+  for (const Domain& domain : domains) dealt += std::min(domain.free, *last * domain.nodes);
+  return dealt;
+}
+
+// What stripes of `width` can use of these domains. No domain takes more than one fragment of a
+// stripe, so one that is much roomier than the rest cannot be filled.
+std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
+  if (std::ssize(domains) < width) return 0;
+  std::int64_t rest = 0;
+  for (const Domain& domain : domains) rest += domain.free;
+  std::int64_t columns = width;
+  for (const Domain& domain : domains) {
+    if (domain.free <= rest / columns) break;
+    rest -= domain.free;
+    --columns;
+  }
+  return std::min(rest / columns * width, DealtEvenly(domains, width));
+}
+
+StripePolicy PolicyFor(StripePolicy policy, std::vector<Domain> staying) {
+  const std::uint32_t widest = DataFragmentsFor(policy, staying.size());
+  if (policy.parity == 0 || staying.size() <= widest + policy.parity) return policy;
+  for (Domain& domain : staying) domain.free = domain.size;  // Only that is fixed for a map.
+  std::ranges::sort(staying, std::greater(), &Domain::free);
+  const auto after_a_loss = [&](std::uint32_t data) {
+    return Usable(std::span(staying).subspan(1), data + policy.parity);
+  };
+  const std::int64_t too_little = after_a_loss(1) / kTooSmallToSpare;
+  for (std::uint32_t data = widest; data > 1 && after_a_loss(data) <= too_little;) {
+    policy.data = --data;
+  }
+  return policy;
+}
+
+Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Domain> domains) {
+  if (domains.size() == 2 && PutsDoubleUp(state)) {
+    const std::int64_t room = domains.back().free / 2 * 3;  // Either may get two copies of three.
+    return {room, room};
+  }
+  const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
+  Room room{.all = Usable(domains, width)};
+  room.safe = room.all;
+  if (policy.parity > 0 && std::ssize(domains) > width) {
+    room.safe = Usable(domains.subspan(1), width) -
+                std::ranges::max(domains, {}, &Domain::resident).resident;
+  }
+  return room;
+}
+
+// What a lost domain held can go only where each stripe has nothing yet, and stripes fill small
+// domains as fast as large ones. So all that is in memory must fit the survivors at full width.
+// A node that is down is a first loss, and does not make its domain a small one.
+std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
+                            std::span<const Domain> empty) {
+  const std::int64_t width = DataFragmentsFor(policy, empty.size()) + policy.parity;
+  if (policy.parity == 0 || std::ssize(empty) <= width) {
+    return std::numeric_limits<std::int64_t>::max();
+  }
+  std::int64_t room = Usable(empty.subspan(1), width);
+  for (const Node& node : state.nodes) {
+    if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
+  }
+  return room;
+}
+
+// What is promised to each stream's first two unfinished steps. The first may wait for the second.
+std::uint64_t PromisedToNextSteps(const State& state) {
+  std::uint64_t promised = 0;
+  for (const Stream& stream : std::views::values(state.streams)) {
+    for (const Step step : std::views::take(stream.steps.unfinished, 2)) {
+      promised += state.steps.at(stream.steps.live.at(step)).room.promised_bytes;
+    }
+  }
+  return promised;
+}
+
+// A loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
+std::uint64_t WithMargin(std::uint64_t kept) { return kept + kept / 8; }
+
+// A live node's part of the room that is unfilled, once `kept` of the promises is set aside.
+std::uint64_t PartBeside(const State& state, std::uint64_t kept) {
+  const std::int64_t spare = FreeRoom(state).all + static_cast<std::int64_t>(state.promised_bytes) -
+                             static_cast<std::int64_t>(WithMargin(kept));
+  return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
+}
+
+bool PromisesCrampRepair(const State& state) {
+  return state.promised_bytes > 0 &&
+         PartBeside(state, state.promised_bytes) < StoredBytes(state.policy.max_fragment_bytes);
+}
+
+std::uint64_t PutsOf(const Declaration& declaration) {
+  return std::uint64_t{declaration.participants} * std::max(declaration.puts_per_rank, 1U);
+}
+
+}  // namespace
+
+StripePolicy PolicyInUse(const Overview& state) {
+  return PolicyFor(state.policy, Domains(state, Staying, true));
+}
+
+std::int64_t BytesToBringOver(const State& state) {
+  std::uint64_t bytes = 0;
+  for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
+  return static_cast<std::int64_t>(bytes);
+}
+
+Room FreeRoom(const State& state) {
+  const std::vector<Domain> empty = Domains(state, Staying, true);
+  const StripePolicy policy = PolicyFor(state.policy, empty);
+  const Room room = RoomIn(state, policy, Domains(state, Live, false));
+  const auto promised = static_cast<std::int64_t>(state.promised_bytes);
+  const std::int64_t spoken_for = promised + BytesToBringOver(state);
+  return {.safe = std::min(room.safe, RoomAfterALoss(state, policy, empty)) - spoken_for,
+          .all = room.all - promised,
+          .for_windows = room.safe - spoken_for};
+}
+
+Room EmptyRoom(const State& state) {
+  return RoomIn(state, PolicyInUse(state), Domains(state, Staying, true));
+}
+
+Room EmptyLiveRoom(const State& state) {
+  return RoomIn(state, PolicyInUse(state), Domains(state, Live, true));
+}
+
+bool HasRoomForStripe(const State& state, std::uint64_t put_bytes) {
+  const std::vector<Domain> domains = Domains(state, Staying, false);
+  const StripePolicy policy = PolicyInUse(state);
+  const Striping striping = Striping::For(put_bytes, NarrowData(policy, domains.size()), policy);
+  const std::uint64_t fragment =
+      StoredBytes(std::min<std::uint64_t>(put_bytes, striping.fragment_bytes));
+  const auto roomy = [&](const Domain& domain) {
+    return std::cmp_less_equal(fragment, domain.free);
+  };
+  return std::ranges::count_if(domains, roomy) >= striping.width();
+}
+
+Load LoadOf(const Declaration& declaration) {
+  return {ExpectedBytes(declaration), PutsOf(declaration)};
+}
+
+Load LoadOf(const StagedStep& staged) {
+  return {staged.expected_bytes + staged.lists.room, PutsOf(staged.declaration())};
+}
+
+std::int64_t ReservationFor(const State& state, const Load& load) {
+  return ReservationFor(PolicyInUse(state), LiveDomains(state), load);
+}
+
+std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
+                            std::uint32_t participants) {
+  return ReservationFor(state, Load{expected_bytes, participants});
+}
+
+std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains, const Load& load) {
+  const std::uint64_t bytes = std::min(load.bytes, std::uint64_t{1} << 60U);
+  const std::uint64_t puts = std::min({load.puts, bytes, std::uint64_t{1} << 36U});
+  const std::uint64_t data = NarrowData(policy, domains);
+  // A put too small for a full stripe has parity of under two of the smallest fragments.
+  const std::uint64_t small_puts = puts * 2 * policy.min_fragment_bytes;
+  const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);
+  const std::uint64_t fragments =
+      (bytes + parity) / policy.min_fragment_bytes + puts * (1 + policy.parity);
+  return static_cast<std::int64_t>(bytes + parity + ChecksumBytes(bytes + parity) +
+                                   fragments * (kRecordHeaderBytes + kArenaGranuleBytes));
+}
+
+std::int64_t ReservationFor(const State& state, const StagedStep& staged) {
+  return ReservationFor(state, LoadOf(staged));
+}
+
+bool PutsAreCramped(const State& state) {
+  if (state.promised_bytes == 0) return false;
+  const StripePolicy policy = PolicyInUse(state);
+  const std::vector<Domain> domains = Domains(state, Live, false);
+  const std::uint32_t data = DataFragmentsFor(policy, domains.size());
+  if (data < 2) return false;
+  const std::int64_t wide_room = Usable(domains, data + policy.parity);
+  if (std::cmp_less_equal(state.promised_bytes, wide_room)) return false;
+
+  std::int64_t wide_need = 0;
+  std::int64_t one_put_each = 0;
+  std::int64_t unreserved = 0;  // Of steps that do without their margin.
+  for (const Stream& stream : std::views::values(state.streams)) {
+    for (const Step step : std::views::take(stream.steps.unfinished, 2)) {
+      const StagedStep& staged = state.steps.at(stream.steps.live.at(step));
+      if (!staged.room.reservation || staged.room.promised_bytes == 0) continue;
+      const Load load = LoadOf(staged);
+      const std::int64_t need = std::min(static_cast<std::int64_t>(staged.room.promised_bytes),
+                                         ReservationFor(policy, domains.size() + 1, load));
+      wide_need += need;
+      one_put_each += need / std::max<std::int64_t>(static_cast<std::int64_t>(load.puts), 1);
+      unreserved += static_cast<std::int64_t>(
+          Excess(ReservationFor(policy, domains.size(), load), *staged.room.reservation));
+    }
+  }
+  return wide_need > wide_room &&
+         FreeRoom(state).all < unreserved + std::min(one_put_each, wide_room);
+}
+
+std::uint64_t RoomToAdopt(const State& state) {
+  if (state.promised_bytes == 0) return std::numeric_limits<std::uint64_t>::max();
+  if (!PromisesCrampRepair(state)) return PartBeside(state, state.promised_bytes);
+  // Later steps give back what repair takes of their room: see admission/shortfall.h.
+  const std::uint64_t part = PartBeside(state, PromisedToNextSteps(state));
+  // If the reserve for this loss is whole, repair may have all of it, and leave no margin.
+  const std::int64_t reserve = BytesToBringOver(state);
+  return reserve <= FreeRoom(state).all ? std::max<std::uint64_t>(part, reserve) : part;
+}
+
+std::uint64_t RoomBeyondPromises(const State& state, NodeId node) {
+  const std::size_t width = state.policy.parity + 1;
+  const Node& own = state.nodes[node];
+  if (LiveDomains(state) < width) return 0;
+  const std::uint64_t taken =
+      own.memory_used() + SlackOf(state, own) + WithMargin(state.promised_bytes) / width;
+  return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
+}
+
+std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept) {
+  const Node& own = state.nodes[node];
+  if (!Live(own)) return 0;
+  // Clients deal fragments evenly, so a small node's part is no smaller.
+  const std::uint64_t part =
+      (WithMargin(kept) + BytesToBringOver(state)) / std::ranges::count_if(state.nodes, Live);
+  const std::uint64_t taken = own.memory_used() + SlackOf(state, own) + part;
+  return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
+}
+
+bool RepairIsCramped(const State& state) {
+  const auto unsound = [](const Node& node) {
+    return node.state() != NodeState::kUp && node.stored_bytes > 0;
+  };
+  const auto cramped = [&](const Node& node) {
+    const std::uint64_t wanted =
+        node.info.memory_bytes / 16 + StoredBytes(state.policy.max_fragment_bytes);
+    return Live(node) && node.memory_used() + wanted > node.info.memory_bytes;
+  };
+  const bool any_unsound = std::ranges::any_of(state.nodes, unsound);
+  if (any_unsound && PromisesCrampRepair(state)) return true;
+  return std::ranges::any_of(state.nodes, [&](const Node& node) {
+    return (any_unsound || node.repair.lacking) && cramped(node);
+  });
+}
+
+std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }
+
+std::size_t StayingDomains(const State& state) { return Domains(state, Staying, true).size(); }
+
+}  // namespace sluice::core

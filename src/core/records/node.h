@@ -1,0 +1,42 @@
+// The ledger's record of one node.
+#pragma once
+
+#include "core/records/tags.h"
+#include "protocol/commands.h"
+
+namespace sluice::core {
+
+// What a commit reads comes first, and so shares a cache line.
+struct Node {
+  NodeId domain = kNoNode;
+  bool recovering = false;
+  bool draining = false;
+  bool dead = false;
+  bool removed = true;
+  std::uint32_t times_declared_dead = 0;
+  std::uint64_t stored_bytes = 0;  // Sums over the steps' shares.
+  std::uint64_t resident_bytes = 0;
+  std::uint64_t lent_bytes = 0;  // To the ledger.
+  NodeInfo info;
+  RepairLoad repair;  // As its present process last reported.
+  LogIndex repair_reported_at = 0;
+  LogIndex on_disk = 0;      // As it last reported.
+  LogIndex joined_at = 0;    // For the first time, or after its removal.
+  LogIndex returned_at = 0;  // After its last death that reached disk.
+  LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
+  LogIndex removed_at = 0;
+  LogIndex disk_since = 0;  // When it came with its present disk in place of another.
+  Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the steps that go to flash.
+
+  [[nodiscard]] std::uint64_t memory_used() const {
+    return resident_bytes + lent_bytes + repair.unspilled_bytes;
+  }
+  [[nodiscard]] NodeState state() const {
+    if (removed) return NodeState::kRemoved;
+    if (dead) return NodeState::kDead;
+    if (draining) return NodeState::kDraining;
+    return recovering ? NodeState::kRecovering : NodeState::kUp;
+  }
+};
+
+}  // namespace sluice::core

@@ -1,0 +1,253 @@
+// The ledger's record of one stream.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/records/ending.h"
+#include "core/records/rank_runs.h"
+#include "core/records/sets.h"
+#include "core/records/staged_step.h"
+#include "core/records/stream_room.h"
+#include "core/records/subscribers.h"
+#include "core/records/tags.h"
+#include "core/records/writers.h"
+#include "protocol/commands.h"
+
+namespace sluice::core {
+
+constexpr std::size_t kMaxGroupsNoted = 256;
+constexpr std::size_t kMostCheckedCuts = 16;
+
+// What a stream lost when the ledger was salvaged: every step that had not been freed.
+struct Loss {
+  Step first = 0;                         // The first in doubt.
+  Epoch last_epoch = 0;                   // That is known from before.
+  std::optional<Step> resumed_at{};       // The lowest step that it has been rewound to since.
+  Era era = 0;                            // In which it was noted.
+  std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
+
+  [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+  // An old handle, or another salvage, may show that more is lost than a consumer has been told.
+  [[nodiscard]] bool ToldBy(std::optional<Step> lost_from) const {
+    return lost_from && *lost_from <= first;
+  }
+};
+
+// Where a consumer stands, after a rewind of steps that its group had reached.
+struct Behind {
+  Attempt heard = 0;  // Its program knows of every rewind up to this attempt.
+  Attempt read = 0;   // It has opened or released no step of a later one.
+  Step first = 0;     // Its results of earlier steps stand, whatever it has yet to hear.
+  bool operator==(const Behind&) const = default;
+};
+
+// The ranks that a group may gain, as when its job restarts larger. They are told what the others
+// are, until one of those has read on.
+struct Newcomers {
+  Attempt group_read = 0;           // No rank of the group has read in a later attempt.
+  std::map<Rank, Attempt> heard{};  // Those that have confirmed more, before a step named them.
+};
+
+// A consumer group that some step has named, or that has subscribed. See streams/news.h.
+struct Group {
+  std::uint32_t ranks = 0;   // The most that any step gave it.
+  LogIndex declared_at = 0;  // Of the last step that named it.
+  Step reached = 0;          // Its ranks have opened or released only steps before this one.
+  RankRuns<Behind> behind{};
+  std::optional<Newcomers> newcomers{};
+
+  [[nodiscard]] bool IsOwedNews() const { return !behind.empty() || newcomers; }
+};
+
+// The older steps that a group gave up, of which some of its ranks are still to be told.
+struct Untold {
+  StepSet steps;
+  RankRuns<Step> from;  // The first that each of those ranks has yet to release.
+};
+
+struct PastRewind {
+  Step first = 0;
+  Token token{};
+};
+
+// News that a consumer has been shown, and has yet to confirm.
+struct Postponed {
+  Epoch epoch = 0;
+  std::optional<Step> lost_from{};
+  LogIndex at = 0;
+};
+
+// The opens of steps that their callers gave up on, and whose pins may yet arrive.
+struct WithdrawnOpens {
+  std::vector<std::pair<Token, LogIndex>> last;  // Oldest first, with when each was withdrawn.
+  LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
+};
+
+// See streams/early_pins.h.
+struct EarlyPins {
+  std::map<Consumer, Pin> waiting;
+  Epoch epoch = 0;        // In which they came.
+  LogIndex ended_at = 0;  // When one last ended.
+};
+
+// What the step that was declared last says of the next ones.
+struct NewestStep {
+  LogIndex declared_at = 0;
+  std::uint32_t participants = 0;  // 0 once the writers are forgotten.
+  std::uint64_t expected_bytes = 0;
+  Timeout fill_timeout = Declaration{}.fill_timeout;
+};
+
+// Whether more steps are to be expected. The first that applies:
+//
+// | Phase         | When                          | With no step, readers get | Room is kept  |
+// |---------------|-------------------------------|---------------------------|---------------|
+// | kClosed       | See ending.h                  | kEndOfStream              | no            |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | see windows/  |
+// | kActive       | It has steps or a live writer | kNotYet                   | yes           |
+// | kIdle         | It has had neither, briefly   | kNotYet                   | see windows/  |
+// | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
+enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAbandoned };
+
+// Where a stream's record came from, if an import brought it. See rules/imports.h.
+struct StreamOrigin {
+  std::uint64_t source = 0;  // As in ImportStream.
+  Epoch epoch = 0;           // In which that left the stream.
+  StepSet steps{};           // Of the export.
+  Step imported_to = 0;      // All of the export's steps below this have come by its import.
+};
+
+// steps/lifecycle.h has its rules.
+struct StreamSteps {
+  std::map<Step, Generation> live{};
+  std::set<Step> unfinished{};              // The live steps that are not complete.
+  Unsaved<std::set<Step>> with_catalogs{};  // The live steps whose catalogs are in the ledger.
+  std::map<Step, Generation> remembered{};  // The last few that were freed.
+};
+
+// How its steps ended. streams/history.h has its rules.
+struct EndedSteps {
+  StepSet freed{};            // For whatever reason.
+  std::set<Step> given_up{};  // The newest of those freed before they were complete,
+  std::set<Step> aborted{};   // and of those aborted.
+  Step known_from = 0;        // How earlier freed steps ended is forgotten.
+  std::uint64_t freed_steps = 0;
+};
+
+// streams/give_ups.h has its rules.
+struct GiveUps {
+  // By step and group: who has released a step that the group gave up. The rest must be told.
+  std::map<std::pair<Step, std::string>, RankSet> newest{};
+  std::map<std::string, Untold> older{};  // By group.
+};
+
+// What its consumers are still to be told. streams/news.h has its rules.
+struct StreamNews {
+  // Those that subscribe or are owed news, and the kMaxGroupsNoted others that were named last.
+  std::map<std::string, Group> groups{};
+  Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
+  std::optional<Attempt> groups_lost_in{};  // The record of some may have gone with the disks.
+  std::map<Consumer, Postponed> postponed{};
+};
+
+// rules/read_rules.cpp has its rules.
+struct Readers {
+  WithdrawnOpens withdrawn{};
+  std::set<Retiree> retired{};
+};
+
+// streams/news.h begins each attempt, and streams/doubt.h each era.
+struct Epochs {
+  Epoch era = 0;
+  Attempt attempt = 0;
+  Attempt attempt_at_era = 0;         // When the era began.
+  std::vector<PastRewind> rewinds{};  // The last few. The first stands for all before it too.
+};
+
+// streams/beginnings.h has its rules.
+struct Beginning {
+  std::optional<Step> first_step{};
+  // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
+  std::optional<Step> restored_to{};
+};
+
+// Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.
+struct DiskMarks {
+  LogIndex due = 0;              // The last that must reach disk.
+  LogIndex in_use_since = 0;     // Before that, a salvage would have had no doubt of it.
+  LogIndex confirmed_at = 0;     // The last in which a consumer confirmed news.
+  LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
+};
+
+// What shows that a command comes late. rules/late_commands.h has its rules.
+struct LateMarks {
+  LogIndex written_at = 0;
+  LogIndex held_at = 0;  // 0 if no rewind holds its producers back.
+  LogIndex recalled_at = 0;
+};
+
+// steps/lists.h has its rules.
+struct StreamLists {
+  std::vector<Digest> checked_cuts{};  // The last used is last.
+  std::uint64_t table_bytes = 0;       // Of the step that was completed last, or foreseen since.
+};
+
+// How far a finished stream has gone towards being dormant. budget/dormancy.h has its rules.
+struct Dormancy {
+  LogIndex finished_at = 0;   // 0 while it is in use.
+  bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
+  std::string name{};         // Only while it is dormant, if an export must find it.
+};
+
+struct Stream {
+  Life life = 0;
+  Epochs epochs;
+  StreamSteps steps;
+  NewestStep newest;
+  EndedSteps history;
+  Beginning beginning;
+  Ending ending;
+  std::optional<Loss> loss;
+  std::optional<StreamOrigin> origin;
+  Bytes mark;  // See Mark.
+
+  Writers writers;
+  Readers readers;
+  Subscriptions subscriptions;
+  StreamNews news;
+  GiveUps give_ups;
+  EarlyPins early_pins;
+
+  StreamRoom room;
+  StreamLists lists;
+  DiskMarks disk;
+  LateMarks late;
+  Dormancy dormancy;
+  std::uint64_t metadata_bytes = 0;  // Without its steps'.
+
+  [[nodiscard]] Epoch epoch() const { return epochs.era + epochs.attempt; }
+  [[nodiscard]] bool closed() const { return ending.state == Ending::State::kClosed; }
+  [[nodiscard]] Phase phase() const;
+  [[nodiscard]] bool HasLiveWriter() const { return writers.AnyLive(); }
+  // It has no steps, and nobody is about to put one.
+  [[nodiscard]] bool Finished() const {
+    return steps.live.empty() && (closed() || !HasLiveWriter());
+  }
+  // Nothing has happened to it that a user could see, but for subscriptions.
+  [[nodiscard]] bool Unused() const;
+  // Nor does it have one of those.
+  [[nodiscard]] bool Unknown() const { return Unused() && subscriptions.groups.empty(); }
+  // One past its highest step, live or freed.
+  [[nodiscard]] Step End() const;
+  // Its lowest step, live or freed.
+  [[nodiscard]] std::optional<Step> Lowest() const;
+  // For a new step.
+  void NoteDeclaration(const StagedStep& staged);
+  void ForgetWriters();
+};
+
+}  // namespace sluice::core

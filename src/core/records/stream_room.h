@@ -1,0 +1,42 @@
+// What a stream's record holds for admission. core/windows/ has its rules.
+#pragma once
+
+#include <optional>
+
+#include "base/codec.h"
+#include "protocol/commands.h"
+
+namespace sluice::core {
+
+// A step that small puts made larger than the usual reservation.
+struct FineCut {
+  std::uint64_t expected_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+};
+
+// A step's bytes, and the puts that it is cut into.
+struct Load {
+  std::uint64_t bytes = 0;
+  std::uint64_t puts = 0;
+  bool operator==(const Load&) const = default;
+};
+
+struct StreamRoom {
+  // As its newest step declares them. 0: not declared.
+  std::uint32_t open_steps = 0;
+  std::uint32_t puts_per_rank = 0;
+
+  // What the estimate goes by: see windows/window.h.
+  std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
+  std::optional<FineCut> fine_cut;          // Of the step that was completed last.
+  std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
+
+  // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
+  std::uint64_t granted_bytes = 0;
+
+  // Its parts of the state's `line` and `windows`.
+  Unsaved<std::optional<Generation>> in_line;
+  Unsaved<Load> counted;
+};
+
+}  // namespace sluice::core

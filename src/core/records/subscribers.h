@@ -1,0 +1,63 @@
+// What a stream's record holds of its subscriptions. rules/subscriptions.cpp has its rules, and
+// leaves each Lag to steps/skips.cpp, and Workers to steps/workers.cpp.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/basics.h"
+#include "core/records/group_sizes.h"
+#include "core/records/sets.h"
+#include "sluice/subscription.h"
+
+namespace sluice::core {
+
+struct Lag {
+  std::set<Step> held{};  // The complete steps that the group has yet to release, if it may skip.
+  // The skips that came with each open step, so that all ranks and their restarts are told alike.
+  std::map<Step, StepSet> told_with{};
+  StepSet untold{};
+  std::uint64_t skipped_steps = 0;
+};
+
+// The last open with which a worker took a step.
+struct Claim {
+  Token token{};
+  LogIndex asked_at = 0;  // The `as_of` of its last pin.
+  LogIndex taken_at = 0;
+  std::uint32_t earlier = 0;  // How many other opens may have given the step to their programs,
+  bool handed = false;        // and whether this one may.
+};
+
+struct Workers {
+  std::map<Step, Claim> claims{};  // Of steps that the group has yet to release.
+  // The last few steps that it released after more than one delivery, and when each was last taken.
+  std::map<Step, LogIndex> redelivered{};
+  LogIndex others_redelivered_at = 0;
+};
+
+struct Subscriber {
+  Subscription terms;   // Its arrays are sorted, and each is there once.
+  Step first = 0;       // It has no earlier step.
+  Step terms_from = 0;  // From this step on it misses none that its present terms ask for.
+  LogIndex changed_at = 0;
+  Lag lag{};
+  std::optional<Workers> workers{};
+  bool resized = false;  // It may have had another number of ranks, whose job may still run.
+};
+
+struct Subscriptions {
+  std::map<std::string, Subscriber> groups;
+  std::map<std::string, LogIndex> left;  // The last few groups that have, and when.
+  LogIndex others_left_at = 0;           // The last of those that are not listed.
+  GroupSizes
+      sizes{};  // Of all that ever subscribed, and of declared ones whose notes were dropped.
+
+  [[nodiscard]] bool empty() const {
+    return groups.empty() && left.empty() && others_left_at == 0 && sizes.by_hash.empty();
+  }
+};
+
+}  // namespace sluice::core

@@ -1,0 +1,82 @@
+#include "core/recovery/lineage.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "core/recovery/salvage.h"
+
+namespace sluice::core {
+namespace {
+
+constexpr std::size_t kKeptReigns = 64;
+constexpr std::size_t kKeptFoundings = 64;
+
+void AddReign(Overview& state, const Reign& reign) {
+  if (state.reigns.size() == kKeptReigns) state.reigns.erase(state.reigns.begin());
+  state.reigns.push_back(reign);
+}
+
+}  // namespace
+
+Status Apply(State& state, const BeginReign& begin) {
+  AddReign(state, {begin.id, state.index});
+  return {};
+}
+
+Status Apply(State& state, const Attest& attest) {
+  const Landmark& seen = attest.seen;
+  // The handles of any other era are refused as it is.
+  const bool trusted = seen.era == state.era || state.Continues(seen.era);
+  // The ledger was put back to before a salvage, or has had another in its place.
+  const bool unnoticed = !state.may_lack_streams && !HasPassed(state, seen);
+  const bool later =
+      attest.by_node && seen.era > state.era && (seen.index >= state.index || unnoticed);
+  if (later || (trusted && !HasPassed(state, seen))) PutAllInDoubt(state, EraAfter(state, seen));
+  return {};
+}
+
+Era EraAfter(const Overview& state, const Landmark& seen) {
+  return NextEra(std::max(state.era, seen.era), HashOf(seen.reign, seen.index));
+}
+
+Status Apply(State& state, const MeetFounding& meeting) {
+  if (meeting.other == state.founding() || state.other_foundings.contains(meeting.other)) return {};
+  if (state.other_foundings.size() == kKeptFoundings) state.other_foundings.clear();
+  state.other_foundings.insert(meeting.other);
+  PutAllInDoubt(state, NextEra(state.era, meeting.other));
+  return {};
+}
+
+void ExtendReign(Overview& state) {
+  if (!state.reigns.empty() && !state.reigns.back().cut_short) {
+    state.reigns.back().last = state.index;
+  }
+}
+
+void CutReignShort(Overview& state) { AddReign(state, {.last = state.index, .cut_short = true}); }
+
+Landmark LandmarkOf(const Overview& state) {
+  if (state.reigns.empty() || state.reigns.back().cut_short) return {};
+  return {state.era, state.reigns.back().id, state.reigns.back().last, state.on_disk};
+}
+
+Landmark LandmarkOnDisk(const Overview& state) {
+  const auto reign = std::ranges::find_if(
+      state.reigns, [&](const Reign& one) { return !one.cut_short && one.last >= state.on_disk; });
+  // The first that is kept may have begun after that entry.
+  const bool forgotten = state.reigns.size() == kKeptReigns && reign == state.reigns.begin();
+  if (reign == state.reigns.end() || forgotten) return {};
+  return {state.era, reign->id, state.on_disk, state.on_disk};
+}
+
+bool HasPassed(const Overview& state, const Landmark& landmark) {
+  const auto covers = [&](const Reign& reign) {
+    if (reign.cut_short) return landmark.on_disk <= reign.last && reign.last < landmark.index;
+    return reign.id == landmark.reign && landmark.index <= reign.last;
+  };
+  const bool long_ago =
+      state.reigns.size() == kKeptReigns && landmark.index <= state.reigns.front().last;
+  return landmark.index == 0 || long_ago || std::ranges::any_of(state.reigns, covers);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,105 @@
+#include "core/recovery/missing_disks.h"
+
+#include <algorithm>
+
+#include "core/cluster/disk_copies.h"
+
+namespace sluice::core {
+namespace {
+
+// A folder of a founding that is older still is kept apart, like any other founding's.
+constexpr std::size_t kKeptGivenUp = 16;
+
+// The state may be of a salvage that never reached enough disks, and that another has taken the
+// place of. So a new disk, like a death, counts only if it knows that to be on disk.
+bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
+  return disk != kNoDisk && node < state.nodes.size() && state.nodes[node].info.id == node &&
+         state.nodes[node].info.disk == disk && state.nodes[node].disk_since <= state.on_disk;
+}
+
+bool ShowsItsDisk(const Overview& state, const Node& node, const DiskIds& disks) {
+  const auto shown = disks.find(node.info.id);
+  return shown != disks.end() && HasItsDisk(state, shown->first, shown->second);
+}
+
+// A node's disk counts only once so many others know that it has joined, or more. A death may be
+// on disk without the state's knowing it.
+std::size_t DisksThatKnowOfAJoin(const Overview& state) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (!node.dead && Awaited(state, node)) domains.insert(node.domain);
+  }
+  return DisksNeeded(state, domains.size());
+}
+
+}  // namespace
+
+// Another salvage misses at most so many of the awaited domains, so it has one of any more.
+bool MayHaveBeenLeftBehind(const Overview& state, const DiskIds& disks) {
+  std::set<NodeId> intact;
+  std::set<NodeId> lost;
+  for (const Node& node : state.nodes) {
+    if (node.removed || LongDead(state, node)) continue;
+    if (!ShowsItsDisk(state, node, disks)) lost.insert(node.domain);
+    if (Awaited(state, node)) intact.insert(node.domain);
+  }
+  for (const NodeId domain : lost) intact.erase(domain);
+  return !lost.empty() && intact.size() <= DisksThatMayBeLost(state);
+}
+
+std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks) {
+  const bool left_behind = MayHaveBeenLeftBehind(state, disks);
+  std::set<NodeId> forgetful;
+  for (const auto& [id, disk] : disks) {
+    const bool dead = id < state.nodes.size() && LongDead(state, state.nodes[id]);
+    if (!HasItsDisk(state, id, disk) && (!dead || left_behind)) forgetful.insert(id);
+  }
+  for (const Node& node : state.nodes) {
+    const bool just_died = node.dead && !node.removed && !LongDead(state, node);
+    if (just_died && !disks.contains(node.info.id)) forgetful.insert(node.info.id);
+  }
+  return forgetful;
+}
+
+bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
+  std::set<NodeId> domains;
+  std::size_t strangers = 0;  // They may have joined in the entries that are lost.
+  for (const NodeId id : forgetful) {
+    if (id < state.nodes.size() && !state.nodes[id].removed) {
+      domains.insert(state.nodes[id].domain);
+    } else {
+      ++strangers;
+    }
+  }
+  if (domains.size() < DisksThatKnowOfAJoin(state)) strangers = 0;
+  return domains.size() + strangers <= DisksThatMayBeLost(state);
+}
+
+void AwaitTheDead(Overview& state, const DiskIds& disks) {
+  if (!MayHaveBeenLeftBehind(state, disks)) return;
+  for (Node& node : state.nodes) {
+    if (node.dead && !node.removed && ShowsItsDisk(state, node, disks))
+      node.listed_at = state.index;
+  }
+}
+
+void GiveUpDisks(Overview& state, const AcceptedLoss& loss) {
+  if (state.given_up.size() == kKeptGivenUp) {
+    state.given_up.erase(
+        std::ranges::min_element(state.given_up, {}, &GivenUpFoundings::value_type::second));
+  }
+  state.given_up[std::exchange(state.founded_as, loss.founding)] = state.index;
+  state.kept_files.reset();
+  if (loss.keeps_files) state.kept_files = {state.index, Generation{state.index}};
+  for (const auto& [id, disk] : loss.stand_ins) {
+    if (id >= state.nodes.size() || state.nodes[id].removed) continue;
+    Node& node = state.nodes[id];
+    NoteNewDisk(state, node);
+    node.info.disk = disk;
+    node.dead |= loss.silent.contains(id);
+    // No disk that counts lists the silent as alive any more.
+    node.listed_at = node.dead ? 0 : state.index;
+  }
+}
+
+}  // namespace sluice::core

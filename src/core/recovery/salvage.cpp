@@ -1,0 +1,105 @@
+#include "core/recovery/salvage.h"
+
+#include <algorithm>
+
+#include "core/budget/dormancy.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/disk_copies.h"
+#include "core/recovery/lineage.h"
+#include "core/steps/lifecycle.h"
+#include "core/streams/doubt.h"
+#include "core/streams/news.h"
+
+namespace sluice::core {
+namespace {
+
+void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
+  DropAsLost(state, stream, steps);
+  while (!stream.steps.remembered.empty())
+    ForgetRemembered(state, stream.steps.remembered.begin()->second);
+}
+
+}  // namespace
+
+void Salvage(State& state, const NewEra& next) {
+  CutReignShort(state);
+  state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
+  state.last_generation = Generation{next.first_index};
+  state.era = state.salvaged_into = next.era;
+  if (!next.vouched) state.vouched_since = next.era;
+  state.may_lack_streams |= !next.vouched;
+  for (auto& [name, stream] : state.streams) {
+    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    SalvageRecord(state, stream);
+    Drop(state, stream, dropped);
+    ReckonStream(state, name, stream);
+  }
+  next.accepted ? GiveUpDisks(state, *next.accepted) : AwaitTheDead(state, next.disks);
+}
+
+void PutAllInDoubt(State& state, Era era) {
+  state.era = state.vouched_since = era;
+  state.may_lack_streams = true;
+  state.era_began_at = state.disk_due = state.index;
+  ++state.map_version;
+  state.changes->nodes = true;
+  for (auto& [name, stream] : state.streams) {
+    SalvageRecord(state, stream);
+    Drop(state, stream, {stream.steps.unfinished.begin(), stream.steps.unfinished.end()});
+    ReckonStream(state, name, stream);
+    state.changes->streams.insert(name);
+  }
+}
+
+void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps) {
+  const StepSet freed = stream.history.freed;
+  const std::uint64_t freed_steps = stream.history.freed_steps;
+  for (const Step step : steps) Discard(state, *state.FindLive(stream, step));
+  stream.history.freed = freed;
+  stream.history.freed_steps = freed_steps;
+}
+
+Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  if (!state.Continues(EraOf(epoch))) return epoch;
+  const StagedStep* const staged = state.FindLive(stream, step);
+  if (staged == nullptr || EraOf(staged->epoch) > EraOf(epoch)) return epoch;
+  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+}
+
+Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  if (!LostNothingSince(state, stream, epoch)) return EpochForStep(state, stream, epoch, step);
+  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+}
+
+bool WentWithSalvage(const State& state, const Stream& stream, Epoch epoch,
+                     const Release& release) {
+  if (EraOf(epoch) == stream.epochs.era) return false;
+  const StagedStep* const staged = state.FindLive(stream, release.step);
+  return staged == nullptr || !state.Continues(EraOf(epoch)) || staged->declared_at > release.as_of;
+}
+
+bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch) {
+  return state.Continues(EraOf(epoch)) && (!stream.loss || stream.loss->era <= EraOf(epoch));
+}
+
+bool RevealsLoss(const State& state, const StreamCommand& command) {
+  if (EraOf(command.epoch) == state.era || state.Continues(EraOf(command.epoch))) return false;
+  const auto* resume = std::get_if<Resume>(&command.action);
+  if (std::holds_alternative<Sync>(command.action) || (resume != nullptr && resume->is_new)) {
+    return command.epoch != 0;  // Otherwise its client has never met the stream.
+  }
+  return !std::holds_alternative<WithdrawPins>(command.action);
+}
+
+void NoteRevealedLoss(Stream& stream, Epoch epoch) {
+  if (!stream.loss) {
+    NoteUnknownGroups(stream);
+    // Newcomers may have begun it anew. That counts as a rewind to where they began.
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.Lowest()});
+  } else if (epoch > stream.loss->last_epoch) {
+    // A lost entry rewound the stream, and nothing says how far.
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});
+  }
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,49 @@
+// Going on from a state whose last entries may be missing.
+//
+// Those entries may have released, aborted or rewound any step that was only in memory, so none of
+// those is kept. The end of a step that was sent to flash is on disk before anyone is told of it
+// (cluster/disk_copies.h), so those stay if the disks vouch for the state (missing_disks.h). Each
+// stream that may have lost a step remembers where, and takes no more until it is rewound.
+#pragma once
+
+#include "core/records/state.h"
+#include "core/recovery/missing_disks.h"
+
+namespace sluice::core {
+
+struct NewEra {
+  LogIndex first_index = 0;
+  Era era = 0;
+  bool vouched = false;  // The state has every entry that was reported on disk.
+  DiskIds disks{};
+  std::optional<AcceptedLoss> accepted{};
+};
+
+void Salvage(State& state, const NewEra& next);
+// For a ledger that turns out to lack calls that it had vouched for. It may have been serving other
+// clients meanwhile, so its complete steps stay.
+void PutAllInDoubt(State& state, Era era);
+
+// They stay out of the freed steps, so that they read as lost.
+void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);
+
+// For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
+// is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
+[[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
+// The same for its release, which may be by number.
+[[nodiscard]] Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch,
+                                    Step step);
+// Whether a release in that epoch has nothing left to do. Otherwise one of an earlier era names a
+// step that has been written since, and its caller has yet to hear of the loss.
+[[nodiscard]] bool WentWithSalvage(const State& state, const Stream& stream, Epoch epoch,
+                                   const Release& release);
+
+// Whether `epoch` is of an earlier era, and the salvages since have cost the stream nothing.
+[[nodiscard]] bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch);
+
+// Whether the command is from an era of which this ledger may lack even what was on disk. It shows
+// that its stream existed then, and had reached its epoch.
+[[nodiscard]] bool RevealsLoss(const State& state, const StreamCommand& command);
+void NoteRevealedLoss(Stream& stream, Epoch epoch);
+
+}  // namespace sluice::core

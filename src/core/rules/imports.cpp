@@ -1,0 +1,288 @@
+#include "core/rules/imports.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
+#include "core/rules/subscriptions.h"
+#include "core/steps/groups.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/line.h"
+#include "core/steps/skips.h"
+#include "core/steps/verdicts.h"
+#include "core/steps/workers.h"
+#include "core/streams/history.h"
+#include "core/streams/news.h"
+#include "core/streams/origin.h"
+#include "core/streams/portable.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// A writer that is open already would be refused in a later attempt.
+bool MayTake(const Stream& stream, const Stream& record) {
+  return stream.End() == 0 && stream.epochs.attempt == 0 && !stream.loss && !stream.origin &&
+         (stream.writers.attached == 0 || record.epochs.attempt == 0);
+}
+
+void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {
+  CopyPortable(record, stream);
+  if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
+  if (stream.loss) stream.loss->era = stream.epochs.era;
+  stream.ending.Open();
+  stream.origin = {import.source, stream.epoch()};
+  for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
+  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
+  if (!state.may_lack_streams) return;
+  // Consumers may have read on since the export.
+  NoteUnknownProgress(stream);
+  NoteUnknownGroups(stream);
+  stream.beginning.restored_to = stream.End();
+  for (const Step step : import.steps) {
+    stream.beginning.restored_to =
+        std::max(stream.beginning.restored_to, std::optional(std::min(step, kMaxStep) + 1));
+  }
+}
+
+void NoteProgress(Stream& stream, const std::string& name, Step reached) {
+  const auto group = stream.news.groups.find(name);
+  Step& noted = group != stream.news.groups.end() ? group->second.reached
+                                                  : stream.news.dropped_groups_reached;
+  noted = std::max(noted, reached);
+}
+
+void LearnProgress(Stream& stream, const Stream& record) {
+  for (const auto& [name, group] : record.news.groups) {
+    NoteGroups(stream, {.consumers = {{name, group.ranks}}});
+    NoteProgress(stream, name, group.reached);
+  }
+}
+
+Status Apply(StreamContext& context, const ImportStream& import) {
+  Stream& stream = context.stream;
+  const Result<Stream> record = OpenRecord(import.record);
+  if (!record) return Fail(record.error());
+  const bool takes = MayTake(stream, *record);
+  const bool has_news = takes || (stream.origin && stream.origin->source == import.source);
+  if (!has_news && !import.may_drop_news && OwesNews(*record)) {
+    return Fail(Code::kConflict,
+                "stream {} has been used in this cluster, so its consumers could not be told of a "
+                "rewind, a loss or a give-up in the export; import it where it is new, or give "
+                "--skip-gaps",
+                Quoted(context.name));
+  }
+  const State& state = context.state;
+  const bool grows = takes || !std::ranges::includes(std::views::keys(stream.news.groups),
+                                                     std::views::keys(record->news.groups));
+  if (grows && state.metadata_bytes + MetadataOf(*record, context.name) > MetadataBudget(state)) {
+    return Fail(Code::kBackpressure,
+                "the ledger has no room for the record of stream {}; release some steps, or raise "
+                "the nodes' --memory",
+                Quoted(context.name));
+  }
+  takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
+  ImportSubscriptions(context.state, stream, *record, takes);
+  context.Changed();
+  return {};
+}
+
+Status CheckReleases(const StreamContext& context, const ImportStep& import,
+                     const Declaration& declaration) {
+  const auto fits = [](const GroupReleases& releases, const ConsumerGroup& group) {
+    return std::ranges::all_of(releases.ranks, [&](Rank rank) { return rank < group.ranks; });
+  };
+  auto of_declared = import.releases | std::views::take_while([](const GroupReleases& releases) {
+                       return releases.subscriber.empty();
+                     });
+  if (std::ranges::equal(of_declared, declaration.consumers, fits)) return {};
+  return Fail(Code::kInvalidArgument, "the releases of {} do not match its consumers",
+              NameOf(context.name, import.step));
+}
+
+// A subscriber that has another number of ranks here is due the step again, unless it was done.
+GroupReleases ReleasesOf(const ImportStep& import, const StagedStep& staged, std::size_t place) {
+  const GroupProgress& group = staged.holders.groups[place];
+  if (group.subscriber.empty()) return import.releases[place];
+  const auto found =
+      std::ranges::find(import.releases, group.subscriber, &GroupReleases::subscriber);
+  if (found == import.releases.end()) return {};
+  const bool done = found->ranks.size() == found->subscriber_ranks;
+  RankSet released{std::vector<bool>(group.released.members.size())};
+  if (done) released.AddAll();
+  if (found->subscriber_ranks == released.members.size()) {
+    for (const Rank rank : found->ranks) {
+      if (released.Lacks(rank)) released.Add(rank);
+    }
+  }
+  return {.ranks = released.Members(),
+          .gave_up = done && found->gave_up,
+          .deliveries = found->deliveries};
+}
+
+// A rewind in this cluster has consumers discard their results, so each is due the step again,
+// whatever it had released before the export. Those in the record came before the export.
+bool IsDueAgain(const Stream& stream, const StagedStep& staged) {
+  const Attempt brought = stream.origin ? AttemptOf(stream.origin->epoch) : 0;
+  return staged.origin && brought < stream.epochs.attempt &&
+         FirstDiscardedSince(stream, brought) <= staged.step;
+}
+
+Status DeclareImported(StreamContext& context, const ImportStep& import) {
+  const Declaration shown = import.settings.AppliedTo(import.declaration);
+  Declare declare{import.step, {{DigestOfDeclaration(import.declaration), import.declaration}}};
+  Status declared = CheckDeclaration(shown)
+                        .and_then([&] { return CheckReleases(context, import, shown); })
+                        .and_then([&] { return Apply(context, declare); });
+  if (!declared) return declared;
+
+  Stream& stream = context.stream;
+  StagedStep& staged = *context.state.FindLive(stream, import.step);
+  // Only a stream that has its first cluster's attempts can number the step's among them.
+  const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
+  const Attempt attempt = same_attempts ? import.attempt.value_or(0) : stream.epochs.attempt;
+  staged.fingerprint = import.fingerprint;
+  staged.origin = {import.settings, DigestOfDeclaration(shown),
+                   std::min(attempt, stream.epochs.attempt), import.export_may_fit};
+  for (const GroupReleases& group : import.releases) {
+    if (group.ranks.size() < group.subscriber_ranks) {
+      KeepForSubscriber(context.state, stream, staged, group.subscriber);
+    }
+  }
+  UpdateLine(context.state, stream);
+  stream.newest.participants = import.attempt ? shown.participants : 0;
+  stream.newest.fill_timeout = shown.fill_timeout;
+  const auto [bytes, ranks] = import.largest_to_come;
+  if (ranks <= kMaxRanks && std::cmp_less_equal(bytes, TotalRoom(context.state))) {
+    stream.room.largest_to_come = import.largest_to_come;
+  }
+  ReckonStep(context.state, staged);
+  for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
+    if (!import.attempt) NoteProgress(stream, staged.GroupName(group), kMaxStep + 1);
+    if (IsDueAgain(stream, staged)) continue;
+    const GroupReleases exported = ReleasesOf(import, staged, group);
+    NoteEarlierDeliveries(context.state, stream, staged, staged.GroupName(group),
+                          exported.deliveries);
+    if (!exported.gave_up) continue;
+    staged.holders.groups[group].gave_up = true;
+    staged.holders.groups[group].released.AddAll();
+  }
+  return {};
+}
+
+// Unlike a consumer's own release, these give nothing up, and neither need nor use up its news.
+void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& import) {
+  for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
+    const std::string& name = staged.GroupName(group);
+    const GroupReleases exported = ReleasesOf(import, staged, group);
+    RankSet& released = staged.holders.groups[group].released;
+    for (const Rank rank : exported.ranks) released.Add(rank);
+    if (!exported.ranks.empty() || exported.deliveries > 0) {
+      NoteProgress(context.stream, name, staged.step + 1);
+      // The stream's record says which skips come with it. Some ranks may never see it again.
+      Contact& contact = staged.holders.groups[group].contact;
+      contact = std::max(contact, Contact::kHanded);
+    }
+    std::erase_if(staged.opens.pins, [&](const auto& pin) {
+      const Consumer& holder = pin.first.first;
+      return holder.group == name && released.Has(holder.rank);
+    });
+  }
+  ReckonStep(context.state, staged);
+  context.state.Touch(staged);
+  if (staged.complete()) FreeIfReleased(context.state, staged);
+}
+
+StagedStep* FindUnfinished(StreamContext& context, Step step, std::uint64_t fingerprint) {
+  StagedStep* const staged = context.state.FindLive(context.stream, step);
+  const bool fills = staged != nullptr && staged->origin && staged->fingerprint == fingerprint &&
+                     !staged->complete();
+  return fills ? staged : nullptr;
+}
+
+Status Apply(StreamContext& context, const ContinueImport& sign) {
+  StagedStep* const staged = FindUnfinished(context, sign.step, sign.fingerprint);
+  if (staged == nullptr || staged->epoch != context.stream.epoch()) return {};
+  Wake(context.state, *staged);
+  std::optional<StreamOrigin>& origin = context.stream.origin;
+  if (sign.receipt_for != 0 && origin && origin->source == sign.receipt_for) {
+    origin->imported_to = std::max(origin->imported_to, sign.step + 1);
+  }
+  return {};
+}
+
+Status Apply(StreamContext& context, const ImportStep& import) {
+  const Result<const StagedStep*> found =
+      StepToWrite(context.state, context.name, context.stream, import.step);
+  if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
+  if (found && (*found)->fingerprint != import.fingerprint &&
+      (*found)->generation != import.known_as) {
+    return Fail(
+        Code::kConflict,
+        "the cluster has another step of that number; to replace it, rewind the stream to it");
+  }
+  Status there = found ? CheckReleases(context, import, (*found)->declaration())
+                       : DeclareImported(context, import);
+  StagedStep* const live = context.state.FindLive(context.stream, import.step);
+  if (!there || live == nullptr) return there;
+  if (live->storage.lost) {
+    return Fail(Code::kDataLost,
+                "the cluster has lost its own copy of {}; to put it anew, rewind the stream to it",
+                live->Name());
+  }
+  if (live->origin && import.export_may_fit && !live->origin->export_may_fit) {
+    live->origin->export_may_fit = true;
+    context.state.Touch(*live);
+  }
+  if (!IsDueAgain(context.stream, *live)) AddReleases(context, *live, import);
+  return Apply(context, ContinueImport{import.step, import.fingerprint});
+}
+
+Status Apply(StreamContext& context, const AbortImport& abort) {
+  if (FindUnfinished(context, abort.step, abort.fingerprint) == nullptr) return {};
+  return Apply(context, Abort{abort.step});
+}
+
+Status Apply(StreamContext& context, const CloseImported& close) {
+  if (context.stream.HasLiveWriter() || context.stream.End() > close.end) return {};
+  return Apply(context, CloseStream{});
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Epoch epoch, Import& import) {
+  const Stream& stream = context.stream;
+  // The record changes the epoch, so a second copy of it comes in the one before.
+  const auto* record = std::get_if<ImportStream>(&import.action);
+  if (record != nullptr && epoch == stream.epochs.era && stream.origin &&
+      stream.origin->source == record->source && stream.origin->epoch == stream.epoch()) {
+    epoch = stream.epoch();
+  }
+  Status current = CheckEpoch(context.name, stream, epoch);
+  if (current && !TookRecordInThisEra(stream)) current = CheckResumed(context.name, stream);
+  if (!current) return current;
+  return std::visit([&](const auto& action) { return Apply(context, action); }, import.action);
+}
+
+void NoteImported(const Stream& stream, StagedStep& staged) {
+  if (staged.origin) staged.epoch = stream.epochs.era + staged.origin->attempt;
+}
+
+Declaration ShownDeclaration(const StagedStep& staged) {
+  return staged.origin ? staged.origin->settings.AppliedTo(staged.declaration())
+                       : staged.declaration();
+}
+
+const Digest& ShownDigest(const StagedStep& staged) {
+  return staged.origin ? staged.origin->declared : staged.declared;
+}
+
+Error WasImported(const StagedStep& staged) {
+  return {Code::kConflict,
+          staged.Name() + " came by an import; to put it anew, rewind the stream to it"};
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,421 @@
+// Declaring a step, and committing puts to it.
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/text.h"
+#include "core/budget/loan.h"
+#include "core/budget/metadata_room.h"
+#include "core/budget/pools.h"
+#include "core/budget/reckoning.h"
+#include "core/catalogs/catalog_rules.h"
+#include "core/cluster/disk_copies.h"
+#include "core/cluster/domains.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
+#include "core/rules/imports.h"
+#include "core/rules/rules.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/lists.h"
+#include "core/steps/losses.h"
+#include "core/steps/overlaps.h"
+#include "core/steps/runs.h"
+#include "core/steps/shared_values.h"
+#include "core/steps/skips.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/beginnings.h"
+#include "core/streams/early_pins.h"
+#include "core/streams/roster.h"
+#include "core/windows/promise.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// The value behind a digest; null if the ledger lacks it and it did not come along.
+std::shared_ptr<const Declaration> Resolve(const Pool<Declaration>& pool,
+                                           Named<Declaration>& named) {
+  if (const auto found = pool.find(named.digest); found != pool.end()) return found->second.value;
+  return named.body ? std::make_shared<const Declaration>(std::move(*named.body)) : nullptr;
+}
+
+Status AskForBody(StreamContext& context) {
+  context.needs_body = true;
+  return {};
+}
+
+Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
+  const State& state = context.state;
+  if (Status fits = CheckWindowFits(state, context.name, step, declaration); !fits) return fits;
+  const std::int64_t need =
+      ReservationFor(PolicyInUse(state), StayingDomains(state), LoadOf(declaration));
+  const std::uint64_t least = LeastMetadata(state, declaration);
+  if (least > StepMetadataLimit(state) && least > MostStepMetadata(state, need)) {
+    return Fail(Code::kTooLarge,
+                "{} can never fit: tracking its {} participants and {} arrays takes {} on every "
+                "node; {}",
+                NameOf(context.name, step), declaration.participants, declaration.arrays.size(),
+                FormatSize(least), MemoryThatWouldDo(state, least, need));
+  }
+  return {};
+}
+
+Status DeclareNew(StreamContext& context, Declare& declare) {
+  const Step step = declare.step;
+  Named<Declaration>& named = declare.declaration.value();
+  const std::shared_ptr<const Declaration> declaration = Resolve(context.state.declarations, named);
+  if (!declaration) return AskForBody(context);
+  if (step > kMaxStep) return Fail(Code::kTooLarge, "steps end at {}", kMaxStep);
+  if (!context.state.declarations.contains(named.digest)) {
+    if (Status valid = CheckDeclaration(*declaration); !valid) return valid;
+  }
+  if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
+  // Before the search for room, so that a step that is only kept for observers never holds it up.
+  FreeIfOnlyKept(context.state, context.stream, step);
+  const std::uint64_t own = EmptyStepMetadata(*declaration) +
+                            SubscribedGroupsMetadata(context.stream) + EmptyTilingMetadata();
+  const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
+  Status room;
+  Growth growth;
+  do {
+    const auto held = context.state.declarations.find(named.digest);
+    const bool is_new = held == context.state.declarations.end();
+    const std::uint64_t whole =
+        own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
+    growth = {marks + (is_new ? whole : own), whole};
+    room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
+  } while (!room &&
+           (FindMetadataRoom(context.state, context.stream, step, growth) ||
+            (room.error().code == Code::kBackpressure &&
+             (SkipForRoom(context.state, context.name) || SkipInAnyStream(context.state)))));
+  if (!room) return room;
+  NoteFirstStep(context.stream, declare.first_step);
+  CreateStep(context.state, context.name, step, named.digest, declaration);
+  for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
+  return {};
+}
+
+// Whether its nodes take puts, and are in more than one failure domain.
+bool OutlastsOneLoss(const State& state, const Stripe& stripe) {
+  const auto live = [&](NodeId id) { return id != kNoNode && TakesPuts(state.nodes[id].state()); };
+  const auto apart = [&](NodeId id) {
+    return state.nodes[id].domain != state.nodes[stripe.front()].domain;
+  };
+  return std::ranges::all_of(stripe, live) && std::ranges::any_of(stripe, apart);
+}
+
+// The first of the placement's nodes that may not hold what it was given.
+std::optional<NodeId> FindUnsound(const State& state, const PlacementView& placement,
+                                  const std::vector<Receipt>& receipts) {
+  const PackedNodes& nodes = placement.nodes.packed;
+  for (std::size_t place = 0; place < nodes.choices(); ++place) {
+    const NodeId id = nodes.Choice(place);
+    const auto receipt = std::ranges::find(receipts, id, &Receipt::node);
+    if (id != kNoNode && (receipt == receipts.end() || state.FindNode(*receipt) == nullptr))
+      return id;
+  }
+  const Striping& striping = placement.striping;
+  const std::uint64_t stripes = striping.stripes();
+  bool doubles_up = false;
+  for (std::uint64_t index = 0; index < stripes; ++index) {
+    const Stripe stripe = placement.StripeAt(index);
+    for (std::size_t column = 0; column < stripe.size(); ++column) {
+      const bool empty = index + 1 == stripes && striping.Span(index, column) == 0;
+      if ((stripe[column] == kNoNode) != empty) return stripe[column];
+      if (!Misplaced(state, stripe, column)) continue;
+      doubles_up = doubles_up || (MayHaveDoubledUp(striping) && PutsDoubleUp(state));
+      if (!doubles_up || !OutlastsOneLoss(state, stripe)) return stripe[column];
+    }
+  }
+  return std::nullopt;
+}
+
+// For a put that was stored before its step was declared: what a gateway checks before a grant.
+Status CheckGranted(const State& state, const StagedStep& staged, const Commit& commit) {
+  if (!commit.placement || commit.as_of >= staged.declared_at) return {};
+  if (commit.declared == staged.declared.low &&
+      MayAcknowledge(state, EntryAwaited(state, staged.stream, Awaits::kUse))) {
+    return {};
+  }
+  return Fail(Code::kUnavailable, "{}: the put was stored before it was granted", staged.Name());
+}
+
+// The ledger takes no client's word that a put is protected.
+Status CheckPlacement(const State& state, const StagedStep& staged, const Commit& commit,
+                      const PackedPlacement& placement, std::uint64_t bytes) {
+  const Striping& striping = placement.striping;
+  if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
+      !PackedNodes::Sound(placement.nodes, striping.fragments()) ||
+      !LengthsSuit(striping, placement.lengths) || staged.contents.placements.Has(placement.put)) {
+    return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", staged.Name());
+  }
+  if (commit.generation != staged.generation || staged.fences.puts.contains(placement.put) ||
+      commit.as_of < staged.fences.all_before) {
+    return Fail(Code::kUnavailable, "{}: the put took too long to be committed", staged.Name());
+  }
+  const std::optional<NodeId> unsound =
+      FindUnsound(state, PlacementView::Of(placement), commit.receipts);
+  if (!unsound) return {};
+  return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", staged.Name(),
+              *unsound);
+}
+
+// A put's layout: as a tile if the step's tiling has it, and otherwise in full.
+struct Cut {
+  std::optional<Tiling::Tile> tile;
+  std::optional<Boxes> boxes{};
+};
+
+Growth GrowthBy(const State& state, const StagedStep& staged, const Boxes& boxes, Fit fit) {
+  const Tiling::Addition addition = staged.tiles().AdditionOf(boxes);
+  const std::uint64_t tiled = TiledMetadata(boxes, addition, staged.tiles().axes());
+  Growth growth{tiled, tiled};
+  for (const auto& [digest, list] : addition.new_lists) {
+    growth.whole += MetadataOf(*list);
+    if (!state.box_lists.contains(digest)) growth.added += MetadataOf(*list);
+  }
+  if (fit == Fit::kDisplacesOthers) growth.added += RetileMetadata(staged);
+  return growth;
+}
+
+struct Place {
+  Tiling::Slot slot = 0;
+  std::uint64_t added_metadata = 0;
+};
+
+// Finds the put room in the ledger, and a place in the step's tiling.
+Result<Place> MakeRoom(StreamContext& context, StagedStep& staged, const Commit& commit,
+                       const PackedPlacement& placement, Cut cut) {
+  State& state = context.state;
+  const std::uint64_t own = MetadataOf(state, staged, placement);
+  for (;;) {
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, staged, commit.participant, cut.boxes.value());
+    if (!fit) return Fail(fit.error());
+    Growth cost = cut.tile ? Growth{0, cut.tile->metadata_bytes}
+                           : GrowthBy(state, staged, cut.boxes.value(), *fit);
+    cost = {cost.added + own, cost.whole + own};
+    Status room = CheckMetadataRoom(state, context.name, context.stream, staged.step, cost);
+    // Finding room may prune the layout from the tiling.
+    if (!room && cut.tile) cut.boxes = staged.tiles().BoxesAt(cut.tile->slot);
+    if (!room && FindMetadataRoom(state, context.stream, staged.step, cost)) {
+      cut.tile = staged.tiles().Find(commit.layout.value().digest);
+      continue;
+    }
+    if (!room && room.error().code == Code::kTooLarge) return Fail(std::move(room.error()));
+    if (!room && !TryOverdraw(state, staged, cost)) {
+      staged.metadata.short_of = cost;
+      ReckonStep(state, staged);
+      return Fail(std::move(room.error()));
+    }
+    staged.metadata.whole += cost.whole;
+    if (cut.tile) return Place{cut.tile->slot, cost.added};
+    if (*fit == Fit::kDisplacesOthers) Retile(state, staged);
+    return Place{AddToTiling(state, staged, cut.boxes.value()), cost.added};
+  }
+}
+
+bool Completes(const StagedStep& staged, const Commit& commit) {
+  return commit.seal && staged.sealed.absent() == 1 && !staged.sealed.Has(commit.participant);
+}
+
+Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, Cut cut) {
+  State& state = context.state;
+  auto& [digest, body] = commit.layout.value();
+  if (!cut.tile) {
+    if (!body) {
+      cut.boxes = FindLayout(state, staged, digest);
+    } else if (DigestOf(body->outline) == digest) {
+      cut.boxes = OpenLayout(state, std::move(*body));
+    }
+    if (!cut.boxes && !body) return AskForBody(context);
+  }
+  const auto mismatch = [&] {
+    return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", staged.Name());
+  };
+  if (!cut.tile && !(cut.boxes && cut.boxes->Suit(staged.declaration()))) return mismatch();
+  const std::uint64_t bytes = cut.tile ? cut.tile->bytes : cut.boxes->bytes;
+  const std::uint64_t table = cut.tile ? cut.tile->table_bytes : cut.boxes->table_bytes();
+  const bool too_much = bytes - table > staged.expected_bytes - staged.contents.written_bytes;
+  if (too_much || Completes(staged, commit)) {
+    context.to_check = UncheckedCut(context.stream, staged, commit, table);
+    if (context.to_check) return {};
+  }
+  if (too_much) {
+    // An overlap is the likelier cause, and says more.
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, staged, commit.participant, *cut.boxes);
+    if (!fit) return Fail(fit.error());
+    return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
+                staged.Name(), commit.participant, staged.expected_bytes);
+  }
+  if (!commit.placement) return mismatch();
+  const PackedPlacement& placement = *commit.placement;
+  if (Status sound = CheckPlacement(state, staged, commit, placement, bytes); !sound) return sound;
+  const Result<Place> place = MakeRoom(context, staged, commit, placement, std::move(cut));
+  if (!place) return Fail(place.error());
+  RecordPut(state, staged, {commit.participant, place->slot, commit.contents.low}, placement);
+  NoteLists(state, staged, digest, table);
+  SpendPromise(state, context.stream, staged, place->added_metadata);
+  return {};
+}
+
+// Whether the step already holds this very put. An error if it holds another in its place.
+Result<bool> IsRepeat(const StagedStep& staged, const Commit& commit,
+                      const std::optional<Tiling::Tile>& tile) {
+  if (!commit.layout) return true;
+  const std::optional<std::uint32_t> found = tile ? staged.PutAt(tile->slot) : std::nullopt;
+  if (!found) {
+    if (!staged.sealed.Has(commit.participant)) return false;
+    return Fail(Conflict(staged, commit.participant, "has sealed, with other boxes"));
+  }
+  const Put& earlier = staged.contents.puts[*found];
+  if (earlier.participant == commit.participant && earlier.contents == commit.contents.low)
+    return true;
+  const Patch patch = staged.tiles().BoxesAt(earlier.slot).FirstPatch();
+  const std::string where = DescribeOverlap(patch, patch, staged.declaration());
+  if (earlier.participant == commit.participant) {
+    return Fail(Conflict(staged, commit.participant, "put other bytes in " + where));
+  }
+  return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", staged.Name(),
+              commit.participant, earlier.participant, where);
+}
+
+// A rank that is behind the others has its whole timeout for the step that it comes to next.
+void WakeNextStep(StreamContext& context, const Commit& seal) {
+  const Stream& stream = context.stream;
+  const auto step = stream.steps.unfinished.upper_bound(seal.step);
+  if (step == stream.steps.unfinished.end()) return;
+  StagedStep& next = *context.state.FindLive(stream, *step);
+  if (next.epoch == stream.epoch() && next.sealed.Lacks(seal.participant) &&
+      !LacksLostRank(stream, next)) {
+    Wake(context.state, next);
+  }
+}
+
+SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
+  const Digest layout = commit.layout ? commit.layout->digest : Digest{};
+  if (!commit.shared.empty()) declared ^= DigestOf(Encode(commit.shared)).low;
+  return HashOf(commit.step, declared, layout.low, layout.high, commit.contents.low,
+                commit.contents.high);
+}
+
+// `owns` is asked only of a put that would add something.
+Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
+  State& state = context.state;
+  const Result<const StagedStep*> found =
+      StepToWrite(state, context.name, context.stream, commit.step);
+  if (!found) {
+    const bool repeated =
+        found.error().code == Code::kAlreadyFreed && commit.seal &&
+        context.stream.writers.LastSealed(commit.participant, MarkOf(commit, commit.declared));
+    return repeated ? Status() : Fail(found.error());
+  }
+  if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
+  if (Status granted = CheckGranted(state, **found, commit); !granted) return granted;
+  const Result<bool> shares = AddsSharedValues(**found, commit);
+  if (!shares) return Fail(shares.error());
+  const std::optional<Tiling::Tile> tile =
+      commit.layout ? (*found)->tiles().Find(commit.layout->digest) : std::nullopt;
+  const Result<bool> repeat = IsRepeat(**found, commit, tile);
+  if (!repeat) return Fail(repeat.error());
+  StagedStep* live = state.FindLive(context.stream, commit.step);
+  if (*repeat && commit.placement && live != nullptr) {
+    Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
+  }
+  if (*repeat && tile && live != nullptr) {
+    if (Status held = CheckStillHeld(state, *live, live->PutAt(tile->slot).value()); !held) {
+      return held;
+    }
+  }
+  if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
+
+  if (!owns) return owns;
+  Check(live != nullptr, "only complete steps are remembered");
+  StagedStep& staged = *live;
+  if (staged.epoch != context.stream.epoch()) {
+    return Fail(
+        Conflict(staged, commit.participant, "belongs to a later attempt than the step does"));
+  }
+  Status one_run = CheckRunName(commit.author.run).and_then([&] {
+    return CheckOneRun(context.stream, staged, commit.participant, commit.author);
+  });
+  if (!one_run) return one_run;
+  if (!staged.room.reservation) {
+    return Fail(Code::kBackpressure, "{} gave its room to an older step", staged.Name());
+  }
+  if (!*repeat) {
+    Status added = AddPut(context, staged, commit, {tile});
+    if (!added || context.needs_body) return added;
+  } else if (Completes(staged, commit)) {
+    context.to_check = UncheckedCut(context.stream, staged, commit, std::nullopt);
+  }
+  if (context.to_check) return {};
+  if (*shares) {
+    staged.contents.shared.insert(commit.shared.begin(), commit.shared.end());
+    ReckonStep(state, staged);
+  }
+  Wake(state, staged);
+  if (commit.seal) {
+    staged.sealed.Add(commit.participant);
+    // What is foreseen for the other ranks goes by those that have sealed.
+    ReckonPromise(state, staged);
+    if (!staged.complete()) SpendPromise(state, context.stream, staged, 0);
+    WakeNextStep(context, commit);
+    context.stream.writers.last_seals.at(commit.participant) = MarkOf(commit, staged.declared.low);
+  }
+  NoteCommitted(state, staged, commit);
+  NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
+  if (!staged.complete()) return {};
+  staged.fences.puts.clear();
+  NoteCut(state, context.stream, staged);
+  NoteImported(context.stream, staged);
+  RememberCut(context.stream, staged, commit);
+  ReckonStep(state, staged);
+  NoteComplete(state, context.stream, staged);
+  state.Touch(staged);
+  FreeIfReleased(state, staged);
+  return {};
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Declare& declare) {
+  State& state = context.state;
+  Status owns = CheckOwner(context.name, context.stream, declare.participant, declare.tenure);
+  if (!owns) return owns;
+  const Result<const StagedStep*> found =
+      StepToWrite(state, context.name, context.stream, declare.step);
+  if (!found) {
+    if (found.error().code != Code::kNotYet) return Fail(found.error());
+    return declare.declaration ? DeclareNew(context, declare) : Status();
+  }
+  const StagedStep& staged = **found;
+  if (declare.declaration && declare.declaration->digest != staged.declared) {
+    if (staged.origin) return Fail(WasImported(staged));
+    if (Status here = NeedCatalog(state, staged.generation); !here) return here;
+    const auto other = Resolve(state.declarations, *declare.declaration);
+    if (!other) return AskForBody(context);
+    return Fail(Code::kConflict, "{} is already declared differently ({})", staged.Name(),
+                Difference(staged.declaration(), *other));
+  }
+  StagedStep* live = state.FindLive(context.stream, declare.step);
+  if (live != nullptr && live->fill.expired && live->epoch == context.stream.epoch())
+    Wake(state, *live);
+  return {};
+}
+
+// A fenced writer may lack the answer to a put that it made in time, so a repeat still succeeds.
+Status Apply(StreamContext& context, Commit& commit) {
+  const Stream& stream = context.stream;
+  if (stream.steps.with_catalogs->size() < stream.steps.live.size() &&
+      stream.steps.live.contains(commit.step)) {
+    if (Status here = NeedCatalog(context.state, stream.steps.live.at(commit.step)); !here)
+      return here;
+  }
+  const Status owns =
+      CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
+  Status committed = CommitPut(context, commit, owns);
+  return committed || owns ? committed : owns;
+}
+
+}  // namespace sluice::core

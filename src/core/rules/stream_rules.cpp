@@ -1,0 +1,104 @@
+// The ends of a stream, and of its steps.
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/budget/dormancy.h"
+#include "core/budget/reckoning.h"
+#include "core/rules/rules.h"
+#include "core/rules/subscriptions.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/skips.h"
+#include "core/streams/give_ups.h"
+#include "core/streams/history.h"
+#include "core/streams/holders.h"
+#include "core/streams/news.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+
+Status Apply(StreamContext& context, const CloseStream& close) {
+  if (context.stream.ending.reopened_at > close.as_of) return {};
+  context.stream.ending.Close();
+  context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const Abort& abort) {
+  Stream& stream = context.stream;
+  StagedStep* staged = context.state.FindLive(stream, abort.step);
+  if (staged != nullptr && staged->declared_at <= abort.as_of) {
+    // The leader aborts such a step unasked, so those that would have read it must be told.
+    if (!staged->complete() && !IsFirmlyHeld(*staged)) SkipForAll(context.state, stream, *staged);
+    NoteEnding(stream, stream.history.aborted, abort.step);
+    Discard(context.state, *staged);
+  }
+  if (stream.history.freed.Has(abort.step)) return {};
+  return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be aborted",
+              NameOf(context.name, abort.step));
+}
+
+Status Apply(StreamContext& context, const Rewind& rewind) {
+  State& state = context.state;
+  Stream& stream = context.stream;
+  if (stream.epochs.attempt + 1 == kAttemptsPerEra) {
+    return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
+                stream.epochs.attempt);
+  }
+  if (rewind.spares_steps &&
+      stream.steps.live.lower_bound(rewind.first) != stream.steps.live.end()) {
+    stream.late.held_at = 0;  // It will not come again.
+    return Fail(Code::kConflict, "{} is not read yet",
+                NameOf(context.name, stream.steps.live.lower_bound(rewind.first)->first));
+  }
+  if (rewind.first < stream.news.dropped_groups_reached) {
+    return Fail(Code::kTooLarge,
+                "stream {} has had more than {} consumer groups, and could not tell the oldest; "
+                "rewind to step {} or later, or go on under another name",
+                Quoted(context.name), kMaxGroupsNoted, stream.news.dropped_groups_reached);
+  }
+  if (state.may_lack_streams && stream.epochs.attempt == 0 && stream.End() == 0)
+    NoteUnknownGroups(stream);
+  for (const auto& [step, generation] : std::map(stream.steps.live)) {
+    if (step < rewind.first) continue;
+    Discard(state, state.steps.at(generation));
+  }
+  if (rewind.first <= stream.beginning.restored_to) stream.beginning.restored_to.reset();
+  for (const auto& [step, generation] : std::map(stream.steps.remembered)) {
+    if (step >= rewind.first) ForgetRemembered(state, generation);
+  }
+  ForgetEndingsFrom(stream, rewind.first);
+  ForgetGiveUpsFrom(stream, rewind.first);
+  RewindSubscriptions(stream, rewind.first);
+  stream.late.held_at = 0;
+  stream.ForgetWriters();
+  stream.readers.retired.clear();
+  if (!rewind.keeps_mark) stream.mark = Bytes();
+  stream.ending.Open();
+  if (stream.loss && stream.loss->Covers(rewind.first)) {
+    stream.loss->resumed_at = rewind.first;
+  }
+  NoteRewind(stream, rewind);
+  // Their writers are gone, and no step mixes attempts.
+  for (const Step step : std::set(stream.steps.unfinished)) {
+    StagedStep& staged = *state.FindLive(stream, step);
+    Apply(state, staged, Expire{staged.fill.progress});
+  }
+  context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const Mark& mark) {
+  if (mark.note.size() > Mark::kMaxBytes) {
+    return Fail(Code::kTooLarge, "a stream's mark can have {} bytes", Mark::kMaxBytes);
+  }
+  if (context.stream.mark.empty()) context.stream.mark = mark.note;
+  return {};
+}
+
+Status Apply(StreamContext& context, const LapseClaim& lapse) {
+  NoteClaimLapsed(context.state, context.stream, lapse.finished_at);
+  return {};
+}
+
+}  // namespace sluice::core

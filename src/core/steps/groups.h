@@ -1,0 +1,22 @@
+// Which groups a step has: those that its declaration names, and then its stream's subscribers.
+//
+// A subscriber becomes one of the step's groups, so no rule of reading tells the two apart. A step
+// that names no consumers, and comes before every subscriber's first, waits for one.
+#pragma once
+
+#include "core/records/state.h"
+
+namespace sluice::core {
+
+[[nodiscard]] bool Wants(const Subscriber& subscriber, const StagedStep& staged);
+
+// For a new step.
+void FixGroups(State& state, Stream& stream, StagedStep& staged);
+// For a new step that the group held when it was exported. The group may have begun it, so it stays
+// the group's under any terms.
+void KeepForSubscriber(State& state, Stream& stream, StagedStep& staged, const std::string& name);
+
+// For the live steps, after the group has joined, changed its terms or left.
+void DealAgain(State& state, Stream& stream, const std::string& name);
+
+}  // namespace sluice::core

@@ -1,0 +1,236 @@
+#include "core/steps/skips.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/budget/dormancy.h"
+#include "core/budget/reckoning.h"
+#include "core/cluster/disk_copies.h"
+#include "core/cluster/room.h"
+#include "core/records/metadata.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/line.h"
+#include "core/steps/workers.h"
+#include "core/streams/history.h"
+#include "core/streams/holders.h"
+#include "core/windows/quotas.h"
+#include "core/windows/window.h"
+
+namespace sluice::core {
+namespace {
+
+const Lag* FindLag(const Stream& stream, const std::string& group) {
+  const auto found = stream.subscriptions.groups.find(group);
+  return found != stream.subscriptions.groups.end() ? &found->second.lag : nullptr;
+}
+
+// What came with the step counts as told only if all of the group has released it.
+void EndHolding(Subscriber& subscriber, Step step, bool told) {
+  Lag& lag = subscriber.lag;
+  lag.held.erase(step);
+  const auto skips = lag.told_with.extract(step);
+  if (skips && !told) lag.untold.AddAll(skips.mapped());
+  if (subscriber.workers) EndClaim(*subscriber.workers, step);
+}
+
+void SkipFor(State& state, Stream& stream, StagedStep& staged, GroupProgress& group) {
+  Check(group.may_skip && StillHolds(group), "only a group with a max_lag skips");
+  group.contact = Contact::kSkipped;
+  group.released.AddAll();
+  EndPinsOf(staged, group.subscriber, 0, kMaxRanks);
+  Subscriber& subscriber = stream.subscriptions.groups.at(group.subscriber);
+  Lag& lag = subscriber.lag;
+  EndHolding(subscriber, staged.step, /*told=*/false);
+  lag.untold.Add(staged.step);
+  lag.untold.CloseOldestGaps(kMostNotesOfGaps);
+  ++lag.skipped_steps;
+  // As for a release: a reboot must not bring back a step of whose skip a reader was told.
+  if (staged.lasting()) MakeEntryDue(state, stream);
+  ReckonStep(state, staged);
+  state.Touch(staged);
+}
+
+// Each of its ranks has the step open, or has released it.
+bool AllHaveIt(const StagedStep& staged, const GroupProgress& group) {
+  std::uint32_t ranks = group.released.count;
+  std::optional<Rank> last;
+  for (auto pin = staged.opens.pins.lower_bound({{group.subscriber, 0}, {}});
+       pin != staged.opens.pins.end() && pin->first.first.group == group.subscriber; ++pin) {
+    const Rank rank = pin->first.first.rank;
+    if (std::exchange(last, rank) != rank) ++ranks;
+  }
+  return ranks >= group.released.members.size();
+}
+
+// The lag is that of the group's slowest rank, which may be at work on one step that it no longer
+// pins. So a rank that has died holds no more than a whole group that has.
+std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std::string& name,
+                             const Subscriber& subscriber) {
+  const std::optional<std::uint32_t> most = subscriber.terms.max_lag;
+  if (!most || subscriber.lag.held.size() <= *most) return {};
+  std::vector<Step> unopened;
+  std::size_t begun = 0;
+  for (const Step step : subscriber.lag.held) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    const GroupProgress& group = staged.holders.groups[FindGroup(staged, name).value()];
+    if (!group.may_skip || AllHaveIt(staged, group)) continue;
+    if (group.begun()) {
+      ++begun;
+    } else {
+      unopened.push_back(step);
+    }
+  }
+  const std::size_t lag = unopened.size() + Excess(begun, 1);
+  unopened.resize(std::min<std::size_t>(unopened.size(), Excess(lag, *most)));
+  return unopened;
+}
+
+// It has released a step that another rank of its group does not have yet.
+bool IsAhead(const State& state, const Stream& stream, const Consumer& consumer) {
+  return std::ranges::any_of(FindLag(stream, consumer.group)->held, [&](Step step) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    const GroupProgress& group = staged.holders.groups[FindGroup(staged, consumer.group).value()];
+    return group.released.Has(consumer.rank) && !AllHaveIt(staged, group);
+  });
+}
+
+// A begun step cannot be skipped later, so it may have only what no window could need.
+bool HasRoomToBegin(const State& state, const Stream& stream, const StagedStep& next) {
+  const auto has_begun = [](const GroupProgress& group) {
+    return group.may_skip && StillHolds(group) && group.begun();
+  };
+  std::int64_t begun = 0;
+  std::uint64_t records = 0;
+  for (const Generation generation : std::views::values(stream.steps.live)) {
+    const StagedStep& staged = state.steps.at(generation);
+    if (std::ranges::none_of(staged.holders.groups, has_begun)) continue;
+    begun += HeldBy(state, staged);
+    records += staged.metadata.own + staged.metadata.puts;
+  }
+  if (records > OwnBudget(state) / 4) return false;
+  // The window has a step for the group, which this one takes.
+  const std::int64_t step = ReservationFor(state, next);
+  const auto cap = MemoryCapOf(state, next.stream);
+  if (cap && cap->second - begun < WindowSteps(stream) * step) return false;
+  return FreeRoom(state).safe + HeldBy(state, stream) - begun >= MostKeptForWindows(state) - step;
+}
+
+}  // namespace
+
+void SkipPastMaxLag(State& state, Stream& stream, StagedStep* completed) {
+  if (completed != nullptr) NoteHolders(state, stream, *completed);
+  for (const auto& [name, subscriber] : stream.subscriptions.groups) {
+    for (const Step step : PastMaxLag(state, stream, name, subscriber)) {
+      StagedStep& staged = *state.FindLive(stream, step);
+      SkipFor(state, stream, staged, staged.holders.groups[FindGroup(staged, name).value()]);
+      if (&staged != completed) FreeIfReleased(state, staged);
+    }
+    if (completed == nullptr) continue;
+    const auto waiting = completed->opens.pins.lower_bound({{name, 0}, {}});
+    if (waiting == completed->opens.pins.end() || waiting->first.first.group != name) continue;
+    SkipIfTooFarAhead(state, stream, *completed, Consumer(waiting->first.first));
+  }
+}
+
+bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const Consumer& consumer) {
+  GroupProgress& group = staged.holders.groups[FindGroup(staged, consumer.group).value()];
+  if (!group.may_skip || group.begun() || !staged.complete() || stream.closed()) return false;
+  if (AllHaveIt(staged, group) || !IsAhead(state, stream, consumer) ||
+      HasRoomToBegin(state, stream, staged)) {
+    return false;
+  }
+  SkipFor(state, stream, staged, group);
+  return true;
+}
+
+bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
+  Stream& stream = state.streams.at(name);
+  std::set<Step> oldest;
+  for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
+    std::size_t found = 0;
+    for (const Step step : subscriber.lag.held) {
+      const StagedStep& staged = *state.FindLive(stream, step);
+      if (!OnlyLags(staged) || HasOwnRoom(staged)) continue;
+      oldest.insert(step);
+      if (++found > spared) break;
+    }
+  }
+  if (oldest.size() <= spared) return false;
+  StagedStep& staged = *state.FindLive(stream, *oldest.begin());
+  SkipForAll(state, stream, staged);
+  FreeIfReleased(state, staged);
+  ReckonStream(state, name, stream);
+  return true;
+}
+
+bool SkipInAnyStream(State& state) {
+  return std::ranges::any_of(state.streams, [&](const auto& entry) {
+    return !entry.second.subscriptions.groups.empty() && SkipForRoom(state, entry.first, 1);
+  });
+}
+
+void SkipForAll(State& state, Stream& stream, StagedStep& staged) {
+  for (GroupProgress& group : staged.holders.groups) {
+    if (StillHolds(group)) SkipFor(state, stream, staged, group);
+  }
+}
+
+void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {
+  GroupProgress& progress = staged.holders.groups[group];
+  if (progress.contact != Contact::kNone) return;
+  progress.contact = Contact::kHanded;
+  if (progress.subscriber.empty() || !StillHolds(progress)) return;
+  Lag& lag = stream.subscriptions.groups.at(progress.subscriber).lag;
+  if (const StepSet before = lag.untold.TakeBefore(staged.step); !before.empty()) {
+    lag.told_with[staged.step].AddAll(before);
+  }
+}
+
+void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
+  if (stream.subscriptions.groups.empty()) return;
+  for (auto& [name, subscriber] : stream.subscriptions.groups) {
+    const std::optional<std::size_t> place = FindGroup(staged, name);
+    if (!place || !StillHolds(staged.holders.groups[*place])) {
+      EndHolding(subscriber, staged.step, /*told=*/place.has_value());
+    } else if (staged.holders.groups[*place].may_skip && staged.complete()) {
+      subscriber.lag.held.insert(staged.step);
+    }
+  }
+  if (!OnlyLags(staged)) return;
+  UpdateLine(state, stream);
+  state.changes->room = state.changes->room || stream.room.in_line.value.has_value();
+}
+
+void NoteNotHeld(Stream& stream, const StagedStep& staged) {
+  for (Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
+    EndHolding(subscriber, staged.step, /*told=*/false);
+  }
+}
+
+void ForgetSkipsFrom(Lag& lag, Step first) {
+  // These steps were still to be imported.
+  for (auto step = lag.told_with.lower_bound(first); step != lag.told_with.end();) {
+    lag.untold.AddAll(step->second);
+    step = lag.told_with.erase(step);
+  }
+  lag.untold.EraseFrom(first);
+}
+
+std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group, Step step) {
+  const Lag* const lag = FindLag(stream, group);
+  if (lag == nullptr || !lag->told_with.contains(step)) return {};
+  return lag->told_with.at(step).Ranges();
+}
+
+std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group) {
+  const Lag* const lag = FindLag(stream, group);
+  if (lag == nullptr) return {};
+  StepSet untold = lag->untold;
+  // An import may not have brought the step that was to tell of them.
+  for (const auto& [step, skips] : lag->told_with) {
+    if (!stream.steps.live.contains(step)) untold.AddAll(skips);
+  }
+  return untold.Ranges();
+}
+
+}  // namespace sluice::core

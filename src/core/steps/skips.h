@@ -1,0 +1,41 @@
+// When a subscriber with a `max_lag` skips a step, and how it is told.
+//
+// A group skips a step as one, and only while none of its ranks has opened or released it. So its
+// ranks always see the same steps. Word of a skip comes with the next later step that it opens.
+#pragma once
+
+#include "core/records/state.h"
+
+namespace sluice::core {
+
+// After a change of terms, or before a step that has just been `completed` is handed to the readers
+// that wait for it. That one is left for the caller to free.
+void SkipPastMaxLag(State& state, Stream& stream, StagedStep* completed = nullptr);
+// For a rank that is about to begin a step for its group. The group skips it instead, if the steps
+// that its other ranks have yet to come to would otherwise take room that the model needs. The step
+// is left for the caller to free.
+bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const Consumer& consumer);
+// Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
+// of those.
+bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
+// The same for the sake of another stream. Each keeps one, for which its window has a place.
+bool SkipInAnyStream(State& state);
+// For a step that is not firmly held, and that no group has open.
+void SkipForAll(State& state, Stream& stream, StagedStep& staged);
+
+// Some rank of the group may have the complete step from now on.
+void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group);
+// After any change to the step's groups or to their releases.
+void NoteHolders(State& state, Stream& stream, const StagedStep& staged);
+// For a step that leaves the stream, released or not.
+void NoteNotHeld(Stream& stream, const StagedStep& staged);
+
+void ForgetSkipsFrom(Lag& lag, Step first);
+
+// Those that the group is told of with that step,
+[[nodiscard]] std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group,
+                                                   Step step);
+// and those that have no such step yet.
+[[nodiscard]] std::vector<StepRange> SkippedSince(const Stream& stream, const std::string& group);
+
+}  // namespace sluice::core

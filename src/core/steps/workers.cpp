@@ -1,0 +1,210 @@
+#include "core/steps/workers.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "base/text.h"
+#include "core/budget/reckoning.h"
+#include "core/steps/lifecycle.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/holders.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+constexpr std::size_t kMostRedeliveriesNoted = 256;
+constexpr std::uint32_t kMostDoublings = 7;
+
+auto* FindClaim(auto* workers, Step step) {
+  return workers != nullptr && workers->claims.contains(step) ? &workers->claims.at(step) : nullptr;
+}
+
+// A group of workers has at most one pin on a step.
+const auto* PinOfGroup(const StagedStep& staged, const std::string& group) {
+  const auto pin = staged.opens.pins.lower_bound({{group, 0}, {}});
+  return pin != staged.opens.pins.end() && pin->first.first == Consumer{group, 0} ? &*pin : nullptr;
+}
+
+// Workers that ask together would all go for the oldest, and only one would win in each round. So
+// one chooses among twice as many steps after each race that it has lost.
+const StagedStep* Spread(const State& state, const Stream& stream, const Applicant& applicant,
+                         const StagedStep& oldest, const std::set<Step>& taken) {
+  const std::size_t choices = std::size_t{1} << std::min(applicant.races_lost, kMostDoublings);
+  std::vector<const StagedStep*> free{&oldest};
+  for (auto live = stream.steps.live.upper_bound(oldest.step);
+       live != stream.steps.live.end() && free.size() < choices && oldest.complete(); ++live) {
+    const StagedStep& staged = state.steps.at(live->second);
+    const std::optional<std::size_t> group = FindGroup(staged, applicant.consumer.group);
+    if (group && staged.holders.groups[*group].released.Lacks(0) && staged.complete() &&
+        staged.catalog.present() && !taken.contains(staged.step)) {
+      free.push_back(&staged);
+    }
+  }
+  return free[static_cast<std::uint64_t>(applicant.token) % free.size()];
+}
+
+tl::unexpected<Error> WentToAnother(const std::string& step, const std::string& group) {
+  return Fail(Code::kConflict, "{} has gone to another worker of group {}; go on to the next step",
+              step, Quoted(group));
+}
+
+}  // namespace
+
+void TurnIntoWorkers(State& state, Stream& stream, const std::string& group) {
+  Workers& workers = stream.subscriptions.groups.at(group).workers.emplace();
+  for (const auto& [step, generation] : stream.steps.live) {
+    StagedStep& staged = state.steps.at(generation);
+    const std::optional<std::size_t> place = FindGroup(staged, group);
+    if (!place || staged.holders.groups[*place].released.full()) continue;
+    if (staged.holders.groups[*place].begun()) workers.claims[step].earlier = 1;
+    if (PinOfGroup(staged, group) == nullptr) continue;
+    EndPinsOf(staged, group, 0, 1);
+    ReckonStep(state, staged);
+    state.Touch(staged);
+  }
+}
+
+Status CheckRole(const std::string& name, const Stream& stream, const std::string& group,
+                 bool is_worker) {
+  if (is_worker == (FindWorkers(stream, group) != nullptr)) return {};
+  if (is_worker) {
+    return Fail(Code::kAborted,
+                "the workers of group {} have no subscription to stream {} any more", Quoted(group),
+                Quoted(name));
+  }
+  return Fail(Code::kInvalidArgument,
+              "group {} of stream {} is a group of workers; open a worker, or use `sluice work`",
+              Quoted(group), Quoted(name));
+}
+
+Result<const StagedStep*> NextToTake(const State& state, const std::string& name,
+                                     const Stream& stream, const Applicant& applicant) {
+  const std::string& group = applicant.consumer.group;
+  std::set<Step> taken = applicant.opened;
+  const StagedStep* with_another = nullptr;
+  bool has_one = false;
+  for (const Step step : std::views::keys(FindWorkers(stream, group)->claims)) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    const auto* pin = PinOfGroup(staged, group);
+    if (pin == nullptr) continue;
+    if (pin->first.second == applicant.token) {
+      if (staged.complete()) return &staged;
+      continue;
+    }
+    has_one = has_one || (pin->second.session == applicant.session && taken.contains(step));
+    taken.insert(step);
+    with_another = &staged;
+  }
+  Result<const StagedStep*> oldest = NextToRead(state, name, stream, applicant.consumer, taken,
+                                                applicant.told_incomplete, /*has_read=*/true);
+  if (oldest) return Spread(state, stream, applicant, **oldest, taken);
+  // Two that each had a step would wait for each other.
+  if (oldest.error().code != Code::kEndOfStream || with_another == nullptr || has_one ||
+      !applicant.stands_by) {
+    return oldest;
+  }
+  return Fail(Code::kNotYet,
+              "the stream was closed, but another worker of group {} has yet to release {}; try "
+              "again later",
+              Quoted(group), with_another->Name());
+}
+
+Status CheckMayPin(const Stream& stream, const StagedStep& staged, const Pin& pin) {
+  const std::string& group = pin.consumer.group;
+  const Claim* const claim = FindClaim(FindWorkers(stream, group), staged.step);
+  if (claim == nullptr || claim->token == pin.token) return {};
+  if (pin.takes && PinOfGroup(staged, group) == nullptr) return {};
+  return WentToAnother(staged.Name(), group);
+}
+
+bool TryClaim(const State& state, Stream& stream, const StagedStep& staged, const Pin& pin) {
+  Workers* const workers = WorkersOf(stream, pin.consumer.group);
+  if (workers == nullptr) return true;
+  Claim& claim = workers->claims[staged.step];
+  if (claim.token != pin.token) {
+    // Its open has lost a race for the step, and may have ended with another one.
+    if (pin.as_of < claim.taken_at) return false;
+    // One that does not take is a get's, whose claim went with a salvage.
+    claim = {.token = pin.token,
+             .taken_at = pin.takes ? state.index : 0,
+             .earlier = DeliveriesOf(state, staged, pin.consumer.group)};
+  }
+  claim.asked_at = std::max(claim.asked_at, std::min(pin.as_of, state.index));
+  claim.handed = claim.handed || staged.complete();
+  return true;
+}
+
+void NoteHandedToWorker(Stream& stream, const StagedStep& staged, const std::string& group) {
+  if (Claim* claim = FindClaim(WorkersOf(stream, group), staged.step)) claim->handed = true;
+}
+
+bool IsOvertaken(const Stream& stream, const Unpin& unpin) {
+  const Pin& pin = unpin.pin;
+  const Claim* const claim = FindClaim(FindWorkers(stream, pin.consumer.group), pin.step);
+  return claim != nullptr && claim->token == pin.token && claim->asked_at > pin.as_of;
+}
+
+void NoteUnseen(Stream& stream, Step step, const std::string& group, Token token) {
+  Claim* const claim = FindClaim(WorkersOf(stream, group), step);
+  if (claim != nullptr && claim->token == token) claim->handed = false;
+}
+
+Status CheckNotTaken(const State& state, const std::string& name, const Stream& stream,
+                     const Release& release) {
+  const std::string& group = release.consumer.group;
+  const Workers* const workers = FindWorkers(stream, group);
+  if (workers == nullptr) return {};
+  bool taken = false;
+  if (const Claim* claim = FindClaim(workers, release.step)) {
+    const StagedStep& staged = *state.FindLive(stream, release.step);
+    taken = release.opened_at != 0 ? release.opened_at < claim->taken_at
+                                   : staged.complete() && PinOfGroup(staged, group) != nullptr;
+  } else if (release.opened_at != 0) {
+    const auto last = workers->redelivered.find(release.step);
+    const bool is_known = last != workers->redelivered.end();
+    taken = release.opened_at < (is_known ? last->second : workers->others_redelivered_at);
+  }
+  return taken ? WentToAnother(NameOf(name, release.step), group) : Status();
+}
+
+void EndClaim(Workers& workers, Step step) {
+  const auto claim = workers.claims.extract(step);
+  if (!claim || claim.mapped().earlier == 0) return;
+  auto& noted = workers.redelivered;
+  noted[step] = claim.mapped().taken_at;
+  if (noted.size() <= kMostRedeliveriesNoted) return;
+  const auto oldest =
+      std::ranges::min_element(noted, {}, [](const auto& one) { return one.second; });
+  workers.others_redelivered_at = std::max(workers.others_redelivered_at, oldest->second);
+  noted.erase(oldest);
+}
+
+void ForgetDeliveriesFrom(Workers& workers, Step first) {
+  workers.redelivered.erase(workers.redelivered.lower_bound(first), workers.redelivered.end());
+}
+
+std::uint32_t DeliveriesOf(const State& state, const StagedStep& staged, const std::string& group) {
+  const Workers* const workers = FindWorkers(state.streams.at(staged.stream), group);
+  if (workers == nullptr) {
+    return staged.holders.groups[FindGroup(staged, group).value()].contact == Contact::kHanded ? 1
+                                                                                               : 0;
+  }
+  const Claim* const found = FindClaim(workers, staged.step);
+  const Claim claim = found != nullptr ? *found : Claim{};
+  // The record of a delivery may be among the entries that a salvage lacks.
+  const bool in_doubt = std::max(staged.declared_at, claim.taken_at) < state.era_began_at;
+  return std::max(claim.earlier + (claim.handed ? 1 : 0), in_doubt ? 1U : 0U);
+}
+
+void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep& staged,
+                           const std::string& group, std::uint32_t deliveries) {
+  Workers* const workers = WorkersOf(stream, group);
+  // Workers may have gone on since the export, in the cluster that was lost.
+  if (state.may_lack_streams) deliveries = std::max(deliveries, 1U);
+  if (workers == nullptr || deliveries == 0) return;
+  workers->claims[staged.step].earlier = deliveries;
+}
+
+}  // namespace sluice::core

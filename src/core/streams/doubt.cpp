@@ -1,0 +1,64 @@
+#include "core/streams/doubt.h"
+
+#include <algorithm>
+
+#include "core/cluster/disk_copies.h"
+#include "core/streams/news.h"
+
+namespace sluice::core {
+namespace {
+
+// These take a stream that is still in the era before the salvage.
+bool Vouched(const State& state, const Stream& stream) {
+  return state.Continues(stream.epochs.era);
+}
+
+bool Keeps(const State& state, const Stream& stream, Step step) {
+  const StagedStep* const staged = state.FindLive(stream, step);
+  return staged != nullptr && staged->lasting() && Vouched(state, stream);
+}
+
+// The lowest step that may have been acknowledged, and is neither freed nor kept.
+Step FirstMissing(const State& state, const Stream& stream) {
+  if (Vouched(state, stream) && stream.disk.out_of_order_at == 0) {
+    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    return dropped.empty() ? stream.End() : dropped.front();
+  }
+  Step step = 0;
+  while (Keeps(state, stream, step) || stream.history.freed.Has(step)) {
+    step = std::max(stream.history.freed.FirstAbsentFrom(step), step + 1);
+  }
+  return step;
+}
+
+Step FirstInDoubt(const State& state, const Stream& stream) {
+  const Step first = FirstMissing(state, stream);
+  const std::optional<Loss>& earlier = stream.loss;
+  const bool news = earlier && earlier->Covers(earlier->first) && !AllKnowOfLoss(stream, *earlier);
+  return news ? std::min(first, earlier->first) : first;
+}
+
+}  // namespace
+
+std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
+  std::vector<Step> dropped;
+  for (const auto& [step, generation] : stream.steps.live) {
+    if (!Keeps(state, stream, step)) dropped.push_back(step);
+  }
+  return dropped;
+}
+
+void SalvageRecord(const State& state, Stream& stream) {
+  const bool drops = !StepsToDrop(state, stream).empty();
+  const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
+  const Loss loss{.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()};
+  if (!Vouched(state, stream)) NoteUnknownGroups(stream);
+  stream.epochs.era = state.era;
+  in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);
+  if (drops) stream.ending.Open();
+  stream.ForgetWriters();
+  stream.epochs.attempt_at_era = stream.epochs.attempt;
+  stream.disk.due = state.disk_due;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,24 @@
+// Which kinds of group still hold a step. steps/skips.h and steps/workers.h have their rules.
+#pragma once
+
+#include "core/records/stream.h"
+
+namespace sluice::core {
+
+[[nodiscard]] inline bool StillHolds(const GroupProgress& group) { return !group.released.full(); }
+
+// Whether some group that skips nothing has yet to release it, or it waits for a subscriber.
+[[nodiscard]] bool IsFirmlyHeld(const StagedStep& staged);
+// It is complete, and only groups that may skip hold it. No queue limit counts it.
+[[nodiscard]] bool OnlyLags(const StagedStep& staged);
+// One of those has begun it too. It lies beside its stream's window, which serves the later steps.
+[[nodiscard]] bool HasOwnRoom(const StagedStep& staged);
+// How many subscribers may skip, and so need room for a step of their own.
+[[nodiscard]] std::uint32_t GroupsThatMaySkip(const Stream& stream);
+
+// Null unless it is a group of workers.
+[[nodiscard]] const Workers* FindWorkers(const Stream& stream, const std::string& group);
+
+[[nodiscard]] Workers* WorkersOf(Stream& stream, const std::string& group);
+
+}  // namespace sluice::core

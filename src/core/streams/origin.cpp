@@ -1,0 +1,21 @@
+#include "core/streams/origin.h"
+
+#include "base/era.h"
+#include "core/streams/news.h"
+
+namespace sluice::core {
+
+bool TookRecordInThisEra(const Stream& stream) {
+  return stream.origin && EraOf(stream.origin->epoch) == stream.epochs.era;
+}
+
+bool ComesByImport(const Stream& stream, Step step) {
+  return TookRecordInThisEra(stream) && stream.origin.value().steps.Has(step);
+}
+
+bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer) {
+  return epoch == stream.epochs.era && TookRecordInThisEra(stream) &&
+         stream.origin.value().epoch > epoch && EpochToResume(stream, epoch, {consumer}) > epoch;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,331 @@
+#include "core/windows/grants.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+#include <tuple>
+
+#include "core/streams/order.h"
+#include "core/windows/quotas.h"
+
+namespace sluice::core {
+namespace {
+
+// Its readers can do without it for now, since a window's worth of steps comes before it.
+bool ExtendsBacklog(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  const auto beyond =
+      std::ranges::next(stream.steps.live.begin(), WindowSteps(stream), stream.steps.live.end());
+  return beyond != stream.steps.live.end() && beyond->first <= staged.step &&
+         !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
+}
+
+}  // namespace
+
+Grants::Grants(const State& state)
+    : state_(state),
+      empty_{.safe = TotalRoom(state), .all = EmptyLiveRoom(state).all},
+      free_(FreeRoom(state)),
+      for_repair_(BytesToBringOver(state)),
+      some_unknown_(SomeSizeIsUnknown(state)) {
+  const Windows windows(state);
+  holders_.reserve(state.streams.size());
+  for (const auto& [name, stream] : state.streams) {
+    holders_.push_back({name, &stream, windows.Of(stream)});
+  }
+  FindCaps();
+  std::vector<Request> requests = RequestsInOrder();
+  Allow(requests);
+  Grant(requests);
+  Check(0 <= all_.kept && all_.kept <= all_.owed && all_.owed <= all_.allowed,
+        "no window is granted more than it is allowed");
+}
+
+void Grants::FindCaps() {
+  for (const auto& [pattern, quota] : state_.quotas) {
+    if (!quota.memory_bytes) continue;
+    Cap& cap = caps_.emplace_back(Cap{&pattern, static_cast<std::int64_t>(*quota.memory_bytes)});
+    cap.borrowed = static_cast<std::int64_t>(BorrowedForRecords(state_, pattern));
+    for (Holder& holder : std::views::drop(holders_, PlaceOf(StemOf(pattern)))) {
+      if (!Matches(pattern, holder.name)) break;
+      holder.caps.push_back(caps_.size() - 1);
+      cap.held += HeldBy(state_, *holder.stream);
+    }
+  }
+}
+
+// Among equals the stream with the oldest step comes first, and those with no step last. So streams
+// take turns if memory does not hold a step of each. Beyond that step, what is granted stays so.
+std::vector<Grants::Request> Grants::RequestsInOrder() {
+  std::vector<Request> requests;
+  for (Holder& holder : holders_) {
+    std::int64_t before = 0;
+    for (const Window::Part& part : holder.window.parts) {
+      const bool granted = std::cmp_less(before, holder.stream->room.granted_bytes);
+      requests.push_back({&holder, part, before / holder.window.step_bytes, granted});
+      before += part.bytes;
+    }
+  }
+  std::ranges::stable_sort(requests, {}, [](const Request& request) {
+    const Window& window = request.holder->window;
+    const Precedence precedence = request.part.precedence;
+    return std::tuple(precedence, precedence == Precedence::kRemembered ? request.place : 0,
+                      precedence != Precedence::kFirst && !request.granted, !window.first_step,
+                      window.abandoned, window.first_step);
+  });
+  return requests;
+}
+
+// Drops the requests that an empty cluster could not meet.
+void Grants::Allow(std::vector<Request>& requests) {
+  const std::int64_t total = empty_.safe;
+  std::int64_t without_remembered = 0;
+  const auto most_with = [&](const Holder& holder, const Window::Part& part) {
+    const std::int64_t all = empty_.all - SlackBeside(all_.allowed - holder.sums.allowed);
+    if (part.precedence <= Precedence::kFirst || part.for_gap) return all;
+    // One look at a whole backlog, as xarray takes, must not shut all others out for good.
+    if (part.precedence == Precedence::kRemembered) return (without_remembered + total) / 2;
+    const Window::Part& first = holder.window.parts.front();
+    const Window::Part own = first.precedence <= Precedence::kFirst ? first : Window::Part{};
+    // The reserve is not for steps that would not fit beside it if every other stream had only one.
+    if (part.needed &&
+        (part.precedence == Precedence::kNeeded || part.precedence == Precedence::kThird)) {
+      const std::int64_t steps = holder.sums.allowed - holder.sums.owed_to_gaps + part.bytes;
+      return firsts_.filled - own.filled + steps <= total ? all : 0;
+    }
+    std::int64_t most = total + GapInReserve(holder);
+    // Others' first steps may have the reserve when they come.
+    if (part.needed || FirstsNeedReserve()) most += firsts_.empty() - own.empty();
+    // A stream of unknown size is taken to be like this one, and its first step comes before.
+    if (some_unknown_ && !part.needed) most -= holder.window.step_bytes;
+    return std::min(all, most);
+  };
+
+  // While only a backlog's releases could let a step in, it is no use to shrink windows for it.
+  std::int64_t beside_backlogs = free_.all;
+  for (const Holder& holder : holders_) beside_backlogs += holder.window.filled;
+  const auto awaits_backlog = [&](const Request& request) {
+    return request.holder->window.oldest_waits && request.place == 0 &&
+           all_.allowed + request.part.bytes > beside_backlogs && request.part.filled == 0 &&
+           !request.granted;
+  };
+
+  std::vector<Request> allowed;
+  for (Request& request : requests) {
+    Holder& holder = *request.holder;
+    Window::Part& part = request.part;
+    const auto over = [&](std::size_t cap) {
+      return caps_[cap].sums.allowed + part.bytes > caps_[cap].bytes;
+    };
+    holder.cut_short = holder.cut_short || all_.allowed + part.bytes > most_with(holder, part) ||
+                       awaits_backlog(request) || std::ranges::any_of(holder.caps, over);
+    if (holder.cut_short) continue;
+
+    Add(holder, &Sums::allowed, part.bytes);
+    Add(holder, &Sums::owed, part.empty());
+    if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
+    if (part.precedence <= Precedence::kFirst) {
+      firsts_.bytes += part.bytes;
+      firsts_.filled += part.filled;
+    }
+    if (part.precedence != Precedence::kRemembered) without_remembered = all_.allowed;
+    part.needed = part.needed || all_.allowed > total;
+    allowed.push_back(request);
+  }
+  requests = std::move(allowed);
+}
+
+// First what each stream had been granted, as far as that is still free, and then whole new parts.
+void Grants::Grant(std::vector<Request>& requests) {
+  const auto left_for = [&](const Request& request, bool is_new) {
+    const Holder& holder = *request.holder;
+    std::int64_t left =
+        free_.all - (request.part.precedence <= Precedence::kFirst ? 0 : for_repair_);
+    if (is_new) left -= SlackBeside(all_.kept - holder.sums.kept);
+    if (is_new && !request.part.needed)
+      left = std::min(left, free_.for_windows + GapInReserve(holder));
+    left -= all_.kept;
+    for (const std::size_t place : request.holder->caps) {
+      const Cap& cap = caps_[place];
+      left = std::min(left, cap.bytes - cap.held - cap.sums.kept);
+    }
+    return left;
+  };
+  const auto keep = [&](Request& request, std::int64_t bytes) {
+    request.kept += bytes;
+    Add(*request.holder, &Sums::kept, bytes);
+  };
+  std::erase_if(requests, [](const Request& request) { return request.holder->window.abandoned; });
+  for (const bool only_firm : {true, false}) {
+    for (Request& request : requests) {
+      const Holder& holder = *request.holder;
+      auto had = static_cast<std::int64_t>(holder.stream->room.granted_bytes);
+      if (only_firm) had = std::min(had, holder.window.firm_bytes);
+      const std::int64_t bytes =
+          std::min({had - holder.window.filled - holder.sums.kept,
+                    request.part.empty() - request.kept, left_for(request, false)});
+      if (bytes > 0) keep(request, bytes);
+    }
+  }
+  for (Holder& holder : holders_) holder.cut_short = false;
+  for (Request& request : requests) {
+    const std::int64_t lacking = request.part.empty() - request.kept;
+    bool& cut_short = request.holder->cut_short;
+    cut_short = cut_short || (lacking > 0 && lacking > left_for(request, true));
+    if (!cut_short) keep(request, lacking);
+  }
+  for (Holder& holder : holders_) {
+    const std::int64_t firm = holder.window.firm_bytes - holder.window.filled;
+    Add(holder, &Sums::firm, std::clamp<std::int64_t>(firm, 0, holder.sums.kept));
+  }
+}
+
+void Grants::Add(Holder& holder, std::int64_t Sums::*sum, std::int64_t bytes) {
+  holder.sums.*sum += bytes;
+  all_.*sum += bytes;
+  for (const std::size_t cap : holder.caps) caps_[cap].sums.*sum += bytes;
+}
+
+std::size_t Grants::PlaceOf(std::string_view stream) const {
+  return std::ranges::lower_bound(holders_, stream, {}, &Holder::name) - holders_.begin();
+}
+
+const Grants::Holder& Grants::HolderOf(const StagedStep& staged) const {
+  return holders_.at(PlaceOf(staged.stream));
+}
+
+// Steps fill nodes unevenly, so they take a little more of the room than their bytes. If the whole
+// reserve were given away, that would come out of other streams' grants.
+std::int64_t Grants::SlackBeside(std::int64_t others) const {
+  return std::clamp<std::int64_t>((empty_.all - empty_.safe) / 8, 0, others);
+}
+
+// A step that fills a gap will be its stream's oldest, and so may have the reserve for a lost host.
+// But other streams' oldest steps may want that too.
+std::int64_t Grants::GapInReserve(const Holder& holder) const {
+  const std::int64_t others = firsts_.bytes - holder.window.step_bytes;
+  return std::clamp<std::int64_t>(empty_.all - empty_.safe - others, 0, holder.sums.owed_to_gaps);
+}
+
+// The part of its own stream's window that is for a step which comes before it.
+std::int64_t Grants::KeptFromStep(const StagedStep& staged) const {
+  const Holder& holder = HolderOf(staged);
+  if (holder.sums.owed_to_gaps == 0 || IsDue(state_, staged)) return 0;
+  // Readers have all earlier steps open. If they wait for this one, or steps have always come in
+  // order, the gap is only in the numbers.
+  const bool passed = !staged.opens.pins.empty() || holder.stream->disk.out_of_order_at == 0;
+  if (passed && FollowsOpenSteps(state_, *holder.stream, staged.step)) return 0;
+  return HasGapBefore(*holder.stream, staged.step) ? holder.sums.owed_to_gaps : 0;
+}
+
+std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged) const {
+  const Sums& own = HolderOf(staged).sums;
+  const std::int64_t left = cap.bytes - cap.held - KeptFromStep(staged);
+  const std::int64_t beside_grants = left - (cap.sums.kept - own.kept);
+  if (IsDue(state_, staged)) return beside_grants;
+  return std::max(std::min(beside_grants, own.kept - KeptFromStep(staged)),
+                  left - (cap.sums.owed - own.owed));
+}
+
+std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const {
+  const Holder& holder = HolderOf(staged);
+  const Sums& own = holder.sums;
+  if (!IsDue(state_, staged)) {
+    // A gap that has no room of its own takes none of a declared window, while steps come in order.
+    const Stream& stream = *holder.stream;
+    const std::int64_t declared =
+        stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0 ? own.firm : 0;
+    return std::min(std::max(own.kept - KeptFromStep(staged), declared), free.all - for_repair_);
+  }
+  // The oldest step may also have all that no other stream has been granted. If its stream's later
+  // steps wait for it, it goes before guesses too.
+  const std::int64_t others =
+      holder.window.filled > 0 ? all_.firm - own.firm : all_.kept - own.kept;
+  return std::max(std::min(own.kept, free.all), free.all - others - SlackBeside(others));
+}
+
+std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
+                                  const Room& free) const {
+  const Holder& holder = HolderOf(staged);
+  const std::int64_t others = all_.owed - holder.sums.owed + (some_unknown_ ? need : 0);
+  const std::int64_t gap = KeptFromStep(staged);
+  const std::int64_t beside_reserve =
+      others + std::max<std::int64_t>(gap - GapInReserve(holder), 0);
+  return std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
+}
+
+std::int64_t Grants::BeyondWindows(const Room& free) const {
+  return std::min(free.safe - (FirstsNeedReserve() ? 0 : all_.owed), free.all - all_.owed);
+}
+
+const std::string* Grants::QuotaThatHolds(const StagedStep& staged, std::int64_t need) const {
+  for (const std::size_t cap : HolderOf(staged).caps) {
+    const std::int64_t borrowed = ExtendsBacklog(state_, staged) ? caps_[cap].borrowed : 0;
+    if (need + borrowed > LeftUnder(caps_[cap], staged)) return caps_[cap].pattern;
+  }
+  return nullptr;
+}
+
+bool Grants::AwaitsDeclaredWindow(const StagedStep& staged) const {
+  const Holder& holder = HolderOf(staged);
+  if (holder.window.parts.empty() || holder.window.abandoned) return false;
+  const Window::Part& first = holder.window.parts.front();
+  return first.precedence == Precedence::kDeclared && holder.sums.kept < first.empty();
+}
+
+bool Grants::IsBeyondWindow(const StagedStep& staged) const {
+  const Holder& holder = HolderOf(staged);
+  std::int64_t left = holder.sums.allowed - holder.sums.owed_to_gaps;
+  for (auto live = holder.stream->steps.live.begin(); left >= 0; ++live) {
+    left -= std::min(HeldBy(state_, state_.steps.at(live->second)), holder.window.step_bytes);
+    if (live->first == staged.step) break;
+  }
+  return left < 0 || holder.sums.allowed == 0;
+}
+
+std::int64_t Grants::OwedTo(std::string_view stream) const {
+  return holders_.at(PlaceOf(stream)).sums.owed;
+}
+
+std::int64_t Grants::KeptForNextSteps() const {
+  const auto evicted = [&](Generation generation) { return state_.steps.at(generation).evicted(); };
+  std::int64_t kept = 0;
+  for (const Holder& holder : holders_) {
+    if (holder.sums.kept == 0) continue;
+    if (std::ranges::count_if(std::views::values(holder.stream->steps.live), evicted) > 1) continue;
+    const std::int64_t lacking = holder.window.step_bytes - holder.window.parts.front().filled;
+    kept += std::clamp<std::int64_t>(lacking, 0, holder.sums.kept);
+  }
+  return kept;
+}
+
+void Grants::Take(const StagedStep& staged, std::int64_t bytes) {
+  const std::int64_t for_gap = KeptFromStep(staged);
+  Holder& holder = holders_.at(PlaceOf(staged.stream));
+  const auto spend = [&](std::int64_t Sums::*sum) {
+    Add(holder, sum, -std::clamp<std::int64_t>(holder.sums.*sum - for_gap, 0, bytes));
+  };
+  spend(&Sums::firm);
+  spend(&Sums::kept);
+  spend(&Sums::owed);
+  Add(holder, &Sums::owed_to_gaps,
+      std::min<std::int64_t>(holder.sums.owed - holder.sums.owed_to_gaps, 0));
+  for (const std::size_t cap : holder.caps) caps_[cap].held += bytes;
+}
+
+void Grants::Record(State& state) const {
+  auto holder = holders_.begin();
+  for (auto& [name, stream] : state.streams) {
+    Check(holder != holders_.end() && holder->stream == &stream, "grants are of these streams");
+    stream.room.granted_bytes = holder->window.filled + holder->sums.kept;
+    ++holder;
+  }
+}
+
+std::uint64_t RoomToAdoptEvicted(const State& state, NodeId node) {
+  const std::uint64_t kept = state.promised_bytes + Grants(state).KeptForNextSteps();
+  if (kept == 0) return std::numeric_limits<std::uint64_t>::max();
+  return RoomBeside(state, node, kept);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,189 @@
+#include "core/windows/promise.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/cluster/room.h"
+#include "core/streams/order.h"
+#include "core/windows/quotas.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// Far above any cluster's memory. Sums of promises stay within a signed 64-bit number.
+constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 56U;
+
+// A few ranks say little about hundreds: rank 0 often puts all the scalars. Up to this many times
+// their overrun is foreseen. While they are that few, they can fill little of later steps.
+constexpr std::uint64_t kMostOverruns = 8;
+
+std::uint64_t Scaled(std::uint64_t amount, std::uint64_t part, std::uint64_t whole) {
+  return static_cast<std::uint64_t>(std::min<__uint128_t>(
+      static_cast<__uint128_t>(amount) * part / std::max<std::uint64_t>(whole, 1), kMostBytes));
+}
+
+// Both with the tables of its index lists.
+std::uint64_t Written(const StagedStep& staged) {
+  return staged.contents.written_bytes + staged.lists.table_bytes;
+}
+std::uint64_t Unwritten(const StagedStep& staged) {
+  return std::max(staged.expected_bytes + staged.lists.room, Written(staged)) - Written(staged);
+}
+
+// What the rest of the step takes in small puts.
+std::uint64_t Mirrored(const State& state, const StagedStep& staged) {
+  return Scaled(Unwritten(staged), 1 + state.policy.parity, 1);
+}
+
+// What the stream's unfinished steps after this one have stored. They cannot leave memory.
+std::uint64_t StoredAhead(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  std::uint64_t stored = 0;
+  for (auto step = stream.steps.unfinished.upper_bound(staged.step);
+       step != stream.steps.unfinished.end(); ++step) {
+    stored += state.FindLive(stream, *step)->contents.stored_bytes;
+  }
+  return stored;
+}
+
+}  // namespace
+
+std::uint64_t ForeseenRest(const StagedStep& staged, std::uint64_t so_far) {
+  const std::uint64_t sealed = staged.sealed.count;
+  return std::min(Scaled(so_far, Unwritten(staged), Written(staged)),
+                  sealed > 0 ? Scaled(so_far, staged.sealed.absent(), sealed) : so_far);
+}
+
+std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation) {
+  const std::uint64_t left = reservation - std::min(reservation, staged.contents.stored_bytes);
+  if (reservation == 0 || staged.contents.puts.size() <= staged.sealed.members.size()) return left;
+  const std::uint64_t rest =
+      Scaled(reservation, Unwritten(staged), Written(staged) + Unwritten(staged));
+  if (rest <= left) return left;
+  const std::uint64_t overrun = staged.contents.stored_bytes + rest - reservation;
+  return rest + std::min(ForeseenRest(staged, overrun), kMostOverruns * overrun);
+}
+
+std::uint64_t MoreForSmallPuts(const State& state, const StagedStep& staged) {
+  return Excess(Mirrored(state, staged), staged.room.promised_bytes);
+}
+
+Status CheckWindowFits(const State& state, const std::string& stream, Step step,
+                       const Declaration& declaration) {
+  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
+  const Load load = LoadOf(declaration);
+  const std::int64_t each = ReservationFor(PolicyInUse(state), StayingDomains(state), load);
+  const std::int64_t steps = std::max(declaration.open_steps, 1U);
+  const std::int64_t total = TotalRoom(state);
+  const auto cap = MemoryCapOf(state, stream);
+  const bool capped = cap && cap->second < total;
+  const std::int64_t most = capped ? cap->second : total;
+  if (each <= most / steps) return {};
+
+  std::string needs = fmt::format("its {} need {} ({} bytes) with parity", FormatSize(load.bytes),
+                                  FormatSize(each), each);
+  if (declaration.puts_per_rank > 1) needs += fmt::format(" in {} puts", load.puts);
+  if (each <= most) needs += fmt::format(", it declares {} open steps", steps);
+  const std::string has =
+      capped ? fmt::format("the quota of {} allows {} ({} bytes); raise that", Quoted(cap->first),
+                           FormatSize(most), most)
+             : fmt::format("the cluster has {} ({} bytes) for steps; use more nodes or more memory",
+                           FormatSize(most), most);
+  return Fail(Code::kTooLarge, "{} can never fit: {}, and {}", NameOf(stream, step), needs, has);
+}
+
+Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_t bytes,
+                      bool unrefused) {
+  if (staged.contents.puts.size() <= staged.sealed.members.size() || staged.evicted() ||
+      staged.contents.stored_bytes <= Scaled(staged.room.reservation.value_or(0), Written(staged),
+                                             Written(staged) + Unwritten(staged))) {
+    return {};
+  }
+  const StripePolicy& policy = state.policy;
+  const std::uint64_t least =
+      staged.contents.stored_bytes + Scaled(bytes, policy.data + policy.parity, policy.data);
+  const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
+  if (least <= room) {
+    const std::uint64_t ahead = StoredAhead(state, staged);
+    // What is free may all be on a node that ranks avoided, and then only a release could help.
+    std::uint64_t of_all_steps = 0;
+    for (const Node& node : state.nodes) of_all_steps += node.stored_bytes;
+    const bool stuck = (!unrefused || PutsWait(staged)) &&
+                       of_all_steps <= staged.contents.stored_bytes + ahead &&
+                       !HasRoomForStripe(state, bytes);
+    if ((least + ahead <= room && !stuck) ||
+        *state.streams.at(staged.stream).steps.unfinished.begin() != staged.step) {
+      return {};
+    }
+    return Fail(Code::kTooLarge,
+                "{} can no longer fit: its {} puts so far take {}, which is more than was "
+                "foreseen, and other ranks have filled {} with later steps. Declare puts_per_rank, "
+                "so that small puts have their room from the start",
+                staged.Name(), staged.contents.puts.size(),
+                FormatSize(staged.contents.stored_bytes), FormatSize(ahead));
+  }
+  return Fail(Code::kTooLarge,
+              "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "
+              "has {}; small puts take twice their size or more, so put more in each call, or use "
+              "more memory",
+              staged.Name(), FormatSize(staged.contents.written_bytes), staged.contents.puts.size(),
+              FormatSize(staged.contents.stored_bytes), FormatSize(room));
+}
+
+void NoteCut(const State& state, Stream& stream, const StagedStep& staged) {
+  stream.room.fine_cut.reset();
+  if (staged.contents.puts.size() > staged.sealed.members.size() &&
+      std::cmp_greater(staged.contents.stored_bytes, ReservationFor(state, staged))) {
+    stream.room.fine_cut = {staged.expected_bytes, staged.contents.stored_bytes};
+  }
+}
+
+std::int64_t TookBefore(const Stream& stream, std::uint64_t expected_bytes) {
+  const FineCut cut = stream.room.fine_cut.value_or(FineCut{});
+  return cut.expected_bytes == expected_bytes ? static_cast<std::int64_t>(cut.stored_bytes) : 0;
+}
+
+const StagedStep* ModelFor(const State& state, const StagedStep& staged) {
+  const auto& live = state.streams.at(staged.stream).steps.live;
+  const auto own = live.find(staged.step);
+  if (own == live.begin()) return nullptr;
+  const StagedStep& before = state.steps.at(std::prev(own)->second);
+  return before.declared == staged.declared ? &before : nullptr;
+}
+
+std::int64_t TakenByModel(const State& state, const StagedStep& staged) {
+  const StagedStep* model = ModelFor(state, staged);
+  if (model == nullptr || model->put_count() <= model->declaration().participants) return 0;
+  return static_cast<std::int64_t>(model->contents.stored_bytes + model->room.promised_bytes);
+}
+
+std::int64_t RoomToAdmit(const State& state, const StagedStep& staged) {
+  const std::int64_t usual = ReservationFor(state, staged);
+  if (const std::int64_t taken = TakenByModel(state, staged)) return std::max(usual, taken);
+  const std::int64_t took = TookBefore(state.streams.at(staged.stream), staged.expected_bytes);
+  if (took > usual) {
+    // It is a guess, which must not keep the step out for good.
+    const std::int64_t most =
+        IsDue(state, staged) ? FreeRoom(state).all : EmptyLiveRoom(state).safe;
+    if (most >= usual) return std::min(took, most);
+  }
+  if (usual <= FreeRoom(state).all || usual <= EmptyLiveRoom(state).all) return usual;
+  // It could never have that much, so it does without what is only a precaution: the room for its
+  // stream's last tables, and for stripes that narrow once more while a host is down.
+  const std::int64_t least = LeastRoomFor(state, staged);
+  return std::max(least, EmptyLiveRoom(state).safe);
+}
+
+std::int64_t LeastRoomFor(const State& state, const StagedStep& staged) {
+  // As if one host that is down were up.
+  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
+                        {staged.expected_bytes, LoadOf(staged).puts});
+}
+
+std::int64_t RoomWithNoFurtherLoss(const State& state, const StagedStep& staged) {
+  return std::max(ReservationFor(PolicyInUse(state), LiveDomains(state) + 1, LoadOf(staged)),
+                  TookBefore(state.streams.at(staged.stream), staged.expected_bytes));
+}
+
+}  // namespace sluice::core
