@@ -68,7 +68,10 @@ Nothing in `src` decides by matching English. Two places look for a name in a me
 
 ## Showing that nothing changed
 
-The output of `sluice_sim --seed N --verbose` was the same, byte for byte, before and after for seeds 1 to 100. No golden file was written again.
+The output of `sluice_sim --seed N --verbose` was the same, byte for byte, before and after for seeds 1 to 100.
+
+One golden file did change, against expectation. The test filled its example of the state with rising numbers in the order of the members, and that order had changed.
+It now fills numbered fields in the order of their numbers. `ledger-state-4.hex` was written again that way from the sources as they were before this change, and the new sources give the same bytes.
 
 Scripts made the edits, and made each planted bug's patch again by transforming the tree with that bug in it. They went by the names of variables, not by types,
 and the compiler caught about 25 places where that was wrong. Moving files also changes which are compiled together, and so made two private names clash.

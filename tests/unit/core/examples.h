@@ -120,9 +120,9 @@ class Examples {
     if constexpr (codec::kIs<T, std::pair>) {
       fill(value.first);
       fill(value.second);
-    } else if constexpr (std::is_same_v<T, core::State>) {
-      boost::pfr::for_each_field(static_cast<core::Overview&>(value), fill);
-      boost::pfr::for_each_field(static_cast<core::Records&>(value), fill);
+    } else if constexpr (codec::Tagged<T>) {
+      // By their numbers, since the order of such members is no part of the encoding.
+      codec::Tags<T>::Visit(value, [&](unsigned /*tag*/, auto& field) { fill(field); });
     } else {
       boost::pfr::for_each_field(value, fill);
     }
