@@ -15,6 +15,9 @@
 namespace sluice::client {
 namespace {
 
+// Enough for four threads that each reach 200 nodes.
+constexpr std::size_t kClientDescriptors = 1024;
+
 constexpr Duration kInterruptPeriod = 100ms;
 constexpr Duration kIdlePeriod = 250ms;
 // A rank that is starting its put would otherwise queue for a core behind every other rank's
@@ -67,6 +70,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
   }
   const Result<transfer::Packing> packing = PackingFromEnvironment();
   if (!packing) return Fail(packing.error());
+  io::MakeRoomForDescriptors(kClientDescriptors);
   auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   const std::string file = options.cluster_file;

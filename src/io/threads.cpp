@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -9,6 +10,7 @@
 #include <memory>
 #include <system_error>
 
+#include "io/descriptor.h"
 #include "io/shortage.h"
 
 namespace sluice::io {
@@ -87,6 +89,13 @@ void Thread::Join() {
 }
 
 void UseOwnStackSize() { WithOwnStackSize(pthread_setattr_default_np); }
+
+void MakeRoomForDescriptors(std::size_t count) {
+  const auto allowed = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
+  const int last = static_cast<int>(std::min(count, allowed)) - 1;
+  const Descriptor any(eventfd(0, EFD_CLOEXEC));
+  const Descriptor highest(fcntl(any.get(), F_DUPFD_CLOEXEC, last));
+}
 
 int ThreadNiceness() { return getpriority(PRIO_PROCESS, 0); }
 

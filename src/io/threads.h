@@ -38,6 +38,11 @@ class Thread {
 // Gives all of the process's later threads such a stack. It is not for a library to call.
 void UseOwnStackSize();
 
+// Enlarges the process's table of descriptors to hold so many, or as many as it may open. Once
+// there are threads, Linux stops whoever makes that table double for tens of milliseconds. So call
+// it before they start, or at least before anyone is in a hurry. See journal/missed-goals.md.
+void MakeRoomForDescriptors(std::size_t count);
+
 // On Linux, niceness is a thread's own. Threads that it starts inherit it, and none can go back.
 [[nodiscard]] int ThreadNiceness();
 void MakeThreadNicer(int by);

@@ -17,6 +17,7 @@
 #include "base/text.h"
 #include "core/ledger.h"
 #include "io/descriptor.h"
+#include "io/threads.h"
 #include "node/arena_file.h"
 #include "node/metrics.h"
 #include "node/queued_log.h"
@@ -29,6 +30,8 @@ namespace {
 
 // The control thread, and one each for repair, flash and the disk, and two for replies.
 constexpr std::size_t kFixedHeaps = 6;
+// Their table takes 128 KiB of the kernel's memory.
+constexpr std::size_t kNodeDescriptors = 16384;
 
 rlimit DescriptorLimit() {
   rlimit limit{};
@@ -113,6 +116,7 @@ class LoopThreads {
 
 void PrepareProcess() {
   RaiseToHardLimit(RLIMIT_NOFILE);
+  io::MakeRoomForDescriptors(kNodeDescriptors);
   RaiseToHardLimit(RLIMIT_FSIZE);
   BoundAllocator();
   std::signal(SIGPIPE, SIG_IGN);

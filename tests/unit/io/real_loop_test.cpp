@@ -1,12 +1,15 @@
 // What only the real loop has: threads, names, descriptors and a shared kernel.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
 #include "io/event_loop.h"
 #include "io/files.h"
+#include "io/threads.h"
 #include "unit/io/recorder.h"
 
 namespace sluice::io {
@@ -202,6 +205,24 @@ TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {
   EXPECT_LT(turns, 50);
   EXPECT_TRUE(server_.heads.empty());
   RunUntil([&] { return !server_.heads.empty(); });
+}
+
+TEST(DescriptorTable, GrowsAsFarAsTheLimitAllowsWithNothingLeftOpen) {
+  constexpr int kLimit = 1000;
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
+  const rlimit lowered{kLimit, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  MakeRoomForDescriptors(kMiB);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
+
+  std::ifstream status("/proc/self/status");
+  int places = 0;
+  for (std::string word; status >> word;) {
+    if (word == "FDSize:") status >> places;
+  }
+  EXPECT_GE(places, kLimit);
+  EXPECT_EQ(fcntl(kLimit - 1, F_GETFD), -1);
 }
 
 }  // namespace
