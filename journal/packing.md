@@ -108,6 +108,8 @@ The host was busy during each first round. The medians differ by -3.2%, +4.4%, +
 
 ## The other goals
 
+[The missed goals](missed-goals.md) has later figures for these, with their rooflines.
+
 These are three runs of [links.py](trials/packing/links.py) with a release build, on another machine of 32 EPYC cores that ran nothing else. Its host was busy in the first run. Times are milliseconds.
 It is slower than the machine of the first table: 16 uncapped ranks took 60 where they had taken 38. The variants are in [choice-switches.patch](alternatives/packing/choice-switches.patch).
 

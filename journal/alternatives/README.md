@@ -20,6 +20,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
 | [packing/choice-switches.patch](packing/choice-switches.patch) | `59448f2` | [packing](../packing.md) |
 | [packing/core-waits.patch](packing/core-waits.patch) | `a4a1d6c` | [two-slowdowns](../two-slowdowns.md) |
+| [packing/missed-goals-switches.patch](packing/missed-goals-switches.patch) | `bee9dd3` | [missed-goals](../missed-goals.md) |
 | [flow/backlogs-give-way.patch](flow/backlogs-give-way.patch) | `092da56` | [ensembles](../ensembles.md) |
 | [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
 | [flow/noisy-host.patch](flow/noisy-host.patch) | `2f0282e` | [noisy-hosts](../noisy-hosts.md) |
