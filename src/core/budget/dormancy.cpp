@@ -150,8 +150,12 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
   BorrowForDormant(state);
   if (Status named = dormant ? Status() : CheckRoomForName(state); !named) return named;
   const std::uint64_t budget = MetadataBudget(state);
+  while (state.stream_metadata_bytes > budget - budget / 8 && ForgetOpens(state)) {
+  }
   if (!past(budget - budget / 8)) {
-    if (state.metadata_bytes <= budget || BorrowForNewStream(state)) return {};
+    do {
+      if (state.metadata_bytes <= budget || BorrowForNewStream(state)) return {};
+    } while (ForgetOpens(state));
     return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
   }
   return Fail(Code::kTooLarge,

@@ -279,7 +279,7 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
     return Borrow(state, kMostForLease, need);
   };
   while (stream.metadata_bytes > MetadataBudget(state) / 2) {
-    if (borrow()) continue;
+    if (borrow() || ForgetOpens(state, &stream)) continue;
     return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
                 stream.writers.leases.size());
   }
@@ -287,7 +287,7 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
     if (ForgetSpare(state, stream)) continue;
     const bool awaited = !stream.steps.unfinished.empty() &&
                          stream.writers.leases.size() < stream.newest.participants;
-    if ((awaited || StreamsAreFew(state)) && borrow()) continue;
+    if (((awaited || StreamsAreFew(state)) && borrow()) || ForgetOpens(state)) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "
                 "raise the nodes' --memory");
@@ -302,6 +302,16 @@ Status MakeRoomForPin(State& state, const StagedStep& staged) {
               "{} cannot be opened yet: the ledger is full of readers' open steps; release some, "
               "or raise the nodes' --memory",
               staged.Name());
+}
+
+bool MakeRoomForSubscription(State& state, const Stream& stream, std::uint64_t bytes,
+                             bool awaited) {
+  if (bytes == 0) return true;
+  const auto over = [&] { return Excess(state.metadata_bytes + bytes, MetadataBudget(state)); };
+  while (over() > 0 &&
+         (ForgetSpare(state, stream) || Borrow(state, over(), 0) || ForgetOpens(state))) {
+  }
+  return over() <= (awaited ? OwnBudget(state) / 2 : 0);
 }
 
 bool BorrowForNewStream(State& state) {
@@ -327,17 +337,45 @@ bool ForgetUnawaited(State& state, std::size_t keep) {
   return false;
 }
 
+bool ForgetOpens(State& state, const Stream* only) {
+  // Their gateways are the likeliest to be serving them still, and only the list refuses a new pin.
+  constexpr std::ptrdiff_t kWithdrawnKept = 8;
+  for (auto& [name, stream] : state.streams) {
+    auto& withdrawn = stream.readers.withdrawn.last;
+    auto& early = stream.early_pins.waiting;
+    if (only != nullptr && only != &stream) continue;
+    if (early.empty() && std::ssize(withdrawn) <= kWithdrawnKept) continue;
+    const std::uint64_t before = MetadataOf(stream, name);
+    if (early.empty()) {
+      const auto kept = withdrawn.end() - kWithdrawnKept;
+      stream.readers.withdrawn.pins_from = std::prev(kept)->second;
+      withdrawn.erase(withdrawn.begin(), kept);
+      withdrawn.shrink_to_fit();
+    }
+    early.clear();
+    // The stream may be in the middle of a command, so the rest of it is not counted anew.
+    const std::uint64_t freed = before - MetadataOf(stream, name);
+    stream.metadata_bytes -= freed;
+    state.stream_metadata_bytes -= freed;
+    state.metadata_bytes -= freed;
+    return true;
+  }
+  return false;
+}
+
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t whole = WholeOf(state, stream, step, growth);
   if (whole > StepMetadataLimit(state)) {
-    return Borrow(state, whole - StepMetadataLimit(state), NeedOf(state, stream, step));
+    return Borrow(state, whole - StepMetadataLimit(state), NeedOf(state, stream, step)) ||
+           ForgetOpens(state, &stream);
   }
   const auto borrow = [&] {
     return WorthALoan(state, stream, step, growth) &&
            Borrow(state, growth.added, NeedOf(state, stream, step));
   };
   if (ComesFirst(state, stream, step)) {
-    return ForgetSpare(state, stream) || borrow() || PruneTilings(state, stream);
+    return ForgetSpare(state, stream) || borrow() || PruneTilings(state, stream) ||
+           ForgetOpens(state);
   }
   const std::uint64_t total = TotalWith(state, state.FindLive(stream, step), growth.added);
   const bool full = total > MetadataBudget(state) / 8 * BacklogEighths(stream, step);

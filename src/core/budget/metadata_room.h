@@ -46,6 +46,10 @@ void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::u
 // Pins go before all else, since only reading frees anything. They are counted at over twice what
 // they take, so they may pass the budget by the ledger's own share, and then borrow.
 [[nodiscard]] Status MakeRoomForPin(State& state, const StagedStep& staged);
+// Whether a subscription may add `bytes`. If it is `awaited`, steps cannot be freed without it, so
+// it may pass the budget too. It leaves half of what pins may have.
+[[nodiscard]] bool MakeRoomForSubscription(State& state, const Stream& stream, std::uint64_t bytes,
+                                           bool awaited);
 // For a ledger that is past its budget. Whether it no longer is.
 [[nodiscard]] bool BorrowForNewStream(State& state);
 
@@ -55,6 +59,10 @@ bool ForgetSpare(State& state, const Stream& stream);
 // Forgets a freed step other than the last `keep`, unless its stream has late ranks, which may yet
 // repeat their puts of it. False if there is none.
 bool ForgetUnawaited(State& state, std::size_t keep);
+// The last resort, once nothing can be borrowed. Forgets one stream's early pins, or else all but
+// the newest of its withdrawn opens. Readers add both while they wait, so no release frees them.
+// False if there are none, in any stream or in `only` that one.
+bool ForgetOpens(State& state, const Stream* only = nullptr);
 // Does one thing that brings the step nearer to having room: it forgets, borrows or prunes. False
 // if nothing is left to do. No live step is freed, and `stream` stays.
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth);

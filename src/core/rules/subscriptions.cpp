@@ -117,8 +117,11 @@ Status MakeRoomForSubscriber(StreamContext& context, const std::string& name,
   }
   std::uint64_t takes = MetadataOf(next, name) + (before == nullptr ? GroupSizeMetadata() : 0);
   std::uint64_t frees = before != nullptr ? MetadataOf(*before, name) : 0;
+  bool awaited = false;
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const StagedStep& staged = state.steps.at(generation);
+    awaited = awaited || HoldsBack(staged, name) ||
+              (staged.holders.awaits_subscriber && next.first <= staged.step);
     if (!Wants(next, staged)) continue;
     takes += SubscribedGroupMetadata(name, next.terms.ranks);
     if (staged.holders.awaits_subscriber) frees += AwaitedGroupMetadata();
@@ -126,12 +129,7 @@ Status MakeRoomForSubscriber(StreamContext& context, const std::string& name,
       frees += SubscribedGroupMetadata(name, staged.holders.groups[*place].released.members.size());
     }
   }
-  const std::uint64_t growth = Excess(takes, frees);
-  const auto over = [&] { return Excess(state.metadata_bytes + growth, MetadataBudget(state)); };
-  if (growth == 0) return {};
-  while (over() > 0 && (ForgetSpare(state, stream) || Borrow(state, over(), 0))) {
-  }
-  if (over() == 0) return {};
+  if (MakeRoomForSubscription(state, stream, Excess(takes, frees), awaited)) return {};
   return Fail(Code::kBackpressure,
               "the ledger has no room for group {} of stream {}; release some steps, or raise the "
               "nodes' --memory",

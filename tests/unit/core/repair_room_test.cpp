@@ -1,4 +1,5 @@
 // What is promised to steps leaves repair its room.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/cluster/domains.h"
@@ -110,6 +111,31 @@ TEST(RepairRoom, AndTheRoomThatABacklogLeftAreEnoughForAnotherStreamsStep) {
   rig.Apply("ice", DeclareOf(1, StepOf(38 * kMiB, 1)));
   EXPECT_TRUE(rig.Find("ice", 1)->has_room());
   EXPECT_GE(core::FreeRoom(rig.state()).all, core::BytesToBringOver(rig.state()));
+}
+
+// An open bug: see journal/bugs/repair_waits_for_step_that_cannot_fit.md.
+TEST(RepairRoom, IsNotKeptForAStepThatCannotFitAnyway) {
+  Rig rig({.nodes = 3});
+  rig.Apply("done", DeclareOf(0, StepOf(kKiB, 1)));
+  ASSERT_FALSE(rig.Apply("done", rig.Store("done", {0, 0, 0, kKiB})).error);
+  rig.Apply("held", DeclareOf(0, StepOf(6 * kMiB, 1)));
+  ASSERT_FALSE(rig.Apply("held", rig.Store("held", {0, 0, 0, 6 * kMiB})).error);
+  rig.Apply("held", core::CloseStream{});
+  constexpr std::uint64_t kLateBytes = 14 * kMiB;
+  rig.Apply("late", DeclareOf(0, StepOf(kLateBytes, 1)));
+  ASSERT_TRUE(rig.Find("late", 0)->has_room());
+  const NodeId lost = rig.Find("done", 0)->contents.placements[0].nodes[0];
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(lost)});
+  // Each survivor would have to hold a whole copy of the late step.
+  for (const core::Node& node : rig.state().nodes) {
+    if (node.info.id == lost) continue;
+    ASSERT_GT(node.memory_used() + kLateBytes, node.info.memory_bytes);
+    ASSERT_LT(node.memory_used(), node.info.memory_bytes / 2);
+  }
+  const bool repaired = Repairs(rig, "done");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+  ASSERT_FALSE(rig.Apply("late", core::Abort{0}).error);
+  EXPECT_TRUE(Repairs(rig, "done"));
 }
 
 // A node may be unable to take it for reasons that the ledger cannot see, such as files that waste
