@@ -222,7 +222,7 @@ if str(rank) in sys.argv[2]:
     writer = sluice.connect().writer(sys.argv[1], rank)
     try:
         writer.put(0, {{"bytes": np.ones(1, "uint8")}}, layout, start=(rank,), timeout=10)
-    except sluice.errors.NotYetError as error:  # An srun of two parts can hang if its tasks fail.
+    except sluice.errors.NotYetError as error:
         pathlib.Path(f"refusal-{{rank}}").write_text(str(error))
     for name in sys.argv[3:]:
         pathlib.Path(name).touch()
@@ -230,9 +230,14 @@ if str(rank) in sys.argv[2]:
             time.sleep(0.1)
 """
 MPIEXEC = "SLURM_OVERLAP=1 mpiexec --mca oob_tcp_if_include 10.0.0.0/24 --map-by node"
+# Such an srun may never return, though all its tasks have ended, so this waits for the tasks.
+SRUN_OF_TWO_PARTS = """export ENDED=$(mktemp -d -p .)
+part=(--overlap -N1 -n2 sh -c './rank "$@" && mktemp -p $ENDED >/dev/null' sh "$@")
+srun "${part[@]}" : "${part[@]}" &
+until [ $(ls $ENDED | wc -l) = 4 ]; do sleep 0.1; done"""
 LAUNCHES = {
     "srun": "srun --overlap -N4 -n4 ./rank $@",
-    "srun of two parts": "srun --overlap -N1 -n2 ./rank $@ : --overlap -N1 -n2 ./rank $@",
+    "srun of two parts": SRUN_OF_TWO_PARTS,
     "mpiexec": f"{MPIEXEC} -n 4 ./rank $@",
     "mpiexec of two parts": f"{MPIEXEC} -n 1 ./rank $@ : -n 3 ./rank $@",
 }
