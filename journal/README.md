@@ -16,6 +16,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Which job to design for](main-job.md) | The hand-off of a step, judged first by how long the slowest producer is held |
 | [How to protect a put](parity.md) | Parity inside each put: 1.125 times its bytes, where a mirror takes 2 |
 | [Encoding and checksums](encoding-and-checksums.md) | One codec over plain structs, and XXH3, not CRC32C |
+| [The layers of the core](layers-of-the-core.md) | Eleven folders with no cycle, records in parts, and sums that the tests recount |
 | [The event loop](event-loop.md) | epoll directly, not Asio |
 
 ## The ledger
@@ -70,6 +71,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
 | [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |
+| [The missed goals](missed-goals.md) | Each beside its roofline, and why first steps waited for the kernel's table of descriptors |
 | [Two slowdowns](two-slowdowns.md) | A second reply to each waiting put, and noise that was copied before it was sampled |
 | [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
@@ -172,6 +174,9 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The last checks of 0.3.0](last-checks.md) | What was run on the final code, and the seeds that still fail |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
 | [Keeping CI within its time](ci-time.md) | Files compile in batches, more tests run at once, and the sanitizers' builds and the linters work beside them |
+| [An outside check of the promises](promises-checked-0.4.0.md) | Each promise of 0.4.0, against a record of over a million calls under faults |
+| [A newcomer's trial](newcomer-trial.md) | Three tasks from the manual alone, and what was mended |
+| [Runs at full size](full-size.md) | The 2 TB step, and a mesh of 20,480 producers, between machines |
 | [Tests that fail now and then](tests-that-fail-now-and-then.md) | Half of the rare failures were bugs. The others waited for a weaker state than they relied on |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |
