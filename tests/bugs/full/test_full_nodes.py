@@ -35,10 +35,11 @@ def test_a_growing_arena_outlasts_a_full_memory_folder(lab: Lab) -> None:
     arena = arena_of(cluster, 0)
     expect(allocated(arena) < arena.stat().st_size, "it allocated all before it served")
 
-    data, steps = noise(300 * MIB), 0
+    data, steps = noise(300 * MIB), 3
+    for step in range(steps):
+        cluster.put(step, data)
     while cluster.try_put(steps, data, wait=3).code == 0:
         steps += 1
-    assert steps >= 3
     expect(cluster.running() == [0, 1, 2], "a node has died")
     (device / "ballast").unlink()
     expect(eventually(lambda: allocated(arena) == arena.stat().st_size), "it does not grow")

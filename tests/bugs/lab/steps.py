@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import sluice
+from lab.waiting import wait_until
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -36,3 +37,16 @@ def error_of(call: Callable[[], object]) -> sluice.SluiceError | None:
         print(repr(error), flush=True)
         return error
     return None
+
+
+def refusal_of(call: Callable[[], object]) -> sluice.SluiceError | None:
+    """What the cluster says to a call with a short timeout. On a busy machine that can run out
+    before any answer has come, so this waits for one."""
+    errors: list[sluice.SluiceError | None] = []
+
+    def is_answered() -> bool:
+        errors.append(error_of(call))
+        return not isinstance(errors[-1], sluice.errors.UnavailableError)
+
+    wait_until(is_answered, "an answer")
+    return errors[-1]

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled
+from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled, refusal_of
 
 
 def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
@@ -17,7 +17,7 @@ def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
             writer.put(step, filled(size), declaration(size))
     early, declared = client.writer("s", 0), declaration(size, participants=2)
     for step in count():
-        if error_of(partial(early.put, step, filled(64 * KIB), declared, timeout=2)):
+        if refusal_of(partial(early.put, step, filled(64 * KIB), declared, timeout=2)):
             break
     return cluster
 
@@ -57,7 +57,7 @@ def put_rank_by_rank(lab: Lab, *parts: int) -> None:
         for step, part in enumerate(parts):
             declared = declaration(ranks * part, participants=ranks)
             put = partial(writer.put, step, filled(part), declared, start=(rank * part,))
-            expect(error_of(partial(put, timeout=10)) is None, f"rank {rank} is held at {step}")
+            expect(refusal_of(partial(put, timeout=10)) is None, f"rank {rank} is held at {step}")
         writer.detach()
 
 
@@ -77,7 +77,7 @@ def take_turns(cluster: LocalCluster, ranks: int, *parts: int, timeout: float) -
         for step, part in enumerate(parts):
             declared = declaration(ranks * part, participants=ranks)
             put = partial(writer.put, step, filled(part), declared, start=(rank * part,))
-            expect(error_of(partial(put, timeout=timeout)) is None, f"{rank} is held at {step}")
+            expect(refusal_of(partial(put, timeout=timeout)) is None, f"{rank} is held at {step}")
 
 
 @pytest.mark.parametrize("small", [2 * MIB, 7 * MIB])

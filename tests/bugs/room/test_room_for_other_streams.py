@@ -2,20 +2,21 @@
 
 import itertools
 import time
+from functools import partial
 
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, expect, filled
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice.errors import BackpressureError
 
 
 def run_ahead(writer: sluice.Writer, size: int) -> None:
     """Puts steps until the cluster holds the writer back."""
     for step in itertools.count():
-        try:
-            writer.put(step, filled(size), declaration(size), timeout=3)
-        except BackpressureError:
+        put = partial(writer.put, step, filled(size), declaration(size), timeout=3)
+        if error := refusal_of(put):
+            assert isinstance(error, BackpressureError)
             return
 
 

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import count
 
 import sluice
-from lab import KIB, MIB, Lab, declaration, error_of, expect, filled
+from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice.errors import BackpressureError, InvalidArgumentError, TooLargeError
 
 
@@ -13,10 +13,9 @@ def fill_backlog(writer: sluice.Writer, size: int, first: int = 0) -> int:
     """Returns the first step that was held."""
     for step in count(first):
         put = partial(writer.put, step, filled(size), declaration(size), timeout=2)
-        while error := error_of(put):
-            if isinstance(error, BackpressureError):
-                return step
-            assert isinstance(error, sluice.errors.UnavailableError)
+        if error := refusal_of(put):
+            assert isinstance(error, BackpressureError)
+            return step
     raise AssertionError
 
 
@@ -60,7 +59,7 @@ def late_rank_makes_small_puts(
     early.put(0, filled(half), first, start=(half,))
     later = declaration(small + 1, participants=2, fill_timeout=600)
     for step in count(1):
-        if error_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
+        if refusal_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
             break
     for index in range(pieces):
         if index == one_misses.start:

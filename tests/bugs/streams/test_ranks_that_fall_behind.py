@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from lab import MIB, Lab, declaration, error_of, expect, filled
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice.errors import NotYetError
 
 
@@ -65,5 +65,5 @@ def test_catching_up_rank_stays_late(lab: Lab) -> None:
     reader = cluster.connect().reader("s", "g")
     reader.next().release()
     reader.timeout = 0.5
-    error = error_of(reader.next)
+    error = refusal_of(reader.next)
     expect(isinstance(error, NotYetError), error)

@@ -2,12 +2,13 @@
 
 import subprocess
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 import pytest
 
 import sluice
-from lab import Cluster, Lab, error_of, expect
+from lab import Cluster, Lab, error_of, expect, refusal_of
 
 Environment = dict[str, object]
 
@@ -61,10 +62,11 @@ def put(writer: sluice.Writer, rank: int, value: float, timeout: float = 30) -> 
 
 
 def values_of(cluster: Cluster) -> set[float]:
-    try:
-        return set(cluster.connect().reader("ocean", "analysis", timeout=1).next()["sst"][:])
-    except (sluice.errors.NotYetError, sluice.errors.IncompleteError):
-        return set()
+    reader = cluster.connect().reader("ocean", "analysis", timeout=1)
+    values: set[float] = set()
+    error = refusal_of(lambda: values.update(reader.open(0)["sst"][:]))
+    assert isinstance(error, sluice.errors.NotYetError | sluice.errors.IncompleteError | None)
+    return values
 
 
 @pytest.mark.parametrize(
@@ -81,9 +83,7 @@ def test_two_members_mix_in_one_step(lab: Lab, launcher: str, order: str) -> Non
         if call[0] == "o":
             writers[call[1:]] = writer_in(cluster, (NAMED | UNNAMED)[launcher](member), rank)
             continue
-        try:
-            put(writers[call[1:]], rank, member, timeout=1)
-        except sluice.SluiceError as error:
+        if error := refusal_of(partial(put, writers[call[1:]], rank, member, timeout=1)):
             errors.append(str(error))
     expect(len(values_of(cluster)) < 2, errors)
     expect(any("process " in error for error in errors), errors)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from lab import Cluster, Lab, declaration, error_of, eventually, expect, filled
+from lab import Cluster, Lab, declaration, error_of, eventually, expect, filled, refusal_of
 from sluice.errors import FencedError, NotYetError
 
 WRITER = """
@@ -41,7 +41,9 @@ def pause_two_writers(lab: Lab, third: str) -> tuple[Cluster, list[subprocess.Po
 
 
 def close(writer: subprocess.Popen[bytes]) -> str:
-    return writer.communicate(b"\n")[0].decode().strip()
+    said = writer.communicate(b"\n")[0].decode().strip()
+    assert writer.returncode == 0
+    return said
 
 
 def ends(cluster: Cluster) -> bool:
@@ -84,5 +86,5 @@ def test_older_writer_ends_stream_without_pause(lab: Lab, third: str) -> None:
     time.sleep(4)
     expect(1 not in cluster.steps(), "a refused put has declared its step")
     reader = cluster.connect().reader("s", "g", timeout=1)
-    verdict = error_of(lambda: reader.open(20))
+    verdict = refusal_of(lambda: reader.open(20))
     expect(isinstance(verdict, NotYetError), verdict)
