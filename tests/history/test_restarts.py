@@ -173,6 +173,26 @@ class RebootTest(Restarts):
         assert not self.violations()
 
 
+class CutOffAbortTest(Restarts):
+    """Every host reboots while a step on flash is being aborted."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            "put": call("put", value="zero"),
+            "survey": call("survey", evicted=[0]),
+            "earlier": call("abort", "unavailable"),
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "abort": call("abort", "data_lost"),
+            "recovered": {"type": "recovered"},
+            "open": call("open"),
+            "get": call("get", "data_lost"),
+        }
+
+    def test_only_that_abort_excuses_its_loss(self) -> None:
+        self.assert_rejects(("abort", None), ("abort", {"step": 1}))
+
+
 class SecondDisasterTest(Restarts):
     """The reader has been told that step 0 is lost. The hosts reboot again before the rewind."""
 

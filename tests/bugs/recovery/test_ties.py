@@ -63,8 +63,7 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
 
     cluster.kill(sound)
     next(cluster.memory_folder(sound).rglob("ledger.log")).unlink()
-    unanswered = cluster.sluice("status", "--wait", 7)
-    expect(unanswered.code == 75, unanswered)
+    expect(not cluster.reaches(lambda now: now["quorum"], 7), "it went on without the sound ledger")
     cluster.kill(odd, third)
     for node in range(3):
         cluster.start(node)
