@@ -85,7 +85,6 @@ def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
         model.await_release()
         archiver.kill()
     model.put(4)
-    nodes.sluice("rewind", "unused", 0).must()  # Returns once the ledger is on disk.
     nodes.power_off(0, 1, 2)
     nodes.start_all()
     nodes.await_protected()
