@@ -5,6 +5,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
@@ -93,7 +94,12 @@ void Play(Rig& rig, const Habit& habit, const std::string& stream) {
   }
 }
 
+// The allocator counts the freed blocks in a thread's cache as in use, so that is filled first.
 std::uint64_t HeapInUse() {
+  for (std::size_t bytes = 24; bytes <= 1032; bytes += 16) {
+    std::array<Bytes, 16> blocks;
+    for (Bytes& block : blocks) block.resize(bytes);
+  }
   const struct mallinfo2 info = ::mallinfo2();
   return info.uordblks + info.hblkhd;
 }
