@@ -112,3 +112,35 @@ Three things were worse than I had hoped.
 
 On the hosts of one core, `sluice history` gave three steps a longest put of 4,294,967 s. A client takes a gap of 2 s between its ticks for a suspension, and leaves that out of a call's time. The gap counts from the last tick, so for a call that began just after it, the
 time came to about -20 ms. A commit carries that number unsigned. The time is now never less than 0, which `TimeSpent` tests. Only the history and its histogram showed the error.
+
+## The 2 TB step
+
+`tidewater-full-size.json` has 4,096 producers of 488 MB and 512 readers, each a process of its own, with `land` values in float64. Every timeout of Sluice's was its default. The benchmark's own `--patience` was 10 minutes, since it sees only whole steps.
+
+**The ranks' memory.** Whole arrays would take 4 TB on the ranks' hosts. If all ranks shared one array, a misplaced tile would pass the check. So with `reuse_memory` a rank puts eight arrays of 61 MB in turn from the same memory, and seals with the last.
+Readers get and verify them likewise. Every value still depends on its step, array and place. The stall includes generating seven of the arrays, and no single put has 488 MB.
+
+**The nodes' memory.** A node of `--memory 28GiB` holds 28.3 GB, and admission reserves 2.26 TB. So 80 nodes are the least, and 88 leave a tenth spare. Only one step fits, so producers wait for the readers. Packed, a step took 1.18 TB.
+
+### At an eighth of the size
+
+This was `ad47a3eb` with the new benchmark. Two steps of 250 GB stalled for 65 and 54 s, and were read in 70 and 81. A machine was destroyed early in the second. It was declared dead after 5.0 s, and the cluster was unprotected for 17. Every value was right.
+
+### At full size
+
+This was `d229eb8a`, which is before `core` was divided into layers. All 120 machines had 8 cores. All three steps were read back and verified, no put was refused, and nothing was left allocated. The largest node reached 26.9 GiB.
+
+| Seconds | Stall | About 90% of the ranks had sealed by | The longest of its puts | Reading and verifying |
+|---|--:|--:|--:|--:|
+| Step 0 | 124 | 66 | 29 | 176 |
+| Step 1. The leader's machine was destroyed when half was put | 204 | 70 | 77 | 133 |
+| Step 2, on 87 nodes | 101 | 80 | 18 | 130 |
+| The bare step afterwards, on those 87 | 125 | | | 37 for an eighth of the bytes |
+
+The third column is from a status every 9 s. The bare step does not pack, so it moves 1.9 times as many bytes. Its get ran at an eighth of the size to save ten minutes of 950 cores, and eight times its time is only a rough guide.
+
+Another node led 0.2 s after the machine's last answer. It was declared dead after 5.3 s, and the cluster was unprotected for 53 s, in which 7.5 GB were rebuilt.
+
+**One rank host set the stall of each of the first two steps, and I do not know why.** In step 0, exactly one host's worth of ranks, 128, were left for the last 50 s. In step 1 as many were left for the last 125 s, and the last seal came from another host.
+The other hosts took about as long as with no fault. Either the hypervisor was withholding that host's cores, or flow control had [starved it](noisy-hosts.md), as it did in the mesh's runs, or both. I sampled the budget of only one rank host, which was not a slow one.
+So this run does not show that the fault was not the cause of step 1's extra 80 s. The next one should log every rank host's budget and stolen time.
