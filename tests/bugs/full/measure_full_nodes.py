@@ -1,4 +1,4 @@
-"""Prints the figures of docs/full-nodes.md. It needs up to 40 GiB, so no suite runs it.
+"""Prints the figures of docs/full-nodes.md. It needs up to 100 GiB, so no suite runs it.
 
 tests/bugs/run.sh tests/bugs/full/measure_full_nodes.py -s -k restart | grep ^=
 """
@@ -10,7 +10,7 @@ import time
 import pytest
 from full_site import RANKS, SMALL_FRAGMENTS, FullSite, Model, Turns
 
-from lab import MIB, Lab, Network, Nodes, error_of, shell
+from lab import MIB, Lab, Network, Nodes, error_of
 
 GIB = 1024 * MIB
 
@@ -34,41 +34,21 @@ def test_start(lab: Lab, gib: int) -> None:
     show(f"a node of {gib} GiB has joined after {start_and_join(site.cluster, 2):.2f} s")
 
 
-@pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (12, False), (5, True)])
-def test_restart(lab: Lab, gib: int, small: bool) -> None:
-    site = FullSite(lab, [gib * GIB] * 3, SMALL_FRAGMENTS if small else ())
-    site.fill(gib * GIB, 16)
-    held = site.cluster.status()["nodes"][2]["memory_used"]
-    site.cluster.kill(2)
-    began = time.monotonic()
-    joined = start_and_join(site.cluster, 2)
-    site.await_protected()
-    show(
-        f"with {held / GIB:.1f} of {gib} GiB in {'small' if small else 'usual'} fragments it has "
-        f"joined after {joined:.2f} s, and protects after {time.monotonic() - began:.2f} s"
-    )
-
-
-def test_restart_of_the_largest(lab: Lab) -> None:
-    """With no parity, one node can hold nearly everything, and the others need not be as large."""
-    shell(f"mount -o remount,size={32 * GIB} /dev/shm")
-    cluster = lab.nodes(3, "--threads", 4, init=("--parity", 0, "--data-fragments", 1))
-    cluster.start(0, "--memory", GIB)
-    cluster.start(1, "--memory", GIB)
-    cluster.start(2, "--memory", 24 * GIB)
-    model = Model("s", 20 * GIB)
-    model.put(0)
-    held = cluster.status()["nodes"][2]["memory_used"]
-    began = time.monotonic()
-    cluster.kill(2)
-    ended = time.monotonic() - began
-    joined = start_and_join(cluster, 2)
-    cluster.await_status(lambda now: now["nodes"][2]["state"] == "up")
-    show(
-        f"with {held / GIB:.1f} of 24 GiB it took {ended:.2f} s to end, {joined:.2f} s to join, "
-        f"and had verified all {time.monotonic() - began:.2f} s after the kill"
-    )
-    model.take(0)
+@pytest.mark.parametrize(("gib", "small"), [(2, False), (8, False), (24, False), (5, True)])
+def test_restart_and_repair(lab: Lab, gib: int, small: bool) -> None:
+    site = FullSite(lab, [gib * GIB] * 4, SMALL_FRAGMENTS if small else ())
+    site.fill(gib * GIB * 3 // 2, 12)
+    node = site.cluster.status()["nodes"][3]
+    fragments = f"{node['received_bytes'] // 4096} small" if small else "usual"
+    figures = f"{node['memory_used'] / GIB:.1f} of {gib} GiB in {fragments} fragments"
+    for name, fault in ("restarted", site.cluster.kill), ("empty", site.cluster.wipe):
+        fault(3)
+        began = time.monotonic()
+        figures += f"; {name}, it joined after {start_and_join(site.cluster, 3):.2f} s"
+        site.await_protected()
+        figures += f" and protected after {time.monotonic() - began:.2f}"
+    show(figures)
+    site.check()
 
 
 @pytest.mark.parametrize(
