@@ -59,15 +59,20 @@ def test_planning(lab: Lab, nodes: int, mib: int, flash_gib: int) -> None:
     site = FullSite(lab, [mib * MIB] * nodes, SMALL_FRAGMENTS, flash=flash_gib * GIB)
     site.fill(*((flash_gib * GIB * 3 // 2, 21) if flash_gib else (6 * mib * MIB, 6)))
     fragments = site.cluster.status()["nodes"][-1]["received_bytes"] // 4096
+    show(f"while {fragments} fragments a node came, the longest turns: {turns.milliseconds()[:5]}")
     turns.begin()
     site.cluster.wipe(nodes - 1)
     began = time.monotonic()
-    site.await_protected()
-    took, spent = time.monotonic() - began, turns.milliseconds()
-    show(
-        f"{fragments} fragments a node: protected {took:.0f} s after the death, "
-        f"{sum(turn > 20 for turn in spent)} turns over 20 ms, the longest {spent[:5]}"
-    )
+    protected = False
+    while not protected:
+        time.sleep(30 if flash_gib else 2)
+        status, spent = site.cluster.status(), turns.milliseconds()
+        protected = status["protected"] and status["nodes"][-1]["state"] == "dead"
+        rebuilt = sum(node["repaired_bytes"] for node in status["nodes"][:-1]) // 4096
+        show(
+            f"{time.monotonic() - began:.0f} s after the death: {rebuilt} rebuilt, {protected=}, "
+            f"{sum(turn > 20 for turn in spent)} turns over 20 ms, the longest {spent[:3]}"
+        )
     site.check()
 
 
