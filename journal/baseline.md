@@ -7,7 +7,7 @@
 The baseline is commit `280226db583a2e628b2a10b7c5bdfcfd77297fc4`: the whole system, verified,
 before any tuning on a quiet machine. These are three runs of
 `sluice bench bench/workloads/NAME.json --json` on the machine of
-[docs/performance.md](../docs/performance.md), which compares them with a later build. The host was
+[the figures of 0.2.0](figures-of-0.2.0.md), which compare them with a later build. The host was
 contended during the third.
 
 | Workload | GB/s written | Median stall, ms | p99 stall, ms | Largest node, MiB | All arenas, MiB | Memory a live byte |

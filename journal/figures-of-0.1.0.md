@@ -163,5 +163,5 @@ A step waits for its slowest machine, which `bare_tcp` does not, and the tunnel 
 `bare_tcp`'s 44, and nodes were half idle; which of the two causes leads is not known. On 10 nodes Sluice reaches 56 to 59% of `bare_tcp`. Machines vary: on
 another set, both were 1.6 times as fast. [The journal](pacing-replies.md) has every run, and why parity once led a mirror by only 1.5 times.
 
-**Three faults at once** are in [Under pressure](../docs/pressure.md#repair-under-load).
+**Three faults at once** are in [Under pressure](figures-of-0.2.0.md#repair-under-load).
 

@@ -43,7 +43,7 @@ took 1.1 to 1.5 s. Figures are the first step's stall in ms, and every run is gi
 - **Connecting when a writer opens** was not built. It would hide the cost and not remove it, and most writers of small puts need two connections, not twelve.
 
 With the address book in place of numeric addresses, at `2f0282e` on other machines, the first step took 2,567, 2,124 and 1,945 ms, each just after a bare
-put of 2,257, 1,797 and 1,451: 1.14 to 1.34 times. On 64 [busy machines](../docs/performance.md#and-on-busy-machines) it was 1.65 and 1.47 times, so the aim is not safely met there.
+put of 2,257, 1,797 and 1,451: 1.14 to 1.34 times. On 64 [busy machines](figures-of-0.2.0.md#and-on-busy-machines) it was 1.65 and 1.47 times, so the aim is not safely met there.
 
 ## Widening the window
 

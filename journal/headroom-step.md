@@ -60,7 +60,7 @@ other plans with 80 KiB took 1.2 to 2.9 s.
 
 Both columns had 1,000 nodes on 200 machines and the ranks on 56, but not the same machines, and sets differ by a factor of two. So they do not show what combining gains.
 
-| | The ledger of `854fdfd` on `259de7d`, 18 steps | [`1a6ffbc`](../docs/performance.md#headroom), 14 and 9 steps |
+| | The ledger of `854fdfd` on `259de7d`, 18 steps | [`1a6ffbc`](figures-of-0.2.0.md#headroom), 14 and 9 steps |
 |---|---|---|
 | A step, s | 3.0 | 4.2, 4.4 |
 | The bare step, s | 1.0, with an eighth for parity | 3.7 to 4.4, mirrored, in requests of 80 KiB |

@@ -41,7 +41,7 @@ The second row looked like the answer, until the unchanged build did as well in 
 A fair trial needs the pauses to be injected, with a fixed share and length. The sounder remedy is probably to shrink only while shrinking shortens the delay.
 
 It is not only the MTU. On 64 nodes at the usual MTU, with one rank host losing 35%, the ocean's stall was 8.1 s against a bare 2.8, and Tidewater's
-was [longer than the release's](../docs/performance.md#and-on-busy-machines). With that host replaced the ocean took 1.9 s against 1.6. I have no trace of the budget from those runs.
+was [longer than the release's](figures-of-0.2.0.md#and-on-busy-machines). With that host replaced the ocean took 1.9 s against 1.6. I have no trace of the budget from those runs.
 
 ## Injected pauses
 

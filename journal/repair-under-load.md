@@ -77,7 +77,7 @@ Before the keeper cancelled those rebuilds, `tidewater-troubled.json` ran three 
 | Second | 3.7 | 3.2 | 2.3 | 2.1 | 2.9 | 2.8 | 6.1 | 2.8 | 1.9 | 2.3 | 13.5 |
 | Third | 2.4 | 1.5 | 1.6 | 1.3 | 1.2 | 1.3 | 4.9 | 1.3 | 1.2 | 1.3 | 7.0 |
 
-[The runs at `1a6ffbc`](../docs/pressure.md#repair-under-load) were on other, slower machines, so they do not measure that change by itself. The times come from asking for
+[The runs at `1a6ffbc`](figures-of-0.2.0.md#repair-under-load) were on other, slower machines, so they do not measure that change by itself. The times come from asking for
 the status four times a second, and an answer took up to 2.2 s.
 
 | Run | What repair met | Rebuilt, MiB | On the way | Protected after, s |
