@@ -162,6 +162,8 @@ class Sst:
         self.io = self.adios.DeclareIO("io")
         self.io.SetEngine("SST")
         self.io.SetParameters({"DataTransport": "WAN", "MarshalMethod": "BP5", "QueueLimit": "2", "StatsLevel": "0", "NetworkInterface": card})
+        # By default a writer with one reader sends it the whole step within EndStep.
+        self.io.SetParameter("SpeculativePreloadMode", os.environ.get("PRELOAD", "OFF"))
         self.engine = self.io.Open(f"{stream}-{rank}", self.mode.Write if writes else self.mode.Read)
         for i, field in enumerate(mine if writes else []):
             variable = self.io.DefineVariable(f"a{i}", field, list(field.shape), [0, 0, 0], list(field.shape))
