@@ -4,7 +4,7 @@
 
 **Choice.** Nothing goes straight to the leader. Entries go down a tree, and batches and heartbeats come up it.
 
-The current figures are in [performance](../docs/performance.md#headroom). This is how it got there.
+The latest figures are [those of 0.2.0](figures-of-0.2.0.md#headroom). This is how it got there.
 
 ## The collapse
 

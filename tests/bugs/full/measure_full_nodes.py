@@ -41,8 +41,11 @@ def test_restart_and_repair(lab: Lab, gib: int, small: bool) -> None:
     node = site.cluster.status()["nodes"][3]
     fragments = f"{node['received_bytes'] // 4096} small" if small else "usual"
     figures = f"{node['memory_used'] / GIB:.1f} of {gib} GiB in {fragments} fragments"
-    for name, fault in ("restarted", site.cluster.kill), ("empty", site.cluster.wipe):
-        fault(3)
+    for name in "restarted", "empty":
+        if name == "empty":
+            site.cluster.wipe(3)
+        else:
+            site.cluster.kill(3)
         began = time.monotonic()
         figures += f"; {name}, it joined after {start_and_join(site.cluster, 3):.2f} s"
         site.await_protected()
