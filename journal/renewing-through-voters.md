@@ -63,6 +63,17 @@ isolated nodes, with leaders favoured, and then one rank died. A spread of 26 s 
 
 The last column leaves out 26 seeds that ended with no leader.
 
+## A turn that is held
+
+The keeper could renew only between turns of the client's loop. A thread that lost its core in the middle of one, as the nicer thread does on a busy host, therefore cost the lease.
+Now, once a turn has lasted 0.5 to 0.75 s, the keeper calls the voters on a loop of its own, within the same spread. That costs two descriptors and the calls, and only while the turn lasts.
+
+`HeldThread.CostsAProducerNoLease` holds a turn for two leases. It gave `producer_lost` with the new calls switched off, and passed 10 of 10 with them.
+
+These renewals do not say that the rank is putting. If they did, a put that hung on its own memory would keep its readers waiting for ever. So in the fifth row of
+[the starved rank's trial](site-limits.md#threads) the step turns incomplete, in 3 of 3 runs before and 3 of 3 after. Nobody renews while the keeper itself is held.
+Shorter turns were no cure, since a thread can lose its core in a turn of any length.
+
 ## Options
 
 | Option | Verdict |

@@ -44,7 +44,7 @@ timeout. With `trials/starved_rank.cpp`, on Linux 7.3 and a shared machine, besi
 
 In the third row the old client finished no step, and the new one 5 to 7. In the fifth, the whole rank has a 240th of the core. Blocking puts
 passed there, 3 of 3, so the likely cause is that the nicer thread loses the core in the middle of a turn, where the keeper cannot take the loop from it. That
-would cost one time slice times the ratio of the weights, about 6 s. Curing it needs a second connection for every client's lease, which was not built.
+would cost one time slice times the ratio of the weights, about 6 s. The keeper now [renews the lease meanwhile](renewing-through-voters.md#a-turn-that-is-held), but the step still turns incomplete.
 
 ## Suspension
 

@@ -14,7 +14,7 @@ was cut down to its first doubtful step, and run 24 to 40 times at once with its
 | A step was not on a rebuilt node's flash | The test waited for `protected`, and relied on `durable`. In 6 of 24 trials the second status that said protected still had steps on their way to flash | The test's |
 | Two tests found a ledger's copy on disk empty after a power cut | They cut the power straight after a put, and the copy is written behind. This is inferred from their logs | The tests' |
 | A rank that had been paused was still lost after it woke | It woke in an outage, so it could not renew its lease. The check allowed it 3 s, outage or not | The check's |
-| A running rank was called lost, once, under the thread sanitizer at a load of 100 | Not proven. That process needed 2.2 s to fill the put's 2.4 MB, and the lease of 2 s ran out as the put began. One turn of encoding probably held the thread that renews | Unknown, and unchanged |
+| A running rank was called lost, once, under the thread sanitizer at a load of 100 | Its last renewal came as a put began. [A held turn of the loop stopped renewals](renewing-through-voters.md#a-turn-that-is-held). A test proves that this loses the rank. That it happened in that run is inferred | The product's |
 
 **What it taught.** Half of these were bugs, so a rare failure is no reason to suspect the test. The tests' own faults were all of one kind: before a power cut, they waited for a weaker state than the one that they relied on.
 `protected` speaks for one more loss. Only `durable`, or the bytes in a node's copy of the ledger, speaks for a power cut.
@@ -23,3 +23,41 @@ was cut down to its first doubtful step, and run 24 to 40 times at once with its
 |---|---|
 | Repeat a failed test once | It would have hidden all four bugs |
 | Run fewer tests at once | The races are tenths of a second wide, and show on an idle machine too |
+
+## Making processes late on purpose
+
+Waiting for failures finds one a run. So a small preloaded library delayed the start of programs and threads, and now and then slept in a thread that returned from `epoll_wait`, `poll`, `sendmsg`,
+a sleep or a condition variable. Each round ran once, on a release build, 24 tests at a time, at a load average that was mostly 100 to 250.
+
+| What was held, and for how long at most | Tests | Failed |
+|---|---|---|
+| Every thread, 0.4 s; starts, 1.5 s | 1,548 | 19 |
+| Clients and tests, 0.9 s; nodes, 0.04 s; starts, 2 s | 1,545 | 4 |
+| The nodes' control threads, 0.7 s; clients, 0.1 s; starts, 1.5 s | 843 | 4 |
+
+I expected late clients to break the most, and they broke almost nothing: a call has 0.5 s of grace, and leaves its own stalls out. Three of that round's four failures only ran out of time.
+Late control threads found the most that mattered, because they move clients between gateways and cause elections. Sixty more runs of `history.disasters` under them found the third row.
+
+| Failure | Cause | Whose fault |
+|---|---|---|
+| An abort after a salvage gave `data_lost`, in about one run of seven | It had taken effect, and the client probably sent it again. Before a rewind, only a live step's abort is let through. My first guess, a stale status, was wrong | The product's, and open. `MayPrecedeRewind` should probably pass a freed step too | step was lost at a reboot | Its abort had begun 9 ms before. Nodes delete the bytes at once, and the entry had not reached disk. The abort failed, and the manual says to repeat it | The check's. It now excuses only that step |
+| A history run's stream closed without a step | Its producers have 1 s, and started later than that | The test's. They now always put a first step |
+| An archive was told of no loss | The test needed the releases not to have reached disk. I first guessed the opposite, and a wait for the disks made it fail | The test's, `rewind_after_salvage`, and unmended. With earlier copies put back, the cluster did not become protected |
+| `status` answered during a tie | It may, without a quorum. The test now asks that no quorum forms | The test's |
+| No tie arose, in 2 of 34 runs | Probably a voter that was [away for a whole round](bugs/late_voter_misses_its_round.md) | Not traced |
+| A dead rank was reported after 5.3 s, where 4 are allowed | The leader was paused, and the other control threads were held too | Unchanged |
+
+Reading found one more kind: puts of up to 300 MiB had 3 s, so that a slow put passed for a refused one. `refusal_of` waits for the cluster's answer.
+
+### Tests that count on full stripes
+
+Most failures of the first round look alike, though only a few were traced. A node whose data thread stands still for 0.1 s is shunned, and stripes then leave it out. A step outlives the two losses that should have ended it,
+or takes more room than the test allows. Examples are `lost_step_stops_the_archive`, `rolling_reboot_strands_flash`, `quota_caps_a_prefix` and `import_lacks_the_reserve`.
+
+**These are unchanged.** Each node has a session of its own, which the scheduler favours, and none of the 11 sets of logs kept from real failures shows a shunned node. Waiting until none is shunned only narrows the race.
+A switch that forbids narrow stripes would end it, but those tests would then run a system that no user has. If such a test fails, look first for `is shunned` in its logs.
+
+### The paused writer that vanished
+
+`older_paused_writer_keeps_rank` once lost a stopped writer, which printed nothing. A hangup to an orphaned process group does not explain it, since pytest is in that group and lived.
+It did not recur in these rounds. The test now shows the writer's exit code.
