@@ -1,4 +1,6 @@
 // Workers, and waits for any of many readers, under faults that are set by hand.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/declaration.h"
 #include "sim/staged/backlog.h"
 
@@ -96,6 +98,30 @@ TEST_P(WorkersTest, StepsThatOutlastARebootOfAllHostsAreMarked) {
   const User::ReaderPtr worker = Join(user());
   EXPECT_TRUE(FailsWith(Next(worker), Code::kDataLost));
   EXPECT_EQ(Must(Next(worker))->delivery, 2);
+}
+
+// An open bug: see journal/bugs/dropped_step_stays_with_its_worker.md.
+TEST_P(WorkersTest, AStepThatWasDroppedJustBeforeARebootGoesToAnother) {
+  User other(world(), cluster(), "other");
+  const User::ReaderPtr dropper = Join(other);
+  for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+  const Step kept = *Evicted().begin();
+  std::vector<User::StepPtr> taken{Take(other, dropper)};
+  while (taken.back()->pin.step < kept) taken.push_back(Take(other, dropper));
+  world().RunFor(5s);
+  HangDisks(All());
+  other.session().Abandon(*taken.back());
+  world().RunFor(1s);
+  Reboot(All());
+  world().RunFor(20s);
+  const User::ReaderPtr worker = Join(user());
+  ASSERT_TRUE(FailsWith(Next(worker), Code::kDataLost));
+  Steps given;
+  while (const auto step = Next(worker)) given.insert((*step)->pin.step);
+  ASSERT_FALSE(given.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given.contains(kept)), "given");
+  other.Pause();
+  EXPECT_EQ(Take(user(), worker)->pin.step, kept);
 }
 
 TEST_P(WorkersTest, AWaitForAnyTakesTurnsAndOpensNothing) {

@@ -1,0 +1,1 @@
+# The soak of 0.4.0
