@@ -61,3 +61,14 @@ A switch that forbids narrow stripes would end it, but those tests would then ru
 
 `older_paused_writer_keeps_rank` once lost a stopped writer, which printed nothing. A hangup to an orphaned process group does not explain it, since pytest is in that group and lived.
 It did not recur in these rounds. The test now shows the writer's exit code.
+
+## Slow disks, and one test many times at once
+
+A preloaded library delayed half of all syncs by up to 60 ms, and a few by up to 500. One round of 1,553 tests under it failed two, both by running out of time on an overloaded machine. One was the import of 4,500 finished streams, which seems to wait for the disks once for each.
+That round missed the third failure below, which the same library showed at once when that test ran 32 times together. One round finds little.
+
+| Failure | Cause | Before | After |
+|---|---|---|---|
+| A cluster needed an operator after a power cut | The product's: [it noted its founding before it had written its ledger](bugs/reboot_after_founding_needs_operator.md) | 3 of 3 staged seeds | 0 of 3 |
+| An `srun` of two parts never returned | Slurm's. In the hangs that were looked at, its tasks had ended. The test now waits for the tasks | 10 of 48 | 0 of 48 |
+| Files vanished after a loss was accepted | The test's. It counted the draft of a spill that the power cut had interrupted. The test of a waiting salvage, above, shares that function, so its failure may have had this cause too | 4 of 32, each a draft | 0 of 64 |
