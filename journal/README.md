@@ -72,6 +72,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
 | [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |
 | [The missed goals](missed-goals.md) | Each beside its roofline, and why first steps waited for the kernel's table of descriptors |
+| [The figures of 0.2.0](figures-of-0.2.0.md) | Its runs between machines, and on one |
+| [The figures of 0.4.0](figures-of-0.4.0.md) | The peers over a capped link, 200,000 steps, and three releases in turn |
 | [Two slowdowns](two-slowdowns.md) | A second reply to each waiting put, and noise that was copied before it was sampled |
 | [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
@@ -177,6 +179,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [An outside check of the promises](promises-checked-0.4.0.md) | Each promise of 0.4.0, against a record of over a million calls under faults |
 | [A newcomer's trial](newcomer-trial.md) | Three tasks from the manual alone, and what was mended |
 | [Runs at full size](full-size.md) | The 2 TB step, and a mesh of 20,480 producers, between machines |
+| [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
 | [Tests that fail now and then](tests-that-fail-now-and-then.md) | Half of the rare failures were bugs. The others waited for a weaker state than they relied on |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |

@@ -89,3 +89,7 @@ runs pause workers more often and have a rule for it, but their builds had the f
 | Attempts were counted from 0 again | Every folder was gone, and the loss was accepted | Allows it after an accepted loss |
 | A lagging consumer ended without some steps | It had been retired, later than the rule looked | Counts any retirement before the consumer had passed the step |
 | A drain waited for 90 s and was refused | The other nodes' flash was full, as its message said | Unchanged |
+
+## After the last fix
+
+A release build of fe4170cf broke no rule in 179,086 calls, under 118 faults of nodes or links and 758 kills and pauses of clients.
