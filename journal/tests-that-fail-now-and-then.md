@@ -72,3 +72,4 @@ That round missed the third failure below, which the same library showed at once
 | A cluster needed an operator after a power cut | The product's: [it noted its founding before it had written its ledger](bugs/reboot_after_founding_needs_operator.md) | 3 of 3 staged seeds | 0 of 3 |
 | An `srun` of two parts never returned | Slurm's. In the hangs that were looked at, its tasks had ended. The test now waits for the tasks | 10 of 48 | 0 of 48 |
 | Files vanished after a loss was accepted | The test's. It counted the draft of a spill that the power cut had interrupted. The test of a waiting salvage, above, shares that function, so its failure may have had this cause too | 4 of 32, each a draft | 0 of 64 |
+| Parts of an archive stopped, saying that their group had changed its size | The product's. The model declared the group with three ranks. A part that restarted just after a rewind subscribed it with one, and the others had stated no size. Every part now states it | Once in a whole run, and 0 of 39 alone. A new test stages it | The new test passes |

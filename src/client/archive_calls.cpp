@@ -150,4 +150,9 @@ Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declara
   });
 }
 
+void ArchiveCalls::StateRanks(const std::string& stream, const std::string& group,
+                              std::uint32_t ranks) const {
+  driver_->subscribed_ranks().Note(stream, group, ranks);
+}
+
 }  // namespace sluice::client

@@ -51,6 +51,9 @@ class ArchiveCalls {
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;
 
+  // The client's later readers of the group state this size, as if it had subscribed with it.
+  void StateRanks(const std::string& stream, const std::string& group, std::uint32_t ranks) const;
+
  private:
   std::shared_ptr<Driver> driver_;
 };

@@ -31,6 +31,8 @@ Status Feed::Join() {
   const Subscription terms{.every = recipe_.every, .from_oldest = true};
   const Result<Step> joined = client_.Subscribe(recipe_.stream, group_, terms, options_.patience);
   const bool is_declared = !joined && joined.error().code == Code::kConflict;
+  // Another part may subscribe the group later, at a moment when no step declares it.
+  if (is_declared) client::ArchiveCalls(client_).StateRanks(recipe_.stream, group_, terms.ranks);
   return joined || is_declared ? Restart() : Fail(joined.error());
 }
 

@@ -83,6 +83,23 @@ def test_shared_steps_survive_kills_and_rewinds(lab: Lab) -> None:
     model.check()
 
 
+def test_part_restarts_while_no_step_declares_the_group(lab: Lab) -> None:
+    """It then subscribes the group, which the other parts could not."""
+    model = Model(lab.up("--nodes", 3), {"a": (300, 600), "b": (5,)}, consumers={"archive": 3})
+    model.put(0, 1)
+    archiver = Archiver(lab, parts=3)
+    model.await_release()
+    model.restart(0)
+    model.client.subscribe("s", "archive", from_oldest=True)  # As a restarted part does.
+    model.put(0, 1)
+    observer = model.client.observer("s")
+    wait_until(
+        lambda: not observer.steps() or any(part.poll() for part in archiver.parts), "an end"
+    )
+    archiver.kill()
+    assert not observer.steps()
+
+
 def test_shared_means_survive_kills_and_rewinds(lab: Lab) -> None:
     cluster = lab.up("--nodes", 4, "--memory", "128MiB")
     model = Model(cluster, SHAPES, queue_limit=3)
