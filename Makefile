@@ -5,6 +5,7 @@
 #   make tidewater   the example: a Fortran/MPI ocean model feeding Python analysis
 #   make test        all tests; test-asan and test-tsan run the C++ ones under sanitizers
 #   make compile     only builds the tests; so do compile-asan and compile-tsan
+#   make releases    the earlier releases that tests run, into ~/.cache/sluice
 #   make fuzz        each parser under libFuzzer, for FUZZ_SECONDS; FUZZ_TARGETS picks some
 #   make lint        clang-format, clang-tidy, ruff, mypy and shellcheck
 #   make install     into PREFIX
@@ -32,7 +33,7 @@ endef
 run_tests = ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
 
 .PHONY: all demo tidewater compile compile-asan compile-tsan test test-asan test-tsan fuzz lint \
-  install portable clean
+  releases install portable clean
 .NOTPARALLEL:
 
 all:
@@ -60,7 +61,11 @@ compile-asan:
 compile-tsan:
 	$(call compile_tests,build-tsan,-DSLUICE_SANITIZER=thread)
 
-test: compile
+releases:
+	@scripts/set-up.sh build
+	scripts/build-release.sh
+
+test: compile releases
 	$(call run_tests,build)
 
 test-asan: compile-asan

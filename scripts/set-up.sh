@@ -57,10 +57,17 @@ install_zarr3() {
   micromamba create -q -y -p "$PWD/build/deps/zarr3" -c conda-forge python=3.12 zarr=3 xarray
 }
 
+# Later releases of gfortran than Debian 12's pass arrays in other ways.
+install_gfortran() {
+  if [[ -x build/deps/gfortran/bin/gfortran ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/gfortran" -c conda-forge gfortran=16
+}
+
 install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
 if [[ $1 == test || $1 == lint ]]; then
   install_adios2
   install_zarr3
+  install_gfortran
 fi
 if [[ $1 == lint ]]; then install_ruff; fi

@@ -1,9 +1,7 @@
 """An archive through kills, full disks and lost nodes. $SLUICE_ARCHIVE_SEED draws other faults."""
 
-import fcntl
 import os
 import random
-import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -11,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy as np
-import pytest
 from following import SHAPES, Archiver, Model, opened, reducing, values
 
 from lab import Lab, LocalCluster, run, wait_until
@@ -134,26 +131,18 @@ def test_readers_see_whole_steps_while_it_grows(lab: Lab) -> None:
 
 def cut_the_power(lab: Lab, *options: object) -> Model:
     """The archive's own ext4 is stopped dead, so that all which was not synced is lost."""
-    shut_down, without_flushing = 0x8004587D, struct.pack("I", 2)
-    run("mkfs.ext4", "-q", "-b", 4096, "disk.img", "256m").must()
-    (lab.folder / "disk").mkdir()
-    if run("mount", "-o", "loop", "disk.img", "disk").code != 0:
-        pytest.skip("needs a loop device")
+    disk = lab.disk("disk", "256m")
     model = Model(lab.up("--nodes", 3), {"a": (300, 300), "b": (5,), "rare": (40,)}, queue_limit=2)
     draw = random.Random(SEED)
     for first in range(0, 60, 5):
         archiver = Archiver(lab, *options, parts=2, to="disk/out")
         model.put(*range(first, first + 5))
         time.sleep(0.03 * draw.random())
-        assert os.path.ismount("disk")
-        disk = os.open("disk", os.O_RDONLY)
-        fcntl.ioctl(disk, shut_down, without_flushing)
-        os.close(disk)
+        disk.cut_power()
         for part in archiver.parts:
             part.kill()
             part.wait()
-        run("umount", "disk").must()
-        run("mount", "-o", "loop", "disk.img", "disk").must()
+        disk.mount_again()
         store = opened("disk/out").load()
         if not options:
             assert len(store.step) >= min(model.cluster.steps(), default=first + 5)
@@ -178,7 +167,7 @@ def fill_the_disk(lab: Lab, *options: object) -> Model:
     model = Model(cluster, {"a": (300, 600), "b": (300, 600), "rare": (40,)})
     model.put(*range(8))
     model.writer.close()
-    disk = lab.device("disk", "4k")
+    disk = lab.tmpfs("disk", "4k")
     sizes = [*range(4, 100, 12), *range(700, 20_000, 450)]
     for turn, kib in enumerate(sizes):
         run("mount", "-o", f"remount,size={kib}k", disk).must()

@@ -20,7 +20,7 @@ def log_in(lab: Lab, host: str) -> None:
     """From now on the test has that host's name and /dev/shm. All hosts share the lab's folder."""
     memory = lab.folder / f"{host}.shm"
     if not memory.exists():
-        lab.device(memory.name, "2g")
+        lab.tmpfs(memory.name, "2g")
     run("mount", "--bind", memory, "/dev/shm").must()
     socket.sethostname(host)
 

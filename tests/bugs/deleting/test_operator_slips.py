@@ -78,7 +78,7 @@ def test_shared_folder_refuses_new_host(lab: Lab) -> None:
 
 def test_failed_add_breaks_up(lab: Lab) -> None:
     """A node that could not start is not one that every later `up` must start."""
-    memory = lab.device("memory", "200m")
+    memory = lab.tmpfs("memory", "200m")
     cluster = lab.up("--memory-dir", memory)
     run("cp", "/dev/zero", memory / "other-files")
     assert cluster.sluice("add", "--dir", cluster.folder).code == 1

@@ -33,6 +33,7 @@ from lab import (
     run,
     wait_until,
 )
+from lab.disks import fill_up
 
 FLASH = ["--flash", "256MiB"]
 
@@ -184,7 +185,7 @@ def test_full_folder_stops_restart(lab: Lab) -> None:
     cluster.put(0, b"kept")
     cluster.await_protected(3)
     cluster.kill()
-    run("dd", "if=/dev/zero", f"of={disk}/neighbour", "bs=4k")
+    fill_up(disk)
     cluster.sluice("up", "--dir", disk)
     expect(cluster.gives(0, b"kept"), "the nodes do not start")
 
@@ -272,7 +273,7 @@ def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab, behind
 
 def test_lent_memory_lost_to_full_shm(lab: Lab) -> None:
     """The ledger has borrowed from the arenas, and another program takes the room that it freed."""
-    memory = lab.device("memory", "480m")
+    memory = lab.tmpfs("memory", "480m")
     cluster = lab.up("--memory", "128MiB", "--memory-dir", memory)
     ranks, boxes = 64, 4000
     array = sluice.Array("a", "float64", (ranks * boxes * 8,))

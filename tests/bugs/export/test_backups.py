@@ -163,7 +163,7 @@ def fingerprint_of(cluster: LocalCluster, step: int) -> object:
 
 def test_restored_cluster_repeats_fingerprint(lab: Lab) -> None:
     """A step that is put after a restore from copies is not taken for the one from before."""
-    memory = lab.device("memory", "512m")
+    memory = lab.tmpfs("memory", "512m")
     cluster = lab.up("--memory-dir", memory)
     cluster.put(0, b"checkpoint")
     cluster.kill(how=signal.SIGTERM)

@@ -16,7 +16,7 @@ from lab import MIB, SLUICE, Lab, expect, run
 def test_export_spends_four_inodes_an_array(lab: Lab) -> None:
     """Many small arrays can be exported with room for one file for every ten of them."""
     arrays, steps = 200, 10
-    disk = lab.device("disk", f"256m,nr_inodes={arrays * steps // 10}")
+    disk = lab.tmpfs("disk", f"256m,nr_inodes={arrays * steps // 10}")
     cluster = lab.up("--nodes", 3, "--memory", "128MiB")
     names = [f"v{n}" for n in range(arrays)]
     layout = sluice.Declaration(

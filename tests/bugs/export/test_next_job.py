@@ -89,7 +89,7 @@ def test_next_job_analysis_ends_early(lab: Lab) -> None:
 
 def test_import_backlog_fills_ledger(lab: Lab) -> None:
     """Steps that share a large declaration fit in a cluster like the one that held them."""
-    saved = lab.device("saved", "512m")
+    saved = lab.tmpfs("saved", "512m")
     names = [f"tracer_{number}" for number in range(200)]
     arrays = [
         sluice.Array(name, "float32", 4, attrs={"long_name": f"{name} in sea water", "id": name})

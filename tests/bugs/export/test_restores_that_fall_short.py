@@ -80,7 +80,7 @@ def test_a_restore_that_lacks_nothing_reports_no_loss(lab: Lab) -> None:
 @pytest.mark.parametrize("count", [50, 1000])
 def test_import_of_small_arrays_does_not_fit(lab: Lab, count: int) -> None:
     """A backlog of steps of 1 MB, in that many arrays, fits a cluster like the one that held it."""
-    saved = lab.device("saved", "1g")
+    saved = lab.tmpfs("saved", "1g")
     values = np.frombuffer(np.random.default_rng(0).bytes(256_000 // count * 4), np.float32)
     arrays = [sluice.Array(f"t{number}", "float32", values.shape) for number in range(count)]
     declared = sluice.Declaration(arrays, consumers={"g": 1})

@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 
 from lab import KIB, Lab, Nodes, Status, declaration, error_of, expect, noise, run
+from lab.disks import fill_up
 
 NODES = 8
 HOSTS = 4
@@ -33,7 +34,7 @@ def crowd_out_copies(lab: Lab) -> tuple[Nodes, list[int]]:
 
     kept = on_flash(cluster.await_status(lambda status: len(on_flash(status)) >= 200))
     for device in devices:
-        run("dd", "if=/dev/zero", f"of={device}/other", "bs=1M", quiet=True)
+        fill_up(device)
     cluster.power_off(FIRST)
     await_protected_with(cluster, FIRST, "dead")
     cluster.wipe(4)

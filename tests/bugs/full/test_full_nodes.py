@@ -22,7 +22,7 @@ def allocated(arena: Path) -> int:
 
 def test_a_growing_arena_outlasts_a_full_memory_folder(lab: Lab) -> None:
     """The folder fills up after the node has started, and before it has all of its arena."""
-    device = lab.device("memory", "1400m")
+    device = lab.tmpfs("memory", "1400m")
     cluster = lab.nodes(3, "--memory", "1300MiB", "--threads", 2)
     cluster.start(0, "--memory-dir", device)
     assert eventually(lambda: any(allocated(one) >= GIB for one in device.glob("*/arena")))

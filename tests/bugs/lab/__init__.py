@@ -5,7 +5,8 @@ from lab.cluster import Cluster, Status
 from lab.commands import BUILD, ROOT, SLUICE, Outcome, run, shell
 from lab.lab import Lab
 from lab.local_cluster import LocalCluster
-from lab.nodes import Nodes
+from lab.nodes import THREE, Nodes
+from lab.releases import release
 from lab.steps import KIB, MIB, declaration, error_of, filled, noise, refusal_of
 from lab.verdicts import expect, open_bug
 from lab.waiting import PATIENCE, await_exit, eventually, wait_until
@@ -17,6 +18,7 @@ __all__ = [
     "PATIENCE",
     "ROOT",
     "SLUICE",
+    "THREE",
     "Cluster",
     "Lab",
     "LocalCluster",
@@ -33,6 +35,7 @@ __all__ = [
     "noise",
     "open_bug",
     "refusal_of",
+    "release",
     "run",
     "shell",
     "wait_until",

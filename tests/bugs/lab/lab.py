@@ -6,15 +6,23 @@ import sys
 import textwrap
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 
 from history.network import Network
 from lab.cluster import Cluster
 from lab.commands import BUILD, run, shell
+from lab.disks import Disk
 from lab.local_cluster import LocalCluster
 from lab.nodes import Nodes
 
 SomeCluster = TypeVar("SomeCluster", bound=Cluster)
+
+
+class Rank(subprocess.Popen[bytes]):
+    """A process that the test talks with."""
+
+    stdin: IO[bytes]
+    stdout: IO[bytes]
 
 
 class Lab:
@@ -47,7 +55,7 @@ class Lab:
     def spawn(self, *words: object, **options: Any) -> "subprocess.Popen[bytes]":
         return subprocess.Popen([str(word) for word in words], **options)
 
-    def rank(self, program: str, *place: object) -> "subprocess.Popen[bytes]":
+    def rank(self, program: str, *place: object) -> Rank:
         """Runs Python that has `client`, and returns once that has printed a line."""
         head = (
             "import os, sys, time, numpy as np, sluice\n"
@@ -55,13 +63,20 @@ class Lab:
             "client = sluice.connect()\n"
         )
         words = [*place, sys.executable, "-u", "-c", head + textwrap.dedent(program)]
-        process = self.spawn(*words, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert process.stdout is not None
+        process = Rank([*map(str, words)], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert process.stdout.readline(), "the rank failed"
         return process
 
-    def device(self, name: str, size: str) -> Path:
-        """Mounts a file system of that size, such as "64m"."""
+    def disk(self, name: str, size: str, *options: object) -> Disk:
+        """Mounts a disk of that size, such as "64m". `options` are for mkfs.ext4."""
+        return Disk(self.folder / name, size, self.folder, *options)
+
+    def device(self, name: str, size: str, *options: object) -> Path:
+        """A disk that will not lose power, and so spends no room on a journal."""
+        return self.disk(name, size, "-O", "^has_journal", *options).folder
+
+    def tmpfs(self, name: str, size: str) -> Path:
+        """Mounts a file system in memory."""
         folder = self.folder / name
         folder.mkdir(parents=True, exist_ok=True)
         run("mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "lab", folder).must()

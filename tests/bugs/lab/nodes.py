@@ -12,6 +12,7 @@ from lab.commands import SLUICE, run
 
 CONTROL_PORT = 7000
 DATA_PORT = 7001
+THREE = range(3)  # The nodes of the usual cluster.
 
 
 class Nodes(Cluster):
@@ -98,6 +99,10 @@ class Nodes(Cluster):
         self.resume(*nodes)
         for node in nodes:
             self.processes[node].wait()
+
+    def stop(self) -> None:
+        """All of them, in good order."""
+        self.kill(*self.running(), how=signal.SIGTERM)
 
     def power_off(self, *nodes: int) -> None:
         """Their hosts lose their memory, and keep their disks."""

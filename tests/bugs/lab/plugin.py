@@ -17,9 +17,21 @@ NEW_MOUNTS_NAMES_AND_NETWORK = 0x0002_0000 | 0x0400_0000 | 0x4000_0000  # For un
 LOG_LINES_SHOWN = 15
 
 
-def pytest_configure() -> None:
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--control", action="store_true", help="leave out what sets each bug off")
+
+
+def pytest_configure(config: pytest.Config) -> None:
     if os.getppid() != 1 or "SLUICE_BUILD" not in os.environ:
         raise pytest.UsageError("run these tests through tests/bugs/run.sh")
+    if config.getoption("control"):
+        config.option.runxfail = True
+
+
+@pytest.fixture
+def trigger(pytestconfig: pytest.Config) -> bool:
+    """False under `--control`, where a test leaves out what sets its bug off, and must pass."""
+    return not pytestconfig.getoption("control")
 
 
 def _end_what_the_test_started() -> None:

@@ -6,6 +6,7 @@ Network N is 10.N.0.0/24, and the test's own host is .250 in each.
 import subprocess
 from pathlib import Path
 
+from lab.cluster import Cluster
 from lab.commands import SLUICE, run, shell
 from lab.lab import Lab
 from lab.waiting import wait_until
@@ -61,3 +62,61 @@ class Host:
         with self.log.open("a") as log:
             words = [*self.enter, SLUICE, "node", *meeting, "--memory", "128MiB", *options]
             return self.lab.spawn(*words, stderr=log)
+
+
+def plug_hosts(lab: Lab, speeds: dict[int, int], count: int = 3) -> list[Host]:
+    hosts = [Host(lab, number) for number in range(count)]
+    for network, mbit in speeds.items():
+        add_switch(network)
+        for host in hosts:
+            host.plug(network, mbit)
+    return hosts
+
+
+def await_cluster(lab: Lab, nodes: int = 3) -> Cluster:
+    cluster = lab.use(Cluster(lab.folder / "shared"))
+    cluster.sluice("wait", "--dir", cluster.folder).must()
+    cluster.await_protected(nodes)
+    return cluster
+
+
+def drop_large_packets(network: int, *hosts: Host) -> None:
+    """As a switch does that has a smaller MTU than the cards. No sender hears of it."""
+    for host in hosts:
+        host.shell(f"""
+            nft add table inet mtu
+            nft 'add chain inet mtu in {{ type filter hook input priority 0; }}'
+            nft add rule inet mtu in iifname eth{network} meta length gt 1400 drop
+        """)
+    shell(f"""
+        nft add table inet mtu
+        nft 'add chain inet mtu in {{ type filter hook input priority 0; }}'
+        nft add rule inet mtu in iifname sw{network} meta length gt 1400 drop
+    """)
+
+
+def init(lab: Lab, addresses: list[str]) -> Cluster:
+    run(SLUICE, "init", "--dir", "conf", *(f"{address}:7000" for address in addresses)).must()
+    return lab.use(Cluster(lab.folder / "conf"))
+
+
+def start_listed(host: Host, *options: object) -> "subprocess.Popen[bytes]":
+    """A node of `init`'s cluster. Its folders are `state-N` and `/dev/shm/memory-N`."""
+    number = host.number
+    own = [
+        "--state-dir",
+        f"{host.lab.folder}/state-{number}",
+        "--memory-dir",
+        f"/dev/shm/memory-{number}",
+    ]
+    words = ["node", "--cluster", host.lab.folder / "conf", "--id", number, "--memory", "64MiB"]
+    with host.log.open("a") as log:
+        return host.lab.spawn(*host.enter, SLUICE, *words, *own, *options, stderr=log)
+
+
+def start_on_host(lab: Lab, name: str, log: Path, *options: object) -> "subprocess.Popen[bytes]":
+    """Runs `sluice node` with no --host, on a machine of that name."""
+    renamed = ["unshare", "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "-"]
+    with log.open("ab") as out:
+        words = [*renamed, SLUICE, "node", "--memory", "64MiB", "--threads", 1, *options]
+        return lab.spawn(*words, stderr=out, start_new_session=True)

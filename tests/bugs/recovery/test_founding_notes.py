@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from lab import SLUICE, Lab, Nodes, expect, run
+from lab.disks import fill_up
 
 
 def used_cluster(lab: Lab) -> Nodes:
@@ -73,7 +74,7 @@ def test_stale_end_notes_hide_loss(lab: Lab) -> None:
     cluster.start_all()
     assert cluster.reaches(lambda _: len(list(cluster.folder.glob("cluster.founded-?"))) == 3)
     cluster.kill(0, 1, 2, how=signal.SIGTERM)
-    run("cp", "/dev/zero", disk / "other-files")
+    fill_up(disk)
     cluster.start_all()
     cluster.put(0, b"acknowledged")
     cluster.wipe(0, 1, 2)
@@ -117,7 +118,7 @@ def test_a_full_folder_is_no_proof_that_the_cluster_is_new(lab: Lab) -> None:
     disk = lab.device("home", "1m")
     run("mv", cluster.folder, disk).must()
     cluster.folder.symlink_to(disk / cluster.folder.name)
-    run("cp", "/dev/zero", disk / "other-files")
+    fill_up(disk)
     cluster.found_anew()
     cluster.sluice("forget").must()
     cluster.put(0, b"acknowledged")

@@ -73,7 +73,7 @@ def test_node_on_one_core_is_silent(lab: Lab) -> None:
 def test_node_per_card_overdraws_memory(lab: Lab) -> None:
     """The limit is a mock, which nothing enforces."""
     limit = 600 * MIB
-    groups = lab.device("groups", "1m")
+    groups = lab.tmpfs("groups", "1m")
     (groups / "memory").mkdir()
     for name in ("memory.max", "memory/memory.limit_in_bytes"):
         (groups / name).write_text(f"{limit}\n")

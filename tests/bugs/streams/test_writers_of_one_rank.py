@@ -7,6 +7,7 @@ import time
 import pytest
 
 from lab import Cluster, Lab, declaration, error_of, eventually, expect, filled, refusal_of
+from lab.lab import Rank
 from sluice.errors import FencedError, NotYetError
 
 WRITER = """
@@ -27,7 +28,7 @@ def come_and_go(cluster: Cluster, third: str) -> None:
         cluster.connect().writer("s").detach()
 
 
-def pause_two_writers(lab: Lab, third: str) -> tuple[Cluster, list[subprocess.Popen[bytes]]]:
+def pause_two_writers(lab: Lab, third: str) -> tuple[Cluster, list[Rank]]:
     """Only the older writer has been resumed."""
     cluster = lab.up()
     writers = [lab.rank(WRITER.format(step)) for step in range(2)]

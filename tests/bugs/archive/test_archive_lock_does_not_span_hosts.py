@@ -1,0 +1,78 @@
+"""On a shared file system a second archive of one folder is not kept out, and the first then erases
+steps that the second has released.
+
+Trigger: the archive's host stalls or loses the file system for a while, the same command is run on
+another host, as docs/archive.md says to, and the first host comes back. Both exit with 0, and the
+steps between are in neither the store nor the cluster. With no stall, as from `srun sluice archive`
+without --part, one of the two dies with exit code 1 of a file that the other has renamed. Each host
+here is a bindfs mount of one folder, with no caching. Locks on files reach the other host, as with
+NFS.
+Cause: src/launch/turn.cpp (TryLock) takes flock on the *folder*. Neither NFS nor FUSE has a flock
+method for folders, so the kernel keeps that lock to its own host: see nfs_dir_operations in
+https://github.com/torvalds/linux/blob/master/fs/nfs/dir.c. TryLock also takes any error but
+EWOULDBLOCK for success, as the ENOSYS of a Lustre mounted with noflock.
+"""
+
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+
+from lab import PATIENCE, SLUICE, Lab, declaration, expect, filled, open_bug, wait_until
+from lab.archives import opened
+
+SIZE, STEPS = 1000, 6
+
+
+def mount_on(lab: Lab, host: str) -> "subprocess.Popen[bytes]":
+    Path(host).mkdir()
+    fresh = "attr_timeout=0,entry_timeout=0,negative_timeout=0"
+    options = ["-f", "--multithreaded", "--enable-lock-forwarding", "-o", fresh]
+    client = lab.spawn("bindfs", *options, "server", host)
+    wait_until(Path(host).is_mount, "the mount")
+    return client
+
+
+def waits_for_files(pid: int) -> bool:
+    places = [task.read_text() for task in Path(f"/proc/{pid}/task").glob("*/wchan")]
+    return any("request_wait" in place or "fuse" in place for place in places)
+
+
+@open_bug("archive_lock_does_not_span_hosts", "archive_on_second_host_erases_rows")
+def test_archive_lock_does_not_span_hosts(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    Path("server").mkdir()
+    files_of_one = mount_on(lab, "one")
+    mount_on(lab, "two")
+    writer = cluster.connect().writer("s")
+
+    def put(*steps: int) -> None:
+        for step in steps:
+            writer.put(step, filled(SIZE, step + 1), declaration(SIZE, consumers={"archive": 1}))
+
+    first = lab.spawn(SLUICE, "archive", "s", "--to", "one/out")
+    put(0, 1)
+    wait_until(lambda: not cluster.steps(), "the first archive to release its steps")
+    files_of_one.send_signal(signal.SIGSTOP)
+    put(2)
+    wait_until(lambda: waits_for_files(first.pid), "the first archive to stall")
+    put(*range(3, STEPS))
+    writer.close()
+    if trigger:
+        cluster.sluice("archive", "s", "--to", "two/out", "--wait", 5)  # It may refuse.
+    files_of_one.send_signal(signal.SIGCONT)
+    first.wait(PATIENCE)
+
+    cluster.sluice("archive", "s", "--to", "two/out")
+    store = opened("server/out")
+    kept = [
+        int(step)
+        for step in store.step.values
+        if np.array_equal(store["a"].sel(step=step), filled(SIZE, int(step) + 1)["a"])
+    ]
+    expect(
+        kept == list(range(STEPS)),
+        f"of {STEPS} steps the store has {kept}, and the cluster {cluster.steps()}. "
+        f"The first archive exited with {first.returncode}",
+    )

@@ -1,0 +1,61 @@
+"""On NFS, a part of an archive replaces a chunk that another part has written, and a released
+step's array becomes NaN.
+
+Trigger: --part on hosts that share the folder by NFS with default options, and an array that some
+steps lack. No fault is needed, and every part exits with 0. Part 1 looks for the chunk at a step
+that lacks the array, and its host remembers for 30 to 60 s that there is none. A round of two steps
+then deals that chunk to part 0, and the next deals it back. The pause only makes that round.
+Cause: src/archive/series/growing_chunk.cpp (Open) takes ENOENT to mean that no earlier row has
+values, and renames a fresh chunk over the real one. wire::OpenAfresh knows of remembered misses,
+but nothing in src/archive uses it.
+"""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+
+import sluice
+from lab import MIB, PATIENCE, SLUICE, Lab, expect, open_bug, run, wait_until
+from lab.archives import opened
+
+# A chunk of `sst` has 4 rows, and one of `ice` has 8.
+ELEMENTS = {"sst": 2 * MIB, "ice": MIB}
+WITH_ICE = [0, 12, 14]
+
+
+@open_bug("archive_part_on_nfs_overwrites_a_chunk", "part_overwrites_chunk_that_it_cannot_see")
+def test_archive_part_on_nfs_overwrites_a_chunk(lab: Lab, trigger: bool) -> None:
+    mock, out = lab.folder / "nfs.so", lab.folder / "out"
+    source = Path(__file__).with_name("nfs_misses.cpp")
+    run("c++", "-std=c++20", "-shared", "-fPIC", "-o", mock, source).must()
+    on_nfs = {"LD_PRELOAD": str(mock), "NFS_FOLDER": str(out)} if trigger else {}
+    cluster = lab.up("--nodes", 3, "--memory", "128MiB")
+    writer = cluster.connect().writer("s")
+
+    def start(part: int) -> "subprocess.Popen[bytes]":
+        words = ["archive", "s", "--to", out, "--part", f"{part}/2", "--threads", 2]
+        return lab.spawn(SLUICE, *words, env=os.environ | on_nfs)
+
+    def put(step: int) -> None:
+        names = ["sst", "ice"] if step in WITH_ICE else ["sst"]
+        arrays = [sluice.Array(name, "float32", ELEMENTS[name]) for name in names]
+        fields = {name: np.full(ELEMENTS[name], step, np.float32) for name in names}
+        writer.put(step, fields, sluice.Declaration(arrays, consumers={"archive": 1}))
+
+    parts = [start(0)]
+    wait_until((out / ".zmetadata").exists, "part 0")
+    parts.append(start(1))
+    for steps in [*([step] for step in range(11)), [11, 12], [13], [14]]:
+        parts[0].send_signal(signal.SIGSTOP)
+        for step in steps:
+            put(step)
+        parts[0].send_signal(signal.SIGCONT)
+        wait_until(lambda: not cluster.steps(), "the archive to release the steps")
+    writer.close()
+    assert [part.wait(PATIENCE) for part in parts] == [0, 0]
+
+    ice = opened(out)["ice"].sel(step=WITH_ICE).values[:, 0].tolist()
+    expect(ice == WITH_ICE, f"the ice of steps {WITH_ICE} reads as {ice}")

@@ -1,0 +1,39 @@
+"""If one name in `--arrays` is mistyped, the archive frees every step without that array, and fails
+only at the stream's end.
+
+Trigger: `--arrays sst,Salt`. There is one warning, in a batch job's log. At the end the archive
+calls it an error, but the whole run's salt is gone by then. If all the names are mistyped, the
+steps of a closed stream are spared.
+Cause: src/archive/series/feed.cpp (WeightOf) spares a step only if it has none of the names.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, expect, open_bug
+from lab.archives import opened
+
+
+@open_bug("one_mistyped_array_is_freed_unsaved")
+def test_one_mistyped_array_is_freed_unsaved(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up()
+    layout = sluice.Declaration([sluice.Array(name, "float64", 4) for name in ("sst", "salt")])
+    with cluster.connect().writer("s") as model:
+        for step in range(4):
+            model.put(step, {"sst": np.ones(4), "salt": np.ones(4)}, layout)
+
+    done = cluster.sluice(
+        "archive",
+        "s",
+        "--to",
+        "out",
+        "--threads",
+        2,
+        "--arrays",
+        "sst,Salt" if trigger else "sst,salt",
+    )
+    is_kept = trigger and done.code != 0 and cluster.steps() == [0, 1, 2, 3]
+    expect(
+        is_kept or "salt" in opened("out"),
+        f"the steps are freed, and their salt is not saved: {done}",
+    )

@@ -1,0 +1,79 @@
+"""The manual's Slurm script for a chain of jobs never rewinds, so the next job's model fails at its
+first put.
+
+Trigger: the script of "Saving steps at the time limit", and a model whose last checkpoint is older
+than its last step, as is usual when a time limit ends it. It gets `conflict` in every later job,
+and the script then waits for the analysis until the time limit. The test runs that script, with a
+stand-in for srun. It was also seen on real Slurm.
+Cause: docs/slurm.md has no `sluice rewind` between the import and the model. Only
+docs/restarting.md mentions one.
+"""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+from lab import PATIENCE, Lab, expect, open_bug, wait_until
+from lab.manual import example
+
+SRUN = """#!/bin/bash
+tasks=1
+while [[ $1 == --* ]]; do [[ $1 == --ntasks=* ]] && tasks=${1#*=}; shift; done
+((tasks == 1)) && exec "$@"
+for ((i = 0; i < tasks; ++i)); do
+  SLURM_PROCID=$i SLURM_NTASKS=$tasks SLURM_STEP_NUM_TASKS=$tasks "$@" & pids+=($!)
+done
+for pid in "${pids[@]}"; do wait $pid || exit; done
+"""
+
+# Its first job puts steps 0 to 5, and its second goes on with step $RESTART.
+MODEL = f"""#!{sys.executable}
+import os, time, sluice
+from lab import open_bug
+from lab import declaration, filled
+job = int(os.environ["SLURM_JOB_ID"])
+try:
+    model = sluice.connect().writer("s")
+    for step in range(6) if job == 1 else range(int(os.environ["RESTART"]), 8):
+        model.put(step, filled(8, step), declaration(8))
+    outcome = "done"
+except sluice.SluiceError as error:
+    outcome = repr(error)
+with open("outcome", "w") as file:
+    file.write(outcome)
+os.rename("outcome", f"outcome-{{job}}")
+time.sleep(600)
+"""
+
+
+@open_bug("slurm_chain_cannot_restart_model")
+def test_slurm_chain_cannot_restart_model(lab: Lab, trigger: bool) -> None:
+    job = example("slurm.md", "--signal=B:USR1").replace(
+        "sluice node ", "sluice node --memory 64MiB "
+    )
+    for name, text in {
+        "srun": SRUN,
+        "model": MODEL,
+        "analysis": "#!/bin/sh\nexec sleep 600\n",
+        "job": job,
+    }.items():
+        Path(name).write_text(text)
+        Path(name).chmod(0o755)
+
+    for number in (1, 2):
+        saved = ["run-1.0/saved"] if number == 2 else []
+        slurm = {
+            "SLURM_JOB_ID": str(number),
+            "SLURM_JOB_NUM_NODES": "3",
+            "PATH": f"{lab.folder}:{os.environ['PATH']}",
+        }
+        script = lab.spawn(
+            "./job", *saved, env=os.environ | slurm | {"RESTART": "4" if trigger else "6"}
+        )
+        wait_until(Path(f"outcome-{number}").exists, "the model")
+        script.send_signal(signal.SIGUSR1)
+        script.wait(PATIENCE)
+
+    outcome = Path("outcome-2").read_text()
+    expect(outcome == "done", f"the second job's model got {outcome}")

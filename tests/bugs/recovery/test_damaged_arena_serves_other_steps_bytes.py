@@ -1,0 +1,55 @@
+"""A node restarts with damage at the start of its arena, and gets return another step's bytes with
+no error.
+
+Trigger: steps have been evicted, and others read back from flash. Then one node restarts with
+damage in the bits that mark its arena's records. By the code, one flipped bit can be enough. It was
+first seen with random damage under load. The wrong copy is served until the node has read the true
+one from its flash, which for a large device takes minutes.
+Cause: a slot that is freed keeps its header (`Withdraw` in src/store/fragment_index.cpp), and the
+read cache puts another fragment's body and checksums behind it. Only a mark, which has no checksum,
+says that this is no record (`Recover` in src/store/arena/arena.cpp). Block checksums do not name
+their fragment, so the node's check at the start passes, and so does the reader's.
+"""
+
+import numpy as np
+
+from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab.flash import device, pile_up, start_with_devices
+
+STEPS, SIZE = 44, 8 * MIB
+LABEL_BYTES = 64
+
+
+@open_bug("damaged_arena_serves_other_steps_bytes")
+def test_damaged_arena_serves_other_steps_bytes(lab: Lab, trigger: bool) -> None:
+    cluster = start_with_devices(lab, 4, "--memory", "128MiB")
+    evicted = pile_up(cluster, STEPS, SIZE)
+    client = cluster.connect()
+    # More steps are evicted for this one, whose second rank is late.
+    client.writer("t").put(0, filled(SIZE), declaration(100 * MIB, participants=2), start=(0,))
+    steps = [step for step in cluster.status()["buffers"] if step["stream"] == "s"]
+    last = [s["step"] for s in steps if s["memory_bytes"] == 0 and s["step"] not in evicted]
+    assert last
+
+    def those_that_differ(numbers: list[int]) -> list[int]:
+        observer = cluster.connect().observer("s")
+        read = ((number, observer.open(number)["a"][:]) for number in numbers)
+        return [
+            number for number, got in read if not np.array_equal(got, filled(SIZE, number)["a"])
+        ]
+
+    assert not those_that_differ(evicted)
+    cluster.kill(3)
+    if trigger:
+        with next(cluster.memory_folder(3).glob("*/arena")).open("r+b") as arena:
+            arena.seek(LABEL_BYTES)
+            arena.write(b"\xff" * 40_000)
+    cluster.start(3, "--flash-dir", device(lab, 3), "--flash-rate", "2MiB/s")
+    cluster.await_status(
+        lambda now: (
+            now["nodes"][3]["pid"] == cluster.processes[3].pid
+            and now["nodes"][3]["ailment"] == "none"
+        )
+    )
+    wrong = those_that_differ(last[: (len(last) + 1) // 2])
+    expect(not wrong, f"steps {wrong} have bytes that nobody put there")

@@ -1,0 +1,36 @@
+"""Nodes whose arenas were deleted never take up their flash when it is mounted, so durable steps
+stay unavailable. The restart that ends that loses the steps in memory.
+
+Trigger: /dev/shm is cleared, as by RemoveIPC at the operator's logout, between the start of the
+nodes and a late mount.
+Cause: `CheckMayRestart` in src/launch/folder_watch.cpp. A node follows a mount only by starting
+again, and that opens the arena by its path.
+"""
+
+import shutil
+
+from lab import THREE, Lab, eventually, expect, open_bug
+from lab.disks import Devices
+from lab.flash import FLASH, put_backlog, unreadable
+
+
+@open_bug("deleted_arena_cannot_follow_mount")
+def test_deleted_arena_cannot_follow_mount(lab: Lab, trigger: bool) -> None:
+    cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
+    devices.mount()
+    for node in THREE:
+        cluster.start(node, "--flash-dir", devices.points[node])
+    cluster.await_protected(3)
+    durable = put_backlog(cluster)
+
+    cluster.power_off(*THREE)
+    devices.unmount()
+    for node in THREE:
+        cluster.start(node)
+    cluster.await_status(lambda now: now["quorum"] and all(node["up"] for node in now["nodes"]))
+    for node in THREE if trigger else ():
+        shutil.rmtree(cluster.memory_folder(node))
+    devices.mount()
+
+    back = eventually(lambda: not unreadable(cluster, durable[:1], wait=2), 20)
+    expect(back, f"the devices are mounted, and {cluster.sluice('status').text[:900]}")

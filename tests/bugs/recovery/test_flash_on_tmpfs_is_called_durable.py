@@ -1,0 +1,46 @@
+"""Steps whose flash folder is in memory are called durable, and a reboot loses them.
+
+Trigger: `--flash` with a `--flash-dir`, or just a `--dir`, on tmpfs, as /tmp is on diskless hosts
+and in many distributions. The nodes start with no warning. An operator who waits for `durable`
+before a planned reboot, as docs/flash.md says, loses every step.
+Cause: src/node/daemon.cpp (BypassesPageCache) sees that the folder is tmpfs, and accepts it for
+that very reason.
+"""
+
+import shutil
+
+from lab import MIB, Lab, LocalCluster, expect, noise, open_bug
+
+
+@open_bug("flash_on_tmpfs_is_called_durable")
+def test_flash_on_tmpfs_is_called_durable(lab: Lab, trigger: bool) -> None:
+    flash = lab.tmpfs("flash", "1g") if trigger else lab.folder / "flash"
+    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
+    started = cluster.sluice(
+        "up",
+        "--dir",
+        cluster.folder,
+        "--memory",
+        "64MiB",
+        "--flash",
+        "256MiB",
+        "--flash-dir",
+        flash,
+    )
+    if trigger and started.code == 1 and "flash" in started.err:
+        return
+    started.must()
+    for step in range(12):
+        cluster.put(step, noise(8 * MIB, step))
+    cluster.await_status(lambda now: now["buffers"][-1]["flash_bytes"] > 0)
+    if not cluster.reaches(lambda now: now["buffers"][-1]["durable"], 15):
+        assert trigger
+        return
+
+    cluster.power_off()
+    if trigger:
+        for folder in flash.iterdir():
+            shutil.rmtree(folder)
+    cluster.sluice("up", "--dir", cluster.folder, "--wait", 20)
+    got = cluster.sluice("get", "s", 11, "--observe", "--wait", 15, "-o", "-")
+    expect(got.out == noise(8 * MIB, 11), f"after a reboot, a durable step gave {got}")

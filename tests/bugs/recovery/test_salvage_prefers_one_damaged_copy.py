@@ -1,0 +1,58 @@
+"""A salvage takes one damaged copy of the ledger over two sound ones of the same entry, overwrites
+those, and reports nothing. The durable steps' stream then reads as not yet declared.
+
+Trigger: a bit flips in an idle ledger, its node writes the copy, and all hosts reboot. No tie is
+needed. The test edits the copy as that node would have written it. The control damages node 1's.
+Cause: `Pursue` in src/consensus/salvage.cpp. Of copies that are equally far, the coordinator takes
+its own, and testimonies carry no hash. Every node then takes that state, so later rounds agree.
+"""
+
+import ctypes
+import struct
+import time
+from pathlib import Path
+
+from lab import THREE, Lab, expect, open_bug, wait_until
+from lab.flash import FLASH, content
+
+HEAD_BYTES = 24  # Of a record file, and of each record.
+
+
+def checksum(data: bytes) -> bytes:
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.restype = ctypes.c_uint64
+    return struct.pack("<Q", xxh3(data, ctypes.c_size_t(len(data))))
+
+
+def damage(copy: Path) -> None:
+    """As in tests/bugs/recovery/test_ties.py."""
+    old = copy.read_bytes()
+    new = old[:HEAD_BYTES]
+    while len(new) < len(old):
+        (length,) = struct.unpack_from("<Q", old, len(new))
+        payload = old[len(new) + HEAD_BYTES :][:length].replace(b"ocean", b"ocdan")
+        head = struct.pack("<Q", length) + checksum(payload)
+        new += head + checksum(head) + payload
+    assert new != old
+    copy.write_bytes(new)
+
+
+@open_bug("salvage_prefers_one_damaged_copy")
+def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(3, *FLASH)
+    cluster.start_all()
+    for step in range(15):
+        cluster.put(step, content(step), stream="ocean")
+    status = cluster.await_status(lambda now: any(step["durable"] for step in now["buffers"]))
+    step = next(step["step"] for step in status["buffers"] if step["durable"])
+    copies = [cluster.state_folder(node) / "ledger/ledger.copy" for node in THREE]
+    time.sleep(1)  # The call for the status was an entry too.
+    wait_until(lambda: all(time.time() - copy.stat().st_mtime > 4 for copy in copies), "quiet")
+
+    cluster.power_off(*THREE)
+    damage(copies[0 if trigger else 1])
+    for node in THREE:
+        cluster.start(node)
+    cluster.await_status(lambda now: now["quorum"])
+    given = cluster.gives(step, content(step), stream="ocean", wait=10)
+    expect(given, f"the streams are {[stream['name'] for stream in cluster.status()['streams']]}")

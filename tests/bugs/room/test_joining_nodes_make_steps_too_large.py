@@ -1,0 +1,33 @@
+"""Adding two smaller nodes shrinks the cluster's room by half, and a running model's next put gets
+the final error `too_large`.
+
+Trigger: an operator adds memory to six nodes of 128 MiB, in two nodes of half that size. Nothing
+fails, and nothing warns. The error then says to use more nodes. Steps of the same size were put and
+read just before.
+Cause: src/core/cluster/room.cpp (`PolicyFor`) widens the stripes with every new host, unless the
+room would fall below a quarter. A wide stripe needs the small nodes, so all nodes then count as
+small ones.
+"""
+
+from functools import partial
+
+from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+
+SIZE = 200 * MIB
+
+
+@open_bug("joining_nodes_make_steps_too_large")
+def test_joining_nodes_make_steps_too_large(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(6, "--memory", "128MiB")
+    cluster.start_all()
+    client = cluster.connect()
+    writer, reader = client.writer("s"), client.reader("s", "g")
+    writer.put(0, filled(SIZE), declaration(SIZE))
+    reader.next().release()
+
+    for node in (6, 7):
+        cluster.start(node, "--memory", "64MiB" if trigger else "128MiB")
+    cluster.await_protected(8)
+
+    error = error_of(partial(writer.put, 1, filled(SIZE), declaration(SIZE), timeout=30))
+    expect(error is None, f"the larger cluster refuses the next step: {error!r}")

@@ -1,0 +1,41 @@
+"""A new job's first step is incomplete at once, whatever its fill timeout, if the job before it
+crashed and one rank is slower to open.
+
+Trigger: a model dies between steps, and is started again at the next step, which needs no rewind.
+Closing the stream in between does not help. Rank 0 puts a moment before rank 1 has opened. Readers
+are told that rank 1 "did not seal within the fill timeout of 15000 ms", 2 ms after the declaration.
+One that gives such steps up discards a healthy step, and the new model ends with `aborted`.
+Cause: LacksLostRank (src/core/steps/verdicts.cpp) counts a loss against steps that were declared
+after it, by writers that opened after it.
+"""
+
+import time
+
+from lab import Lab, declaration, error_of, expect, filled, open_bug
+from sluice.errors import EndOfStreamError, NotYetError, ProducerLostError
+
+FIRST_JOB = """
+    writers = [client.writer("s", rank) for rank in range(2)]
+    for rank, writer in enumerate(writers):
+        writer.put(0, filled(1), declaration(2, participants=2, fill_timeout=2), start=(rank,))
+    for writer in writers if {ends_well} else []:
+        writer.close()
+    print()
+"""
+
+
+@open_bug("earlier_jobs_crash_blames_new_rank")
+def test_earlier_jobs_crash_blames_new_rank(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    lab.rank(FIRST_JOB.format(ends_well=not trigger)).wait()
+    reader = client.reader("s", "g")
+    reader.next().release()
+    assert isinstance(error_of(reader.next), ProducerLostError | EndOfStreamError)
+    client.close_stream("s")
+    time.sleep(15)  # The old rank has now been silent for longer than the new step's timeout.
+
+    writer = client.writer("s", 0)
+    writer.put(1, filled(1), declaration(2, participants=2, fill_timeout=15))
+    reader.timeout = 3
+    error = error_of(reader.next)
+    expect(isinstance(error, NotYetError), error)

@@ -1,0 +1,39 @@
+"""A restarted rank's put waits for its dead predecessor for as long as elections follow each other.
+
+Trigger: a rank is killed and started again at once, while the lead changes every second or two.
+Other puts go on meanwhile.
+Cause: `ReadClocks` in src/node/leader/warden.cpp hands on only the clocks of leases that are
+`awaited`, which ReviewFenced never sets, and it has no cap like `kLongOverdue`.
+"""
+
+import time
+
+from lab import Lab, declaration, expect, filled, open_bug
+
+SECONDS = 25
+
+
+@open_bug("elections_hold_restarted_rank")
+def test_elections_hold_restarted_rank(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    client = cluster.connect()
+    halves = declaration(200, participants=2, fill_timeout=600)
+    first = client.writer("s", 0)
+    first.put(0, filled(100), halves)
+    old = lab.rank("writer = client.writer('s', 1); print(); input()")
+    put = client.writer("s", 1).start_put(0, filled(100), halves, start=(100,), timeout=None)
+    old.kill()
+
+    others, served = client.writer("other"), 0
+    end = time.monotonic() + SECONDS
+    while not put.done() and time.monotonic() < end:
+        others.put(served, filled(100), declaration(100))
+        served += 1
+        leaders = [node.id for node in client.status().nodes if node.leader]
+        if trigger and leaders:
+            cluster.kill(*leaders)
+            cluster.start(*leaders)
+        time.sleep(1.2)
+    expect(put.done(), f"it still waits after {SECONDS} s, in which {served} other puts were made")
+    put.wait()

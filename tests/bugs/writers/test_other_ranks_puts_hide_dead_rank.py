@@ -1,0 +1,47 @@
+"""A rank that died without a lease is not reported for as long as another rank goes on putting to
+the step.
+
+Trigger: plain use. A rank crashes at start-up before it has opened its writer, or is a script whose
+`sluice put` was killed, or ends with `close` or `detach` before its seal. The other ranks fill the
+step in many puts, as with one array at a time. The error is late by all the time that they take,
+which has no bound. A closed rank can never seal, and the cluster knows it.
+Cause: a step has one clock, which every commit starts again (`CommitPut` in
+src/core/rules/put_rules.cpp). A rank has a clock of its own only through a lease that is still
+attached (`ReviewWriters` in src/node/leader/warden.cpp). journal/fill-clocks.md leaves this, but no
+known issue has it.
+"""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import Lab, error_of, expect, open_bug
+from sluice.errors import IncompleteError
+
+FILL_TIMEOUT = 2
+
+
+@open_bug("other_ranks_puts_hide_dead_rank")
+def test_other_ranks_puts_hide_dead_rank(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    terms = ["--participants", 2, "--consumers", 1, "--fill-timeout", FILL_TIMEOUT]
+    cluster.sluice("declare", "s", 0, "--bytes", 1000, *terms).must()
+    over = threading.Event()
+
+    def put(rank: int, offset: int) -> None:
+        place = ["--participant", rank, "--offset", offset, "--no-seal"]
+        cluster.sluice("put", "s", 0, *place, "-", stdin=b"x", quiet=True).must()
+
+    def live_rank() -> None:
+        put(0, 0)
+        offset = 0
+        while trigger and not over.wait(FILL_TIMEOUT / 4):
+            put(0, offset := offset + 1)
+
+    put(1, 500)  # And then its script dies.
+    reader = cluster.connect().reader("s", "consumers", timeout=10 * FILL_TIMEOUT)
+    with ThreadPoolExecutor() as pool:
+        going_on = pool.submit(live_rank)
+        error = error_of(reader.next)
+        over.set()
+        going_on.result()
+    expect(isinstance(error, IncompleteError), f"after ten fill timeouts: {error!r}")
