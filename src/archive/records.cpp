@@ -163,9 +163,8 @@ Index::Stream StreamFrom(const Json& json) {
     if (json.at("closed")) stream.record.ending.Close();
     return stream;
   }
-  const bool is_present = json.value("record_format", 0) == static_cast<int>(core::kLedgerFormat);
-  const auto open = is_present ? core::OpenRecord : migration::OpenEarlierRecord;
-  Result<core::Stream> record = open(BytesFrom(json["record"]));
+  const std::byte format{json.value<std::uint8_t>("record_format", 0)};
+  Result<core::Stream> record = migration::OpenRecord(format, BytesFrom(json["record"]));
   if (!record) throw std::runtime_error(record.error().message);
   stream.record = std::move(*record);
   stream.epoch = json.at("epoch");

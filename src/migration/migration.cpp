@@ -1,24 +1,19 @@
 #include "migration/migration.h"
 
 #include "core/streams/portable.h"
-#include "ledger3/core/ledger.h"
-#include "ledger3/core/streams/portable.h"
-#include "ledger3/migration/migration.h"
+#include "ledger4/core/ledger.h"
+#include "ledger4/core/streams/portable.h"
+#include "ledger4/migration/migration.h"
+#include "ledger4/migration/returned_disk.h"
 #include "migration/convert.h"
 
 namespace sluice::migration {
 namespace {
 
-constexpr std::byte kSealedFormat{3};
+constexpr std::byte kSealedFormat{4};
 
 tl::unexpected<Error> FailAs(const old::Error& error) {
   return Fail(Error{static_cast<Code>(error.code), error.message});
-}
-
-core::State ConvertWhole(const old::core::Ledger& ledger) {
-  core::State state = Convert(ledger.state());
-  if (state.withheld) state.withheld->ledger = ledger.Snapshot();
-  return state;
 }
 
 // It opens the still earlier formats as its release did, so a log may have entries of them all.
@@ -42,11 +37,11 @@ class SealedLedger final : public core::EarlierLedger {
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
 
   [[nodiscard]] core::State Converted() const override {
-    if (!began_earlier_) return ConvertWhole(ledger_);
+    if (!began_earlier_) return Convert(ledger_.state());
     // Its own state may be behind, and to bring that up to date would end its migration.
     old::core::Ledger whole(old::migration::Open);
     Check(whole.Replace(Snapshot()).has_value(), "a ledger's own snapshot can be read");
-    return ConvertWhole(whole);
+    return Convert(whole.state());
   }
 
  private:
@@ -62,10 +57,18 @@ Result<std::unique_ptr<core::EarlierLedger>> Open(ByteView snapshot) {
   return ledger;
 }
 
-Result<core::Stream> OpenEarlierRecord(ByteView record) {
-  const old::Result<old::core::Stream> was = old::core::OpenRecord(record);
+Result<core::Stream> OpenRecord(std::byte format, ByteView record) {
+  if (format > kSealedFormat) return core::OpenRecord(record);
+  const old::Result<old::core::Stream> was = format == kSealedFormat
+                                                 ? old::core::OpenRecord(record)
+                                                 : old::migration::OpenEarlierRecord(record);
   if (!was) return FailAs(was.error());
   return core::OpenRecord(Encode(Convert(*was)));
+}
+
+std::vector<Bytes> EntriesOfReturnedDisk(ByteView kept, ByteView copy, NodeId node,
+                                         std::uint64_t disk) {
+  return old::migration::EntriesOfReturnedDisk(kept, copy, node, disk);
 }
 
 }  // namespace sluice::migration

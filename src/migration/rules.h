@@ -5,11 +5,11 @@
 #include <initializer_list>
 
 #include "core/records/state.h"
-#include "ledger3/core/state.h"
+#include "ledger4/core/records/state.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger3;
+namespace old = sluice_ledger4;
 
 // For each stream's record: one in use, a dormant one, or the portable one of an export.
 using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
@@ -18,15 +18,7 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // the same result. It may use today's rules, and must keep the state's sums in step.
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
-void SetWithheldStepsAside(const old::core::State& was, core::State& state);
-void ConvertWriters(const old::core::Stream& was, core::Stream& stream);
-
-inline const std::initializer_list<StreamRule> kStreamRules{ConvertWriters};
-
-void NameFlashStages(const old::core::State& was, core::State& state);
-void NameContacts(const old::core::State& was, core::State& state);
-
-inline const std::initializer_list<StateRule> kStateRules{NameContacts, NameFlashStages,
-                                                          SetWithheldStepsAside};
+inline const std::initializer_list<StreamRule> kStreamRules{};
+inline const std::initializer_list<StateRule> kStateRules{};
 
 }  // namespace sluice::migration

@@ -9,11 +9,11 @@
 #include <boost/core/demangle.hpp>
 
 #include "base/codec.h"
-#include "ledger3/base/codec.h"
+#include "ledger4/base/codec.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger3;
+namespace old = sluice_ledger4;
 
 // An old value without its type, so that the code is compiled for each type and not for each pair.
 class OldValue {

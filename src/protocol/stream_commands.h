@@ -26,12 +26,18 @@ struct Retire {
   Retiree who;
   LogIndex as_of = kWhenApplied;  // A step declared by then must name the retiree.
 };
+enum class RewindKind : std::uint8_t {
+  kRequested,  // By a program or an operator. Releases before 0.5.0 noted no other kind.
+  kRestore,    // It makes room for a backup's steps, and replaces nothing.
+  kImplied,    // A connector made it unasked, for a new run's first step.
+};
 struct Rewind {
   Step first = 0;
   Token token{};
   LogIndex as_of = kWhenApplied;
   bool spares_steps = false;  // It is refused if it would discard one.
   bool keeps_mark = false;    // The run that marked the stream goes on.
+  RewindKind kind = RewindKind::kRequested;
 };
 // Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
 struct Mark {

@@ -5,7 +5,7 @@
 
 namespace sluice::wire {
 
-Versions SpokenVersions() { return {.clients = {4, 4}, .peers = 4}; }
+Versions SpokenVersions() { return {.clients = {4, 4}, .peers = 5}; }
 
 }  // namespace sluice::wire
 

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "core/budget/dormancy.h"
+#include "core/catalogs/contents.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
@@ -14,6 +15,10 @@
 #include "ledger3/migration/v1/rules.h"
 #include "ledger3/migration/v2/core/ledger.h"
 #include "ledger3/migration/v2/core/streams/streams.h"
+#include "ledger4/core/catalogs/contents.h"
+#include "ledger4/core/budget/dormancy.h"
+#include "ledger4/migration/migration.h"
+#include "ledger4/migration/structure.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
 #include "migration/structure.h"
@@ -23,12 +28,20 @@
 namespace sluice::test {
 namespace {
 
-namespace v1 = migration::old::migration::v1;
-namespace v2 = migration::old::migration::v2;
+namespace ledger3 = sluice_ledger3;
+namespace ledger4 = sluice_ledger4;
+namespace v1 = ledger3::migration::v1;
+namespace v2 = ledger3::migration::v2;
 
 template <class T>
 void ExpectSame(const T& is, const auto& was) {
   EXPECT_EQ(Encode(is), Encode(migration::OldValue(was).As<T>()));
+}
+
+// Only the next ledger knows which of an earlier one's fields are not saved.
+void ExpectSamePlacements(const core::StagedStep& is, const auto& was) {
+  ExpectSame(is.contents.placements,
+             ledger4::migration::OldValue(was.placements).As<ledger4::core::Placements>());
 }
 
 struct Log {
@@ -46,7 +59,7 @@ std::vector<Log> Logs(int version) {
 }
 
 std::vector<std::string> NamesInLogs() {
-  std::vector<std::string> names{"ocean", "ice", "a-stream-with-a-long-name"};
+  std::vector<std::string> names{"ocean", "ice", "a-stream-with-a-long-name", "shared", "backlog"};
   for (int brief = 0; brief < 60; ++brief) names.push_back(fmt::format("brief-{}", brief));
   return names;
 }
@@ -66,13 +79,13 @@ void ExpectSameStep(const core::StagedStep& staged, const v1::Buffer& old) {
   ASSERT_EQ(plan.puts.size(), old.puts.size());
   for (const Placement& put : plan.puts) {
     const std::uint64_t first =
-        old.placed[old.lookups->by_id.at(migration::old::PutId(put.put))].first_node;
+        old.placed[old.lookups->by_id.at(ledger3::PutId(put.put))].first_node;
     EXPECT_TRUE(std::ranges::equal(put.nodes,
                                    std::span(old.fragment_nodes).subspan(first, put.nodes.size())));
   }
 }
 
-void ExpectSameGroups(const core::StagedStep& is, const migration::old::core::Buffer& was) {
+void ExpectSameGroups(const core::StagedStep& is, const ledger3::core::Buffer& was) {
   std::vector<core::GroupProgress> groups = is.holders.groups;
   std::uint64_t handed_to = 0;
   for (std::size_t place = 0; place < groups.size(); ++place) {
@@ -92,7 +105,7 @@ void ExpectSameGroup(const core::Group& group, const v2::Group& old) {
   }
 }
 
-void ExpectSameStage(const core::FlashRecord& flash, const migration::old::core::Buffer& old) {
+void ExpectSameStage(const core::FlashRecord& flash, const ledger3::core::Buffer& old) {
   EXPECT_EQ(flash.sent(), old.spill_order != 0);
   EXPECT_EQ(flash.offered(), old.OfferedForEviction());
   EXPECT_EQ(flash.was_whole(), old.reached_flash && flash.sent());
@@ -104,7 +117,7 @@ void ExpectSameStage(const core::FlashRecord& flash, const migration::old::core:
 }
 
 class EarlierLog : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4));
 
 TEST_P(EarlierLog, GivesTheReleasesStateAfterEveryEntry) {
   for (const Log& log : Logs(GetParam())) {
@@ -135,6 +148,69 @@ TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
   }
 }
 
+TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  namespace v4 = ledger4::core;
+  std::size_t steps = 0;
+  std::size_t catalogs_away = 0;
+  std::size_t subscribers = 0;
+  std::size_t quotas = 0;
+  std::size_t dormant = 0;
+  for (const Log& log : Logs(4)) {
+    v4::Ledger old;
+    core::Ledger ledger(migration::Open);
+    ASSERT_TRUE(old.Restore(log.snapshot).value() && Must(ledger.Restore(log.snapshot)));
+    for (const auto& [entry, checksum] : log.entries) {
+      old.ApplyEntry(entry, {});
+      ledger.ApplyEntry(entry, {});
+    }
+    core::Ledger converted(migration::Open);
+    ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
+    for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
+    EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
+    EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
+    EXPECT_FALSE(v4::Ledger(ledger4::migration::Open).Restore(ledger.Snapshot()));
+
+    const core::State& state = ledger.state();
+    EXPECT_EQ(core::WrongSums(state), "");
+    ExpectSame(state.quotas, old.state().quotas);
+    quotas += state.quotas.size();
+    ASSERT_EQ(state.steps.size(), old.state().steps.size());
+    for (const auto& [generation, was] : old.state().steps) {
+      const core::StagedStep& is = state.steps.at(Generation(generation));
+      EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes),
+                std::tie(was.stream, was.step, was.epoch, was.contents.written_bytes));
+      ExpectSame(is.sealed, was.sealed);
+      ExpectSame(is.contents.placements, was.contents.placements);
+      ExpectSame(is.holders.groups, was.holders.groups);
+      // A page that is made again must fit those that the release wrote.
+      if (is.catalog.present()) {
+        EXPECT_EQ(core::EncodeCatalog(is), v4::EncodeCatalog(was));
+      } else {
+        ++catalogs_away;
+      }
+    }
+    steps += state.steps.size();
+
+    for (const std::string& name : NamesInLogs()) {
+      const auto* const in_use = old.state().FindStream(name);
+      const auto was = in_use != nullptr ? *in_use : v4::Recall(old.state(), name);
+      const core::Stream* const kept = state.FindStream(name);
+      const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
+      EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
+      ExpectSame(is.history.freed, was.history.freed);
+      ExpectSame(is.news.groups, was.news.groups);
+      ExpectSame(is.subscriptions.groups, was.subscriptions.groups);
+      subscribers += is.subscriptions.groups.size();
+      dormant += state.dormant.Find(name) != nullptr ? 1 : 0;
+    }
+  }
+  EXPECT_GT(steps, 50);
+  EXPECT_GT(catalogs_away, 0);
+  EXPECT_GT(subscribers, 0);
+  EXPECT_GT(quotas, 0);
+  EXPECT_GT(dormant, 0);
+}
+
 TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
   core::Ledger ledger(migration::Open);
   ASSERT_TRUE(Must(ledger.Restore(Logs(3).front().snapshot)));
@@ -142,7 +218,7 @@ TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
 }
 
 TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
-  namespace v3 = migration::old::core;
+  namespace v3 = ledger3::core;
   std::size_t steps = 0;
   std::size_t on_flash = 0;
   std::size_t withheld = 0;
@@ -160,7 +236,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
     EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
-    EXPECT_FALSE(v3::Ledger(migration::old::migration::Open).Restore(ledger.Snapshot()));
+    EXPECT_FALSE(v3::Ledger(ledger3::migration::Open).Restore(ledger.Snapshot()));
 
     const core::State& state = ledger.state();
     EXPECT_EQ(core::WrongSums(state), "");
@@ -181,7 +257,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
           std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes, is.sealed.members),
           std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
       EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
-      ExpectSame(is.contents.placements, was.placements);
+      ExpectSamePlacements(is, was);
       ExpectSameGroups(is, was);
       ExpectSameStage(is.flash, was);
       on_flash += is.flash.sent() ? 1 : 0;
@@ -234,7 +310,7 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
                          is.sealed.members),
                 std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
                          was.sealed.members));
-      ExpectSame(is.contents.placements, was.placements);
+      ExpectSamePlacements(is, was);
       ExpectSame(is.holders.groups, was.groups);
     }
     steps += state.steps.size();
@@ -262,7 +338,7 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
   std::size_t steps = 0;
   std::size_t freed = 0;
   for (const Log& log : Logs(1)) {
-    auto old = migration::old::Decode<v1::State>(ByteView(log.snapshot).subspan(1)).value();
+    auto old = ledger3::Decode<v1::State>(ByteView(log.snapshot).subspan(1)).value();
     v1::RebuildLookups(old);
     core::Ledger ledger(migration::Open);
     ASSERT_TRUE(Must(ledger.Restore(log.snapshot)));
@@ -284,7 +360,7 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
     }
     for (const auto& [generation, staged] : state.remembered) {
       EXPECT_EQ(staged.contents.puts.size(),
-                old.remembered.at(migration::old::Generation(generation)).puts.size());
+                old.remembered.at(ledger3::Generation(generation)).puts.size());
     }
     steps += state.steps.size();
     freed += state.remembered.size();

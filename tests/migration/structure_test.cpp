@@ -6,7 +6,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
-#include "ledger3/base/checksum.h"
+#include "ledger4/protocol/declaration.h"
 #include "migration/convert.h"
 #include "protocol/declaration.h"
 
@@ -44,9 +44,9 @@ TEST(Structure, NeverDropsOrCutsAFieldOfAPlainStruct) {
   EXPECT_DEATH(std::ignore = OldValue(std::string("3")).As<int>(), "does not fit");
 }
 
-// Release 0.3.0 wrote these, which between them set every field of its state.
+// Release 0.4.0 wrote these, which between them set every field of its state.
 TEST(Structure, EveryFieldOfTheSealedStateFitsTheOneInItsPlace) {
-  std::ifstream file(SLUICE_STORED "/ledger-state-3.hex");
+  std::ifstream file(SLUICE_STORED "/ledger-state-4.hex");
   std::size_t examples = 0;
   for (std::string hex; file >> hex; ++examples) {
     const std::string raw = boost::algorithm::unhex(hex);
@@ -75,7 +75,7 @@ TEST(DeclarationDigest, IsTheOneThatStoredStepsHave) {
                              .keep_newest = true};
   for (const old::Declaration& declaration : {was, old::Declaration{}}) {
     EXPECT_EQ(core::DigestOfDeclaration(OldValue(declaration).As<Declaration>()),
-              OldValue(old::DigestOf(old::Encode(declaration))).As<Digest>());
+              OldValue(old::core::DigestOfDeclaration(declaration)).As<Digest>());
   }
 }
 

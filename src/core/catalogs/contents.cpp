@@ -6,14 +6,17 @@
 #include "core/budget/pools.h"
 #include "core/budget/reckoning.h"
 #include "core/cluster/domains.h"
-#include "core/records/tags.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
 
+// A lost page is made again by encoding its catalog anew, so the bytes must stay those that the
+// release which cut it wrote. No struct in a catalog can gain a field without a new format.
+constexpr std::byte kCatalogFormat{4};
+
 // The stored format. It has a name outside this file only because the codec needs one.
 struct EncodedCatalog {
-  std::byte format = kLedgerFormat;
+  std::byte format = kCatalogFormat;
   Declaration declaration;
   std::vector<Put> puts;  // Each one's slot is its own place, which is its outline's too.
   Placements placements;
@@ -98,7 +101,7 @@ void DropCatalog(State& state, StagedStep& staged) {
 
 void RestoreCatalog(State& state, StagedStep& staged, ByteView encoded) {
   Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(encoded);
-  Check(catalog && catalog->format == kLedgerFormat, "the ledger itself encoded the catalog");
+  Check(catalog && catalog->format == kCatalogFormat, "the ledger itself encoded the catalog");
   ReplaceDeclaration(state, staged, staged.declared, std::move(catalog->declaration));
 
   const CatalogPlace place = std::exchange(staged.catalog, {.returned_at = state.index});

@@ -72,6 +72,7 @@ struct Untold {
 struct PastRewind {
   Step first = 0;
   Token token{};
+  RewindKind kind = RewindKind::kRequested;
 };
 
 // News that a consumer has been shown, and has yet to confirm.

@@ -185,9 +185,10 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
   }
   ++stream.epochs.attempt;
   std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
-  rewinds.push_back({rewind.first, rewind.token});
+  rewinds.push_back({rewind.first, rewind.token, rewind.kind});
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
+  if (rewinds[0].kind != rewinds[1].kind) rewinds[1].kind = RewindKind::kRequested;
   rewinds.erase(rewinds.begin());
 }
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "migration/returned_disk.h"
+#include "migration/migration.h"
 
 namespace sluice::node {
 

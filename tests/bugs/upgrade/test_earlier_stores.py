@@ -12,8 +12,9 @@ import sluice
 from lab import Lab, LocalCluster, declaration, error_of, expect, filled, run
 from sluice import errors
 
-MADE_SINCE_0_2 = ["0.2.0-stopped", "0.2.0-killed", "0.3.0-stopped", "0.3.0-killed"]
-UPGRADED = ["0.2.0-upgraded", "0.3.0-upgraded"]
+SINCE_0_2 = ["0.2.0", "0.3.0", "0.4.0"]
+MADE_SINCE_0_2 = [f"{release}-{end}" for release in SINCE_0_2 for end in ("stopped", "killed")]
+UPGRADED = [f"{release}-upgraded" for release in SINCE_0_2]
 USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_SINCE_0_2, *UPGRADED]
 EVICTED = range(3, 8)  # Of "ocean", in all of those.
 WIDE_STEPS = 9  # Those that a full ledger took.
@@ -106,7 +107,7 @@ def test_an_earlier_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str)
         assert np.array_equal(reader.open(number)["field"][:], values(number))
 
 
-@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full", "0.3.0-full"])
+@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full", "0.3.0-full", "0.4.0-full"])
 def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     cluster = unpack(lab, store)
     cluster.up()
@@ -121,7 +122,7 @@ def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     put_wide(client.writer("wide"), len(whole))
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", SINCE_0_2)
 def test_an_earlier_export_is_imported(lab: Lab, release: str) -> None:
     run("tar", "-xf", STORES / f"{release}-export.tar.xz").must()
     cluster = lab.up("--memory", "128MiB", "--nodes", 4)
@@ -136,19 +137,19 @@ def test_an_earlier_export_is_imported(lab: Lab, release: str) -> None:
             client.reader("rewound", "g").next()
 
 
-@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped"])
+@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped", "0.4.0-stopped"])
 def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
-    """Earlier releases refuse a log, a copy or an export whose version is above 2."""
+    """Earlier releases refuse a log, a copy or an export whose version is above their own."""
     cluster = unpack(lab, store)
     start(cluster)
     put(cluster.connect(), "new", 0)
     folders = [cluster.folder / f"node-{node}" for node in range(4)]
-    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 2 for f in folders))
+    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 3 for f in folders))
     cluster.sluice("export", "--to", "saved", "new").must()
-    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 4
+    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 5
     nodes = cluster.kill(how=signal.SIGTERM)
     logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
-    assert [version(log) for log in logs] == [3] * 4
+    assert [version(log) for log in logs] == [4] * 4
 
 
 @pytest.mark.parametrize("rebooted", ["012", "0123"])
