@@ -5,6 +5,7 @@
 #include <cstring>
 #include <limits>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
@@ -44,6 +45,18 @@ double MarkAsHeld(DType dtype, double mark) {
   return rounded == 0 || std::isinf(rounded) ? mark : rounded;
 }
 
+// Empty if no element of that type is the number.
+Bytes IntegerElement(DType dtype, long double number) {
+  return WithType(dtype, [&]<class T>(T) -> Bytes {
+    if constexpr (std::integral<T>) {
+      using Limits = std::numeric_limits<T>;
+      const bool fits = number >= Limits::min() && number <= Limits::max();
+      if (fits && std::trunc(number) == number) return FillValue(static_cast<T>(number));
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 std::uint64_t DrawMark(std::uint64_t fingerprint) {
@@ -77,6 +90,33 @@ std::vector<Attribute> StoredAttributes(const ArraySpec& spec) {
   }
   return attributes;
 }
+
+Bytes MarkInAttributes(const ArraySpec& spec) {
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    const Attribute* const attribute = FindAttribute(spec.attributes, name);
+    if (attribute == nullptr || attribute->numbers.empty() || !IsInteger(spec.dtype)) continue;
+    Bytes element = WithType(attribute->dtype, [&]<class Given>(Given) {
+      if constexpr (std::is_arithmetic_v<Given>) {
+        return IntegerElement(spec.dtype, ElementOf<Given>(attribute->numbers, 0));
+      }
+      return Bytes();
+    });
+    if (!element.empty()) return element;
+  }
+  return {};
+}
+
+Bytes OwnMark(const ArraySpec& spec) {
+  Bytes named = MarkInAttributes(spec);
+  const bool is_time = spec.dtype == DType::kInt64 && boost::contains(spec.units, " since ");
+  return named.empty() && is_time ? FillValue(std::numeric_limits<std::int64_t>::min()) : named;
+}
+
+Storage::Storage(const ArraySpec& spec, Bytes mark)
+    : declared_(spec.dtype),
+      stored_(declared_ == DType::kBool ? DType::kUint8 : declared_),
+      fill_(std::move(mark)),
+      fill_is_reserved_(fill_ != OwnMark(spec)) {}
 
 Storage::Storage(const Manifest& manifest, std::size_t array)
     : Storage(manifest.declaration.arrays[array], manifest.HasHoles(array), manifest.mark) {
@@ -124,11 +164,18 @@ bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& p
       SetElement<float>(chunk, index, ElementOf<Bfloat16>(chunk, index));
     }
   }
-  if (!marked_) return true;
+  if (!marked_ && !fill_is_reserved_) return true;
   const std::vector<bool> is_data = put();
   return WithType(declared_, [&]<class T>(T) {
     bool distinct = true;
     if constexpr (std::integral<T>) {
+      if (fill_is_reserved_) {
+        const T reserved = ElementOf<T>(fill_, 0);
+        for (std::size_t index = 0; distinct && index < is_data.size(); ++index) {
+          distinct = ElementOf<T>(chunk, index) != reserved || !is_data[index];
+        }
+        return distinct;
+      }
       const auto mark = ElementOf<Wide<T>>(fill_, 0);
       // From the end, so that no element is overwritten before it is read.
       for (std::size_t index = is_data.size(); index-- > 0;) {

@@ -23,6 +23,11 @@ namespace sluice::archive {
 // Its attributes, with the marks of missing data rounded as its elements are.
 [[nodiscard]] std::vector<Attribute> StoredAttributes(const ArraySpec& spec);
 
+// For an integer array: an element that its `_FillValue` or `missing_value` names, or none.
+[[nodiscard]] Bytes MarkInAttributes(const ArraySpec& spec);
+// That, or else NumPy's "not a time" if it holds times. Data that equals it is missing anyway.
+[[nodiscard]] Bytes OwnMark(const ArraySpec& spec);
+
 // With zeros, if there is no element.
 void FillWith(ByteView element, ByteSpan chunk);
 
@@ -31,6 +36,8 @@ class Storage {
   // `mark` is for the holes among 64-bit integers.
   Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark);
   Storage(const Manifest& manifest, std::size_t array);
+  // For integers or bool that keep their width, with that element in their holes.
+  Storage(const ArraySpec& spec, Bytes mark);
 
   [[nodiscard]] DType dtype() const { return stored_; }
   // One element. It is empty if the array has no holes and declares none but zero.
@@ -39,7 +46,7 @@ class Storage {
   // A chunk is saved in three moves: Prepare it, get its elements into its start, and Encode it.
   void Prepare(ByteSpan chunk) const;
   // `put` says, when called, which elements are no holes. False if one of those equals the holes'
-  // mark, which only 64-bit integers can.
+  // mark, which only integers that are not widened can.
   [[nodiscard]] bool Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const;
   // Leaves the elements at the chunk's start again, in the array's own type.
   void Decode(ByteSpan chunk) const;
@@ -49,6 +56,7 @@ class Storage {
   DType stored_;
   Bytes fill_;
   bool marked_ = false;
+  bool fill_is_reserved_ = false;  // No data may equal it, though the type has room for that.
   bool is_unsigned_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/series/reduced_attributes.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
@@ -51,16 +52,6 @@ class Names {
   std::map<std::string, std::uint64_t> lengths_;
 };
 
-// As CF has it, after what the model did.
-void AddCellMethod(std::vector<Attribute>& attributes, Statistic statistic) {
-  std::string methods = fmt::format("{}: {}{}", kStepAxis, NameOf(statistic),
-                                    statistic == Statistic::kMean ? "" : "imum");
-  const Attribute* const earlier = FindAttribute(attributes, "cell_methods");
-  if (earlier != nullptr) methods = fmt::format("{} {}", fmt::join(earlier->texts, " "), methods);
-  std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
-  attributes.push_back(Attribute::Of("cell_methods", methods));
-}
-
 Json SeriesJson(const Series& one) {
   return {{"declared", ArrayJson(one.declared)},
           {"since", one.since},
@@ -69,7 +60,11 @@ Json SeriesJson(const Series& one) {
           {"tile", std::vector<std::uint64_t>(one.tile)},
           {"variables", one.variables},
           {"dims", Each(one.dims, TextJson)},
-          {"count_variable", one.count_variable}};
+          {"count_variable", one.count_variable},
+          {"late_mark", Hex(one.late_mark)},
+          {"hides_mark", one.hides_mark},
+          {"spans", one.spans},
+          {"descends", one.descends}};
 }
 
 Series SeriesFrom(const Json& json) {
@@ -80,7 +75,11 @@ Series SeriesFrom(const Json& json) {
           .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
           .variables = json.at("variables"),
           .dims = Each(json.at("dims"), TextFrom),
-          .count_variable = json.at("count_variable")};
+          .count_variable = json.at("count_variable"),
+          .late_mark = BytesFrom(json.value("late_mark", "")),
+          .hides_mark = json.value("hides_mark", false),
+          .spans = json.value("spans", false),
+          .descends = json.value("descends", false)};
 }
 
 Json RecipeJson(const Recipe& recipe) {
@@ -123,11 +122,7 @@ Status Series::CheckFits(const Manifest& step, std::size_t array) const {
       return changed(name);
     }
   }
-  if (marks_holes || !now.fill.empty() || !step.HasHoles(array)) return {};
-  return Fail(
-      Code::kConflict,
-      "array {} has holes, but had none in step {}, and declares no fill value to mark them",
-      Quoted(now.name), since);
+  return {};
 }
 
 // Declared names go first, so that a derived one never takes theirs.
@@ -168,13 +163,8 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
                               : StorageOf(one);
   variable.dtype = storage.dtype();
   variable.fill = storage.fill();
-  if (kind == Statistic::kMean) {
-    variable.keep_bits = 0;
-    std::erase_if(variable.attributes, [](const Attribute& each) {
-      return each.name == "_FillValue" || each.name == "missing_value" || each.name == "_Unsigned";
-    });
-  }
-  if (kind != Statistic::kValue) AddCellMethod(variable.attributes, kind);
+  if (kind == Statistic::kMean) variable.keep_bits = 0;
+  if (recipe.Reduces()) FitAttributes(*this, one, kind, variable.attributes);
   return variable;
 }
 

@@ -29,6 +29,12 @@ struct Series {
   std::vector<std::string> variables{};  // One for each statistic.
   std::vector<std::string> dims{};
   std::string count_variable{};  // It exists only if some steps lack the array.
+  // For integers that are not widened, once some are missing. See integer_marks.h.
+  Bytes late_mark{};
+  bool hides_mark = false;  // From Zarr, since readers would round its values to mask that.
+  // It holds another array's bounds, so in place of a mean it gets the span of its steps.
+  bool spans = false;
+  bool descends = false;  // Its least stored number is its greatest value.
 
   // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
   [[nodiscard]] Status CheckFits(const Manifest& step, std::size_t array) const;
@@ -48,8 +54,10 @@ struct Catalog {
   void Add(std::vector<Series> met);
 
   [[nodiscard]] Storage StorageOf(const Series& one) const {
+    if (!one.late_mark.empty()) return {one.declared, one.late_mark};
     return {one.declared, one.marks_holes, mark};
   }
+  [[nodiscard]] bool HasOnlyMeans() const { return recipe.statistics.back() == Statistic::kMean; }
   // What a row holds of the recipe's statistic of that number.
   [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;
   [[nodiscard]] bool InOnePeriod(Step one, Step other) const;

@@ -54,14 +54,19 @@ std::size_t BlocksIn(std::size_t row_bytes, std::size_t element_bytes) {
   return 1;
 }
 
+bool IsAbsentChunk(const std::filesystem::path& path) {
+  return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 }  // namespace
 
-ChunkForm::ChunkForm(std::size_t row, std::size_t element, ByteView fill)
+ChunkForm::ChunkForm(std::size_t row, std::size_t element, ByteView fill, bool fill_is_late)
     : row_bytes(row),
       element_bytes(element),
       rows(RowsFor(row)),
       row_blocks(BlocksIn(row, element)),
-      has_fill(!fill.empty()) {
+      has_fill(!fill.empty()),
+      shares_filler(!fill_is_late) {
   Bytes missing(row / row_blocks);
   FillWith(fill, missing);
   AppendBlock(missing, element, filler);
@@ -71,9 +76,34 @@ std::size_t ChunkForm::RowsFor(std::size_t row_bytes) {
   return std::clamp<std::size_t>(kChunkBytes / row_bytes, 1, kMostRows);
 }
 
+// A write that was cut off may have left bytes after the frame.
+Result<Bytes> ReadChunk(const std::filesystem::path& path) {
+  if (IsAbsentChunk(path)) return Bytes();
+  return LoadAll(path).and_then([&](const Bytes& file) -> Result<Bytes> {
+    std::array<std::uint32_t, kHeaderWords> header{};
+    if (file.size() >= sizeof header) std::memcpy(header.data(), file.data(), sizeof header);
+    Bytes rows(std::min<std::size_t>(header[1], kChunkBytes));
+    const std::size_t length = std::min<std::size_t>(header[kLengthWord], file.size());
+    if (Decompress(ByteView(file).first(length), rows)) return rows;
+    return Fail(Damaged(path, "it is not a chunk that `sluice archive` wrote"));
+  });
+}
+
+Status EnsureChunk(const std::filesystem::path& path, ChunkForm form) {
+  if (!IsAbsentChunk(path)) return {};
+  form.has_fill = false;
+  ChunkTail nothing(path, form, 0);
+  return ChunkTail::Write({&nothing, 1});
+}
+
 Status ChunkTail::Add(ByteView row) {
   Check(!IsFull() && (row.empty() || row.size() == form_->row_bytes), "a row fits its chunk");
-  if (row.empty()) starts_.resize(starts_.size() + form_->row_blocks);
+  for (std::size_t block = 0; row.empty() && block < form_->row_blocks; ++block) {
+    std::optional<std::uint32_t>& start = starts_.emplace_back();
+    if (form_->shares_filler) continue;
+    start = written_ + blocks_.size();
+    blocks_.insert(blocks_.end(), form_->filler.begin(), form_->filler.end());
+  }
   const std::size_t block_bytes = row.size() / form_->row_blocks;
   for (std::size_t at = 0; at < row.size(); at += block_bytes) {
     starts_.emplace_back(written_ + blocks_.size());

@@ -17,7 +17,7 @@ namespace sluice::archive {
 // What all chunks of a variable have in common.
 struct ChunkForm {
   // `fill` is one element, or empty for zeros.
-  ChunkForm(std::size_t row, std::size_t element, ByteView fill);
+  ChunkForm(std::size_t row, std::size_t element, ByteView fill, bool fill_is_late = false);
 
   [[nodiscard]] static std::size_t RowsFor(std::size_t row_bytes);
 
@@ -27,7 +27,15 @@ struct ChunkForm {
   std::size_t row_blocks;
   bool has_fill;  // Otherwise readers cannot do without the file, even if all its rows are missing.
   Bytes filler;   // A block of a missing row.
+  // Otherwise each missing row gets blocks of its own, since a file may be older than the fill
+  // value.
+  bool shares_filler;
 };
+
+// All of its rows, or none if there is no such file.
+[[nodiscard]] Result<Bytes> ReadChunk(const std::filesystem::path& path);
+// Gives it only missing rows, unless it exists.
+[[nodiscard]] Status EnsureChunk(const std::filesystem::path& path, ChunkForm form);
 
 // Replaces a chunk's rows from `first_row` on. Those that it is not given become missing.
 class ChunkTail {

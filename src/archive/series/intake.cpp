@@ -1,5 +1,6 @@
 #include "archive/series/intake.h"
 
+#include "archive/series/reduced_attributes.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
@@ -17,6 +18,12 @@ bool IsCoordinate(const ArraySpec& array) {
          core::ArrayBytes(array) <= kBatchBytes;
 }
 
+// Integers keep their type unless some are missing, and a wider type exists.
+bool IsMarkedAtOnce(DType dtype, bool misses_some) {
+  const bool has_nan = !IsInteger(dtype) && dtype != DType::kBool;
+  return has_nan || (misses_some && SizeOf(dtype) < sizeof(std::uint64_t));
+}
+
 Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
   const ArraySpec& spec = step.manifest().declaration.arrays[array];
   const auto storage = std::make_shared<const Storage>(spec, false, 0);
@@ -32,6 +39,10 @@ Status CheckAgainst(const Series& series, SourceStep& step, std::size_t array,
                     const Client& client) {
   Status fits = series.CheckFits(step.manifest(), array);
   if (!fits || !series.coordinate) return fits;
+  if (step.manifest().HasHoles(array)) {
+    return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
+                Quoted(series.declared.name));
+  }
   return GetWhole(step, array, client).and_then([&](const Bytes& values) -> Status {
     if (ChecksumOf(values) == series.coordinate) return {};
     return Fail(Code::kConflict,
@@ -43,6 +54,7 @@ Status CheckAgainst(const Series& series, SourceStep& step, std::size_t array,
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
                     Catalog& catalog, std::map<std::string, Bytes>& new_coordinates) {
   const Manifest& manifest = step.manifest();
+  const std::set<std::string> bounds = BoundsIn(manifest.declaration);
   std::vector<Series> met;
   for (std::size_t array = 0; array < is_known.size(); ++array) {
     const ArraySpec& spec = manifest.declaration.arrays[array];
@@ -60,11 +72,12 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
-    // Integers keep their type unless it is known that some are missing.
-    const bool has_nan = !IsInteger(spec.dtype) && spec.dtype != DType::kBool;
-    series.marks_holes =
-        has_nan || manifest.HasHoles(array) || step.live().step != catalog.first_step;
+    const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
+    series.marks_holes = catalog.HasOnlyMeans() || IsMarkedAtOnce(spec.dtype, misses_some);
     series.tile = TileShapeOf(catalog.recipe, manifest, array, catalog.StorageOf(series).dtype());
+    series.spans = bounds.contains(spec.name) && !spec.shape.empty() && spec.shape.back() == 2 &&
+                   series.tile.back() == 2;
+    series.descends = HasNegativeScale(spec);
   }
   catalog.Add(std::move(met));
   return {};
@@ -96,6 +109,13 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
     }
     is_known[*array] = true;
     status = CheckAgainst(series, step, *array, client);
+    if (catalog.recipe.statistics.back() > Statistic::kMean && !series.descends &&
+        HasNegativeScale(series.declared)) {
+      status = Fail(Code::kConflict,
+                    "array {} has a negative scale_factor, and the release that began this folder "
+                    "has swapped its minima and maxima",
+                    Quoted(series.declared.name));
+    }
     const std::vector<Attribute>& attributes = declaration.arrays[*array].attributes;
     if (attributes != series.declared.attributes) {
       addition.attributes["array_attrs"][series.declared.name] = AttributesJson(attributes);

@@ -5,6 +5,7 @@
 #include "archive/compression.h"
 #include "archive/files.h"
 #include "archive/series/growing_chunk.h"
+#include "archive/series/tiles.h"
 #include "archive/zarr.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
@@ -45,17 +46,24 @@ struct Publisher::Variable {
     numbers = std::move(each);
   }
 
+  // While this stays the same, the description may be overwritten in place.
+  [[nodiscard]] std::string Outline() const {
+    return JsonText({description.size(), node.description.at("fill_value"), node.attributes});
+  }
+
   std::string name;
   ZarrNode node;
   std::string description;
   Numbers numbers;
+  std::function<Status()> prepare = [] { return Status(); };  // Before it is described anew.
 };
 
-// Of single steps, a fill value shows which lack the array. Only integers may have none.
+// Of single steps, a fill value shows which lack the array. Integers may get theirs late.
 bool Publisher::NeedsCount(std::uint32_t series) const {
   const Series& one = catalog_.series[series];
   if (one.coordinate) return false;
-  if (!catalog_.recipe.Reduces() && !catalog_.StorageOf(one).fill().empty()) return false;
+  const bool has_fill = one.late_mark.empty() && !catalog_.StorageOf(one).fill().empty();
+  if (!catalog_.recipe.Reduces() && has_fill) return false;
   return log_.AnyLacks(series) || log_.CountBelow(one.since) > 0;
 }
 
@@ -90,7 +98,15 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
         stored.shape.insert(stored.shape.begin(), log_.rows());
         stored.dims.insert(stored.dims.begin(), kStepAxis);
       }
-      all.emplace_back(stored, chunks);
+      const bool hides_mark = series.hides_mark && IsInteger(stored.dtype);
+      if (hides_mark) {
+        stored.attributes.push_back({.name = "sluice_missing_value",
+                                     .dtype = stored.dtype,
+                                     .numbers = std::exchange(stored.fill, {})});
+      }
+      Variable& variable = all.emplace_back(stored, chunks);
+      if (!hides_mark) continue;
+      variable.prepare = [this, &series, statistic] { return WriteEarlyChunks(series, statistic); };
     }
     if (NeedsCount(number)) all.push_back(CountOf(number));
   }
@@ -113,6 +129,22 @@ Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row
   return status.and_then([&] { return SyncFolder(folder); });
 }
 
+// Without a fill value, Zarr does not say what a chunk that has no file holds. Only those that end
+// before the array came can lack one, and no other part writes those.
+Status Publisher::WriteEarlyChunks(const Series& series, std::size_t statistic) const {
+  const std::size_t element = series.late_mark.size();
+  const ChunkForm form(geometry::Elements(series.tile) * element, element, series.late_mark);
+  const std::size_t first = log_.CountBelow(series.since);
+  const std::uint64_t rows = first < log_.steps().size() ? log_.steps()[first].row : log_.rows();
+  // While its first period is open, nothing has been written to that row's chunk either.
+  const std::uint64_t early = rows < log_.rows() ? rows - rows % form.rows : rows;
+  Status status;
+  for (const fs::path& file : ChunkFilesOf(archive_, catalog_, series, statistic, early)) {
+    if (status) status = EnsureChunk(file, form);
+  }
+  return status;
+}
+
 Status Publisher::Write(const Variable& variable) const {
   const auto before = described_.find(variable.name);
   const bool is_new = before == described_.end();
@@ -120,8 +152,8 @@ Status Publisher::Write(const Variable& variable) const {
     if (Status written = WriteNumbers(variable, is_new ? 0 : rows_); !written) return written;
   }
   const fs::path folder = archive_ / variable.name;
-  if (is_new || before->second != variable.description.size()) {
-    return WriteNode(folder, variable.node);
+  if (is_new || before->second != variable.Outline()) {
+    return variable.prepare().and_then([&] { return WriteNode(folder, variable.node); });
   }
   return OverwriteAlike(folder / variable.node.file, variable.description);
 }
@@ -161,7 +193,7 @@ Status Publisher::ShowGrowth() {
       .and_then([&] { return Consolidate(variables); })
       .map([&] {
         rows_ = log_.rows();
-        for (const Variable& each : variables) described_[each.name] = each.description.size();
+        for (const Variable& each : variables) described_[each.name] = each.Outline();
       });
 }
 

@@ -27,6 +27,7 @@ class Publisher {
   [[nodiscard]] std::vector<Variable> Variables() const;
   [[nodiscard]] bool NeedsCount(std::uint32_t series) const;
   [[nodiscard]] Variable CountOf(std::uint32_t series) const;
+  [[nodiscard]] Status WriteEarlyChunks(const Series& series, std::size_t statistic) const;
   [[nodiscard]] Status Write(const Variable& variable) const;
   [[nodiscard]] Status WriteNumbers(const Variable& variable, std::uint64_t first_row) const;
   [[nodiscard]] Status Consolidate(const std::vector<Variable>& variables) const;
@@ -35,9 +36,9 @@ class Publisher {
   const Catalog& catalog_;
   const StepLog& log_;
   Crew& crew_;
-  // What was shown last: the rows, and the length of each variable's description.
+  // What was shown last: the rows, and each variable's outline.
   std::uint64_t rows_ = 0;
-  std::map<std::string, std::size_t> described_;
+  std::map<std::string, std::string> described_;
 };
 
 }  // namespace sluice::archive

@@ -146,7 +146,8 @@ class Share::Pass {
 
 Share::Share(fs::path archive, Catalog catalog)
     : archive_(std::move(archive)), catalog_(std::move(catalog)), bundles_(BundlesOf(catalog_)) {
-  std::map<std::tuple<std::size_t, std::size_t, Bytes>, std::shared_ptr<const ChunkForm>> known;
+  std::map<std::tuple<std::size_t, std::size_t, Bytes, bool>, std::shared_ptr<const ChunkForm>>
+      known;
   for (const Series& series : catalog_.series) {
     storages_.push_back(std::make_shared<const Storage>(catalog_.StorageOf(series)));
     auto& forms = forms_.emplace_back();
@@ -154,8 +155,9 @@ Share::Share(fs::path archive, Catalog catalog)
       const ArraySpec variable = catalog_.Variable(series, forms.size());
       const std::size_t element = SizeOf(variable.dtype);
       const std::size_t row = geometry::Elements(series.tile) * element;
-      auto& form = known[{row, element, variable.fill}];
-      if (!form) form = std::make_shared<const ChunkForm>(row, element, variable.fill);
+      const bool is_late = !series.late_mark.empty();
+      auto& form = known[{row, element, variable.fill, is_late}];
+      if (!form) form = std::make_shared<const ChunkForm>(row, element, variable.fill, is_late);
       forms.push_back(form);
     }
   }

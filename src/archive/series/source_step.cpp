@@ -55,4 +55,11 @@ Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer
       });
 }
 
+Result<Statistics> SourceStep::GetStatistics(const Client& client, const std::string& array) {
+  const std::array whole{Region{.array = array, .skips_marks = false}};
+  return OpenFor(client)
+      .and_then([&](const OpenStep& step) { return step.GetStatistics(whole, patience_); })
+      .map([](const std::vector<Statistics>& found) { return found.front(); });
+}
+
 }  // namespace sluice::archive

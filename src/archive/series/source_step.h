@@ -24,6 +24,8 @@ class SourceStep {
 
   // Leaves each chunk in `buffer` as it is stored. Any thread may call it, with its own client.
   [[nodiscard]] Status Get(const Client& client, const Batch& batch, ByteSpan buffer);
+  // Of all that was put of the array, its marks included.
+  [[nodiscard]] Result<Statistics> GetStatistics(const Client& client, const std::string& array);
 
  private:
   [[nodiscard]] Result<OpenStep> OpenFor(const Client& client);

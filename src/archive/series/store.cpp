@@ -6,6 +6,7 @@
 #include "archive/compression.h"
 #include "archive/files.h"
 #include "archive/series/intake.h"
+#include "archive/series/integer_marks.h"
 #include "archive/series/restart_points.h"
 #include "archive/zarr.h"
 #include "base/text.h"
@@ -96,7 +97,11 @@ Result<SeriesStore::Additions> SeriesStore::Admit(std::deque<SourceStep>& steps)
         TakeIn(*step, context_.connected.client, catalog_, coordinates)
             .map([&](StepLog::Addition addition) { additions.push_back(std::move(addition)); });
   }
-  if (status && (is_first || catalog_.series.size() > known)) {
+  const Result<bool> marked = status.and_then([&] {
+    return MarkMissingIntegers(folder_, log_, steps, context_.connected.client, catalog_);
+  });
+  if (!marked) return Fail(marked.error());
+  if (*marked || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(
         [&] { return MakeFolders(std::span(catalog_.series).subspan(known), coordinates); });
   }

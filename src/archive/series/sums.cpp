@@ -78,6 +78,18 @@ void AddUp(std::span<const T> values, const std::vector<Bytes>& missing, std::si
   }
 }
 
+// Each pair of numbers is an interval, whose ends may be in either order.
+void WidenSpans(std::span<const double> ends, std::span<double> spans) {
+  for (std::size_t at = 0; at < ends.size(); at += 2) {
+    const std::array all{spans[at], spans[at + 1], ends[at], ends[at + 1]};
+    auto [first, second] = std::ranges::minmax(all);
+    if (all[0] > all[1] || all[2] > all[3]) std::swap(first, second);
+    const bool is_missing = std::ranges::any_of(all, [](double end) { return std::isnan(end); });
+    spans[at] = is_missing ? kNoSum : first;
+    spans[at + 1] = is_missing ? kNoSum : second;
+  }
+}
+
 // What marks a missing element stays, once it has come.
 template <class T>
 void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, auto beats,
@@ -107,7 +119,10 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 
 }  // namespace
 
-Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.recipe.statistics) {
+Sums::Sums(const Catalog& catalog, const Series& series)
+    : spans_(series.spans),
+      least_(series.descends ? Statistic::kMax : Statistic::kMin),
+      statistics_(catalog.recipe.statistics) {
   const Storage storage = catalog.StorageOf(series);
   part_type_ = PartType(storage.dtype(), IsMarkedUnsigned(series.declared));
   is_bool_ = series.declared.dtype == DType::kBool;
@@ -129,8 +144,9 @@ Sums::Sums(const Catalog& catalog, const Series& series) : statistics_(catalog.r
 // Some compilers write true as another byte than 1.
 Bytes Sums::OnesAndZeros(ByteView tile) const {
   Bytes plain(tile.begin(), tile.end());
-  const auto flatten = [](auto values) {
-    for (auto& value : values) value = value > 1 && value >> 8U == 0 ? 1 : value;
+  const auto flatten = [&]<class T>(std::span<T> values) {
+    const T mark = missing_.empty() ? 0 : As<const T>(missing_.front())[0];
+    for (T& value : values) value = value > 1 && value != mark ? 1 : value;
   };
   SizeOf(part_type_) == 1 ? flatten(As<std::uint8_t>(plain)) : flatten(As<std::uint16_t>(plain));
   return plain;
@@ -144,11 +160,15 @@ void Sums::Add(ByteView tile) {
     const std::span values = As<const T>(tile);
     for (std::size_t each = 0; each < statistics_.size(); ++each) {
       Bytes& total = totals_[each];
-      if (statistics_[each] == Statistic::kMean) {
+      if (statistics_[each] == Statistic::kMean && spans_ && !is_first) {
+        std::vector<double> ends(values.size());
+        AddUp(values, missing_, parts_, true, ends);
+        WidenSpans(ends, As<double>(total));
+      } else if (statistics_[each] == Statistic::kMean) {
         AddUp(values, missing_, parts_, is_first, As<double>(total));
       } else if (is_first) {
         std::ranges::copy(tile, total.begin());
-      } else if (statistics_[each] == Statistic::kMin) {
+      } else if (statistics_[each] == least_) {
         KeepExtremes(values, missing_, std::less(), As<T>(total));
       } else {
         KeepExtremes(values, missing_, std::greater(), As<T>(total));
@@ -163,7 +183,7 @@ ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
   const auto divided = [&]<class T>(T) -> ByteView {
     const std::span sums = As<const double>(totals_[statistic]);
     const std::span means = As<T>(scratch).first(sums.size());
-    const auto steps = static_cast<double>(steps_);
+    const double steps = spans_ ? 1 : static_cast<double>(steps_);
     std::ranges::transform(sums, means.begin(),
                            [=](double sum) { return static_cast<T>(sum / steps); });
     return as_bytes(means);

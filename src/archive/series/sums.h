@@ -31,6 +31,8 @@ class Sums {
   [[nodiscard]] Bytes OnesAndZeros(ByteView tile) const;
 
   bool is_bool_ = false;
+  bool spans_;
+  Statistic least_;  // The one that keeps the least stored number.
   std::vector<Statistic> statistics_;
   DType part_type_;             // Of an element, or of half a complex one.
   std::size_t parts_;           // Of an element.

@@ -2,6 +2,7 @@
 
 #include "archive/chunks.h"
 #include "archive/points.h"
+#include "archive/series/growing_chunk.h"
 #include "geometry/box.h"
 
 namespace sluice::archive {
@@ -12,6 +13,18 @@ constexpr std::uint64_t kTileBytes = 8 * kMiB;
 // Small tiles share a get. A thread keeps a round's worth of them in memory.
 constexpr std::uint64_t kBundleBytes = 512 * kKiB;
 constexpr std::size_t kTilesInBundle = 24;
+
+std::vector<Tile> TilesOf(const Series& series, std::size_t number) {
+  std::vector<Tile> tiles;
+  Dims grid = series.tile;
+  std::ranges::transform(series.declared.shape, series.tile, grid.begin(), DivideUp);
+  ForEachPoint(geometry::Whole(grid), [&](const Dims& place) {
+    Tile& tile = tiles.emplace_back(Tile{number, {place, series.tile}, ""});
+    std::ranges::transform(place, series.tile, tile.box.start.begin(), std::multiplies());
+    for (const std::uint64_t index : place) tile.key += fmt::format(".{}", index);
+  });
+  return tiles;
+}
 
 }  // namespace
 
@@ -31,18 +44,28 @@ std::vector<Bundle> BundlesOf(const Catalog& catalog) {
       return bundle.bytes + bytes <= kBundleBytes && bundle.tiles.size() < kTilesInBundle &&
              catalog.series[bundle.tiles.front().series].since == series.since;
     };
-    Dims grid = series.tile;
-    std::ranges::transform(series.declared.shape, series.tile, grid.begin(), DivideUp);
-    ForEachPoint(geometry::Whole(grid), [&](const Dims& place) {
-      Tile tile{number, {place, series.tile}, ""};
-      std::ranges::transform(place, series.tile, tile.box.start.begin(), std::multiplies());
-      for (const std::uint64_t index : place) tile.key += fmt::format(".{}", index);
+    for (Tile& tile : TilesOf(series, number)) {
       if (bundles.empty() || !has_room(bundles.back())) bundles.emplace_back();
       bundles.back().tiles.push_back(std::move(tile));
       bundles.back().bytes += bytes;
-    });
+    }
   }
   return bundles;
+}
+
+std::vector<std::filesystem::path> ChunkFilesOf(const std::filesystem::path& archive,
+                                                const Catalog& catalog, const Series& series,
+                                                std::size_t statistic, std::uint64_t rows) {
+  if (geometry::Elements(series.declared.shape) == 0) return {};
+  const ArraySpec variable = catalog.Variable(series, statistic);
+  const std::size_t row_bytes = geometry::Elements(series.tile) * SizeOf(variable.dtype);
+  std::vector<std::filesystem::path> files;
+  for (const Tile& tile : TilesOf(series, 0)) {
+    for (std::uint64_t chunk = 0; chunk < DivideUp(rows, ChunkForm::RowsFor(row_bytes)); ++chunk) {
+      files.push_back(archive / variable.name / fmt::format("{}{}", chunk, tile.key));
+    }
+  }
+  return files;
 }
 
 }  // namespace sluice::archive

@@ -23,5 +23,11 @@ struct Bundle {
                                DType stored);
 // The arrays that come with a later step add bundles, and change none.
 [[nodiscard]] std::vector<Bundle> BundlesOf(const Catalog& catalog);
+// Those that hold the first `rows` of a variable. One that has only missing rows need not exist.
+[[nodiscard]] std::vector<std::filesystem::path> ChunkFilesOf(const std::filesystem::path& archive,
+                                                              const Catalog& catalog,
+                                                              const Series& series,
+                                                              std::size_t statistic,
+                                                              std::uint64_t rows);
 
 }  // namespace sluice::archive

@@ -90,7 +90,7 @@ def test_dataset_keeps_its_meaning(lab: Lab) -> None:
     np.testing.assert_array_equal(store.ice[..., 0], np.where(np.eye(3, 4), 127, np.nan))
     assert list(store.time.dt.hour[:, 0]) == [0, 6, 12]
     assert list(store.step_) == [7, 7, 7]
-    assert list(store["a%2Fb"]) == [5, 0, 0]
+    np.testing.assert_array_equal(store["a%2Fb"], [5, np.nan, np.nan])
     assert list(store["a%2Fb_step_count"]) == [1, 0, 0]
     np.testing.assert_array_equal(store.late, [np.nan, 5, 5])
     log = map(json.loads, Path("out/.sluice/log/steps.jsonl").read_text().splitlines())
@@ -162,7 +162,6 @@ def test_step_that_does_not_fit_is_kept(lab: Lab) -> None:
         "type": (usual, (sluice.Array("x", "float32", 4), np.ones(4, "float32"))),
         "units": (usual, (sluice.Array("x", "int32", 4, units="m"), usual[1])),
         "add_offset": (usual, (sluice.Array("x", "int32", 4, attrs={"add_offset": 2}), usual[1])),
-        "holes": (usual, (usual[0], usual[1][:2])),
         "values": ((axis, usual[1]), (axis, 2 * usual[1])),
     }
     for number, (what, (before, after)) in enumerate(changes.items()):

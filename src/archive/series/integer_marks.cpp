@@ -1,0 +1,207 @@
+#include "archive/series/integer_marks.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "archive/series/checked_file.h"
+#include "archive/series/growing_chunk.h"
+#include "archive/series/restart_points.h"
+#include "archive/series/sums.h"
+#include "archive/series/tiles.h"
+#include "base/text.h"
+#include "geometry/box.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+// What an array's elements rule out. Each is given by its bits.
+class HeldNumbers {
+ public:
+  explicit HeldNumbers(const ArraySpec& array)
+      : bytes_(SizeOf(array.dtype)),
+        ones_(~std::uint64_t{} >> (64 - 8 * bytes_)),
+        is_unsigned_(DTypeName(array.dtype).starts_with('u') || IsMarkedUnsigned(array)),
+        extreme_(is_unsigned_ ? ones_ : ones_ / 2 + 1) {}
+
+  void Note(std::uint64_t bits) {
+    constexpr std::uint64_t kMostExact = std::uint64_t{1} << 53U;
+    const std::uint64_t candidate = ((bits & ones_) ^ extreme_) - Margin();
+    if (candidate < taken_.size()) taken_.set(candidate);
+    const std::uint64_t size = is_unsigned_ ? bits : std::min(bits, -bits);
+    pass_doubles_ = pass_doubles_ || (bytes_ == sizeof bits && size > kMostExact);
+  }
+
+  void NoteAll(ByteView elements) {
+    for (std::size_t at = 0; at < elements.size(); at += bytes_) {
+      std::uint64_t bits = 0;
+      std::memcpy(&bits, &elements[at], bytes_);
+      Note(bits);
+    }
+  }
+
+  [[nodiscard]] bool pass_doubles() const { return pass_doubles_; }
+
+  // Empty if there is none.
+  [[nodiscard]] Bytes FreeElement() const {
+    for (std::size_t candidate = 0; candidate < taken_.size(); ++candidate) {
+      if (taken_[candidate]) continue;
+      Bytes element = FillValue<std::uint64_t>((candidate + Margin()) ^ extreme_);
+      element.resize(bytes_);
+      return element;
+    }
+    return {};
+  }
+
+ private:
+  // Models use the very ends of a type's range, so a type that can afford it keeps off them.
+  [[nodiscard]] std::uint64_t Margin() const { return bytes_ >= 4 ? 1000 : 0; }
+
+  std::size_t bytes_;
+  std::uint64_t ones_;
+  bool is_unsigned_;
+  std::uint64_t extreme_;   // The number that is farthest from zero.
+  std::bitset<128> taken_;  // The candidates, from there inwards.
+  bool pass_doubles_ = false;
+};
+
+class IntegerMarker {
+ public:
+  IntegerMarker(const std::filesystem::path& archive, const StepLog& log,
+                std::deque<SourceStep>& steps, const Client& client, Catalog& catalog,
+                std::size_t series)
+      : archive_(archive),
+        log_(log),
+        steps_(steps),
+        client_(client),
+        catalog_(catalog),
+        number_(series),
+        series_(catalog.series[series]),
+        held_(series_.declared) {}
+
+  // True if the series has changed.
+  Result<bool> Update() {
+    if (catalog_.StorageOf(series_).fill().empty()) {
+      return MissesSome() ? GiveMark().map([] { return true; }) : false;
+    }
+    if (series_.hides_mark || !MayHideMark()) return false;
+    return NoteSteps().map([&] { return series_.hides_mark = held_.pass_doubles(); });
+  }
+
+ private:
+  [[nodiscard]] bool MayHideMark() const {
+    return series_.late_mark.size() == sizeof(std::uint64_t) && !catalog_.HasOnlyMeans() &&
+           MarkInAttributes(series_.declared).empty();
+  }
+
+  // A mean has NaN for a period that lacks the array.
+  [[nodiscard]] bool MissesSome() const {
+    const bool shows_absence = !catalog_.HasOnlyMeans();
+    return (shows_absence && series_.since != catalog_.first_step) ||
+           std::ranges::any_of(steps_, [&](const SourceStep& step) {
+             const std::optional<std::size_t> array = step.Find(series_.declared.name);
+             return array ? step.manifest().HasHoles(*array) : shows_absence;
+           });
+  }
+
+  Status GiveMark() {
+    Status noted =
+        NoteSteps().and_then([&] { return NoteRows(); }).and_then([&] { return NoteSums(); });
+    if (!noted) return noted;
+    const Bytes own = OwnMark(series_.declared);
+    series_.late_mark = own.empty() ? held_.FreeElement() : own;
+    series_.hides_mark = MayHideMark() && held_.pass_doubles();
+    if (!series_.late_mark.empty()) return {};
+    const LiveStep& last = steps_.back().live();
+    return Fail(Code::kConflict,
+                "{} does not fit this archive: array {} is absent or has holes, and its earlier "
+                "values leave no number free to mark that. Go on in another folder, and let the "
+                "model declare a fill value other than zero",
+                core::NameOf(last.stream, last.step), Quoted(series_.declared.name));
+  }
+
+  // Their extremes are enough: another element that equals the mark is found when it is read.
+  Status NoteSteps() {
+    for (SourceStep& step : steps_) {
+      if (!step.Find(series_.declared.name)) continue;
+      const Result<Statistics> found = step.GetStatistics(client_, series_.declared.name);
+      if (!found) return Fail(found.error());
+      held_.Note(found->integer_minimum);
+      held_.Note(found->integer_maximum);
+    }
+    return {};
+  }
+
+  Status NoteRows() {
+    Status status;
+    for (std::size_t statistic = 0; statistic < series_.variables.size(); ++statistic) {
+      if (IsMean(statistic)) continue;
+      for (const auto& file : ChunkFilesOf(archive_, catalog_, series_, statistic, log_.rows())) {
+        if (status) status = ReadChunk(file).map([&](const Bytes& rows) { held_.NoteAll(rows); });
+      }
+    }
+    return status;
+  }
+
+  Status NoteSums() {
+    if (!catalog_.recipe.Reduces() || catalog_.HasOnlyMeans()) return {};
+    const std::vector<Bundle> bundles = BundlesOf(catalog_);
+    Status status;
+    for (const LoggedStep& step : log_.steps()) {
+      if (step.step < series_.since || !HasSums(archive_, step)) continue;
+      for (std::size_t each = 0; status && each < bundles.size(); ++each) {
+        status = NoteSums(FolderOfSums(archive_, step) / std::to_string(each), bundles[each].tiles);
+      }
+    }
+    return status;
+  }
+
+  Status NoteSums(const std::filesystem::path& file, const std::vector<Tile>& tiles) {
+    if (std::ranges::count(tiles, number_, &Tile::series) == 0) return {};
+    const auto saved = ReadChecked<std::vector<Sums::Saved>>(file);
+    if (!saved) return Fail(saved.error());
+    Sums sums(catalog_, series_);
+    for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
+      if (tiles[tile].series != number_) continue;
+      if (tile >= saved->size() || !sums.Restore((*saved)[tile])) {
+        return Fail(Damaged(file, "it has the sums of other arrays"));
+      }
+      for (std::size_t statistic = 0; statistic < series_.variables.size(); ++statistic) {
+        if (!IsMean(statistic)) held_.NoteAll(sums.Row(statistic, {}));
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool IsMean(std::size_t statistic) const {
+    return catalog_.recipe.statistics[statistic] == Statistic::kMean;
+  }
+
+  const std::filesystem::path& archive_;
+  const StepLog& log_;
+  std::deque<SourceStep>& steps_;
+  const Client& client_;
+  const Catalog& catalog_;
+  const std::size_t number_;
+  Series& series_;
+  HeldNumbers held_;
+};
+
+}  // namespace
+
+Result<bool> MarkMissingIntegers(const std::filesystem::path& archive, const StepLog& log,
+                                 std::deque<SourceStep>& steps, const Client& client,
+                                 Catalog& catalog) {
+  bool changed = false;
+  for (std::size_t number = 0; number < catalog.series.size(); ++number) {
+    const Series& series = catalog.series[number];
+    if (series.coordinate || series.marks_holes) continue;
+    if (geometry::Elements(series.declared.shape) == 0) continue;
+    Result<bool> updated = IntegerMarker(archive, log, steps, client, catalog, number).Update();
+    if (!updated) return updated;
+    changed = changed || *updated;
+  }
+  return changed;
+}
+
+}  // namespace sluice::archive
