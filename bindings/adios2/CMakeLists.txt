@@ -17,12 +17,13 @@ set(SLUICE_CLIENT_ONLY ON CACHE BOOL "" FORCE)
 add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
 
-add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp internals.cpp job.cpp
-                                 precision.cpp runs.cpp settings.cpp stack_search.cpp
+add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp held_streams.cpp internals.cpp
+                                 job.cpp precision.cpp runs.cpp settings.cpp stack_search.cpp
                                  step_finder.cpp step_reader.cpp step_writer.cpp)
 sluice_unity(sluice_adios2)
 target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
-target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL)
+# ADIOS2 unloads its plugins, but this one has threads and streams that last until the program ends.
+target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete)
 if(ADIOS2_HAVE_MPI)
   target_sources(sluice_adios2 PRIVATE ranks_mpi.cpp)
   target_link_libraries(sluice_adios2 PRIVATE adios2::core_mpi)

@@ -1,6 +1,6 @@
 // How an ADIOS2 step lies in a Sluice step. Each variable is the array of its name: a local array
-// is its blocks end to end, local values are a row, and a string is its bytes. Two more arrays
-// hold the rest. All axes here are in C order.
+// is its blocks end to end, local values are a row by rank, and a string is its bytes. Two more
+// arrays hold the rest. All axes here are in C order.
 #pragma once
 
 #include <adios2.h>

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/text.h"
+#include "held_streams.h"
 #include "internals.h"
 #include "step_reader.h"
 #include "step_writer.h"
@@ -17,6 +18,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
       : PluginEngineInterface(io, name, mode),
         settings_(io.Parameters()),
         host_(Host::Opening(io)) {
+    // A program that reads its own stream would wait for its own exit.
+    const bool goes_on = mode == adios2::Mode::Append ||
+                         (mode != adios2::Mode::Write && settings_.stream_end == StreamEnd::kExit);
+    if (!goes_on) EndHeldStream(host_.name(), settings_);
     if (mode == adios2::Mode::Write || mode == adios2::Mode::Append) {
       writer_.emplace(host_.name(), mode == adios2::Mode::Append, host_.ranks(), settings_);
     } else {
@@ -43,7 +48,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   void EndStep() override {
     const StepCall call(*this);
     if (reader_) return reader_->EndStep();
-    TakeShapes();
+    TakeVariables();
     writer_->EndStep(AttributesOf(m_IO));
   }
   [[nodiscard]] std::size_t CurrentStep() const override {
@@ -59,7 +64,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   void DoClose(int /*transport*/) override {
     const StepCall call(*this);
     if (writer_) {
-      TakeShapes();
+      TakeVariables();
       writer_->Close(AttributesOf(m_IO), !m_IO.AvailableVariables(true).empty());
     } else {
       reader_->Close();
@@ -98,6 +103,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 #define SLUICE_NO_SPAN(T)                                                                         \
   void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span& /*span*/,                   \
              bool /*initialize*/, const T& /*value*/) override {                                  \
+    if (writer_) writer_->NoteFailedPut();                                                        \
     Refuse("variable {} is put through a span, which is not supported", Quoted(variable.Name())); \
   }
   ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(SLUICE_NO_SPAN)
@@ -121,7 +127,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   };
 
   // As with BP5, the shape that a variable has at the step's end counts.
-  void TakeShapes() {
+  void TakeVariables() {
+    writer_->NoteVariables(
+        [&](const std::string& name) { return !m_IO.VariableType(name).empty(); });
     writer_->Reshape([&](const Variable& about) {
       return WithType(about.type, [&]<class T> {
         const adios2::Variable<T> variable = m_IO.InquireVariable<T>(about.name);
@@ -139,6 +147,16 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   template <class T>
   void Put(adios2::Variable<T> variable, const T* data, bool copy) {
     const StepCall call(*this);
+    try {
+      PutBlock(variable, data, copy);
+    } catch (...) {
+      writer_->NoteFailedPut();
+      throw;
+    }
+  }
+
+  template <class T>
+  void PutBlock(adios2::Variable<T> variable, const T* data, bool copy) {
     Variable about{variable.Name(), adios2::GetType<T>(), Kind::kGlobalValue, {}};
     const adios2::ShapeID shape = variable.ShapeID();
     if constexpr (std::is_same_v<T, std::string>) {
@@ -180,7 +198,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
     const bool replaced = box_replaces_block && wanted.box && about.kind != Kind::kLocalArray;
     if (selection.HasBlockSelection() && !replaced) wanted.block = selection.GetBlockID();
-    reader_->Read(index, wanted, mode == adios2::Mode::Sync, [&] {
+    // BP5 and SST give values at once in either mode, and programs rely on that.
+    const bool now = mode == adios2::Mode::Sync || about.kind == Kind::kLocalValue;
+    reader_->Read(index, wanted, now, [&] {
       Check<T>(about, selection);
       if (about.kind != Kind::kGlobalValue) return reader_->Get(index, wanted, data);
       *data = ValueOf<T>(index);

@@ -1,10 +1,13 @@
 #include "precision.h"
 
 #include "packing/conversion.h"
+#include "packing/decoding_attributes.h"
 
 namespace sluice::adios {
 
-ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Settings& settings) {
+namespace {
+
+ArraySpec PrecisionFor(const Variable& variable, const Settings& settings) {
   const DType dtype = DTypeFor(variable.type);
   ArraySpec array{variable.name, dtype, {}, FillBytes(SizeOf(dtype))};
   if (!variable.IsArray() || MantissaBits(dtype) == 0) return array;
@@ -22,15 +25,56 @@ ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Setti
   if (bits != settings.keep_bits.end()) {
     array.keep_bits = std::min(bits->second, MantissaBits(array.dtype));
   }
-  if (array.keep_bits == 0 && !array.convertible) return array;
-  for (const char* mark : {"_FillValue", "missing_value"}) {
-    const auto found =
-        std::ranges::find(catalog.attributes, variable.name + "/" + mark, &Attribute::name);
-    if (found == catalog.attributes.end() || found->numbers.empty()) continue;
-    array.attributes.push_back({.name = mark,
-                                .is_list = !found->is_value,
-                                .dtype = DTypeFor(found->type),
-                                .numbers = found->numbers});
+  return array;
+}
+
+// The program chooses what stands between the two names.
+const Attribute* AttributeOf(const Variable& variable, std::string_view name,
+                             const Catalog& catalog) {
+  for (const char* separator : {"/", "::", ":", ".", "@"}) {
+    const std::string whole = fmt::format("{}{}{}", variable.name, separator, name);
+    const auto found = std::ranges::lower_bound(catalog.attributes, whole, {}, &Attribute::name);
+    if (found != catalog.attributes.end() && found->name == whole) return &*found;
+  }
+  return nullptr;
+}
+
+void Declare(const std::string& name, const Attribute& given, ArraySpec& array) {
+  const DType dtype = DTypeFor(given.type);
+  const bool is_text = name == "units" || name == "calendar" || name == "_Unsigned";
+  if (is_text && given.strings.size() == 1) {
+    const std::string text = given.strings.front().substr(0, given.strings.front().find('\0'));
+    if (name == "units" && text.size() <= kMaxNameBytes) {
+      array.units = text;
+    } else {
+      array.attributes.push_back(sluice::Attribute::Of(name, text));
+    }
+  } else if (!is_text && !given.numbers.empty() && given.type != adios2::GetType<long double>()) {
+    array.attributes.push_back({.name = name,
+                                .is_list = given.numbers.size() > SizeOf(dtype),
+                                .dtype = dtype,
+                                .numbers = given.numbers});
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> ExemptionsOf(const Settings& settings) {
+  const auto others = settings.keep_bits.find("");
+  std::vector<std::string> names;
+  if (others == settings.keep_bits.end() || others->second == 0) return names;
+  for (const auto& [name, bits] : settings.keep_bits) {
+    if (bits == 0 || bits > others->second) names.push_back(name);
+  }
+  return names;
+}
+
+ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Settings& settings) {
+  ArraySpec array = PrecisionFor(variable, settings);
+  if (variable.IsString()) return array;
+  for (const char* name : packing::kDecodingAttributes) {
+    const Attribute* const given = AttributeOf(variable, name, catalog);
+    if (given != nullptr) Declare(name, *given, array);
   }
   return array;
 }

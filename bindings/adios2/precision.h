@@ -7,7 +7,11 @@
 
 namespace sluice::adios {
 
-// The array that holds the variable, as yet with no shape.
+// The names to which KeepBits gives more bits than to the variables that it does not name.
+[[nodiscard]] std::vector<std::string> ExemptionsOf(const Settings& settings);
+
+// The array that holds the variable, as yet with no shape. It has the attributes by which readers
+// decode it. The catalog's must be in the order of their names.
 [[nodiscard]] ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog,
                                  const Settings& settings);
 

@@ -23,6 +23,8 @@ class Ranks {
 #endif
   // All of the program's, if it uses MPI. Nothing collective may be called on them.
   [[nodiscard]] static std::optional<Ranks> World();
+  // Has MPI_Finalize call it, before that waits for other programs of the job.
+  static void AtFinalize(void (*call)());
 
   [[nodiscard]] std::uint32_t rank() const { return rank_; }
   [[nodiscard]] std::uint32_t size() const { return size_; }

@@ -23,6 +23,17 @@ std::optional<Ranks> Ranks::World() {
   return begun != 0 && ended == 0 ? std::optional(Ranks(MPI_COMM_WORLD)) : std::nullopt;
 }
 
+void Ranks::AtFinalize(void (*call)()) {
+  if (!World()) return;
+  const auto on_deletion = [](MPI_Comm, int, void* function, void*) {
+    reinterpret_cast<void (*)()>(function)();
+    return int{MPI_SUCCESS};
+  };
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_deletion, &key, nullptr);
+  MPI_Comm_set_attr(MPI_COMM_SELF, key, reinterpret_cast<void*>(call));
+}
+
 void Ranks::Barrier() const {
   if (size_ > 1) MPI_Barrier(communicator_);
 }

@@ -4,6 +4,7 @@
 namespace sluice::adios {
 
 std::optional<Ranks> Ranks::World() { return std::nullopt; }
+void Ranks::AtFinalize(void (* /*call*/)()) {}
 void Ranks::Barrier() const {}
 Bytes Ranks::Broadcast(Bytes bytes) const { return bytes; }
 std::vector<Bytes> Ranks::AllGather(const Bytes& bytes) const { return {bytes}; }

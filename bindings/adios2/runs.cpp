@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "catalog.h"
 #include "client/archive_calls.h"
+#include "held_streams.h"
 #include "job.h"
 #include "patience.h"
 
@@ -97,10 +98,18 @@ Result<Client> Connect(const Settings& settings, std::optional<std::uint32_t> at
   return Client::Connect({settings.cluster_file, settings.open_timeout, {}, attempt});
 }
 
+Result<wire::StreamImage> WholeImage(const std::string& stream, const Settings& settings) {
+  return Connect(settings).and_then([&](const Client& client) {
+    return client::ArchiveCalls(client).Read({stream},
+                                             std::max(settings.open_timeout, kLeastPatience));
+  });
+}
+
 // Opening a writer shows first that no other run has begun, whose steps this would discard.
 Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
-  const Run next{run.attempt + 1, run.step, run.key};
+  const Run next{
+      .attempt = run.attempt + 1, .step = run.step, .key = run.key, .came_back = run.came_back};
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
@@ -140,6 +149,7 @@ Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& sett
 
   const Step least = attempt == run.attempt ? run.step : settings.first_step.value_or(0);
   Run after_all{attempt, std::max(least, image->end), run.key};
+  after_all.came_back = !run.torn || run.came_back;
   const bool forgotten = image->declared == Digest{};
   if (!run.sent || (!forgotten && image->declared.value_or(*run.sent) != *run.sent)) {
     return after_all;
@@ -197,7 +207,10 @@ Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& 
   const Result<RunMark> mark = Decode<RunMark>(image->mark);
   const Kinship kinship = mark ? openers.KinshipTo(*mark, first) : Kinship::kOtherJob;
   if (kinship == Kinship::kSameJob && appends) {
-    return Run{core::AttemptOf(image->epoch), std::max(first, image->end), mark->key};
+    return Run{.attempt = core::AttemptOf(image->epoch),
+               .step = std::max(first, image->end),
+               .key = mark->key,
+               .came_back = true};
   }
   if (kinship == Kinship::kSameJob) return BeginAnew(stream, mark->key, openers, settings);
   if (kinship == Kinship::kOtherJob) return BeginAnew(stream, std::nullopt, openers, settings);
@@ -228,6 +241,15 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
       found = appends ? GoOn(stream, earlier, settings)
                       : BeginAnew(stream, earlier.back().key, openers, settings);
     }
+    const bool was_torn = !earlier.empty() && earlier.back().torn;
+    if (found && found->came_back && !was_torn && settings.stream_end == StreamEnd::kUnsaid &&
+        !HoldsStream(stream, settings)) {
+      found =
+          WholeImage(stream, settings).map([run = *found](const wire::StreamImage& image) mutable {
+            run.had_ended = !image.has_live_writer;
+            return run;
+          });
+    }
     if (found) {
       found->opening = Draw();
       found->by_whole_job = openers.AreWholeJob();
@@ -244,6 +266,23 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
         run.step - 1, Quoted(stream));
   }
   return run;
+}
+
+Status CheckNoReaderHasLeft(const std::string& stream, const Run& run, const Ranks& ranks,
+                            const Settings& settings) {
+  if (ranks.rank() != 0 || !run.had_ended) return {};
+  const Result<wire::StreamImage> image = WholeImage(stream, settings);
+  if (!image) return Fail(image.error());
+  const auto is_unread = [](const wire::StepImage& step) {
+    return std::ranges::all_of(
+        step.releases, [](const core::GroupReleases& group) { return group.ranks.empty(); });
+  };
+  if (image->end == 0 || std::ranges::any_of(image->steps, is_unread)) return {};
+  return Fail(Code::kConflict,
+              "Close has ended stream {}, and a reader has come to that end, so it would miss what "
+              "Append adds. Set the writer's parameter EndOfStream to Exit, or to Close if you "
+              "start the reader anew for each output",
+              Quoted(stream));
 }
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {

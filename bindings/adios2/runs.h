@@ -22,11 +22,17 @@ struct Run {
   std::optional<Digest> sent{};      // Its declaration, if some ranks may have put it.
   bool by_whole_job = false;         // Of the last Open. So no other ranks can have put that step.
   bool passes_unknown_step = false;  // The step before may be their torn one, or another's.
+  bool came_back = false;            // The last Open appends to what this program has put,
+  bool had_ended = false;  // and found the stream ended, though nobody had asked for that.
 };
 
 // Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.
 [[nodiscard]] Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
                            const Settings& settings);
+// For when the writers are open. It fails on rank 0 if readers may have taken the end of the stream
+// for the end of the run.
+[[nodiscard]] Status CheckNoReaderHasLeft(const std::string& stream, const Run& run,
+                                          const Ranks& ranks, const Settings& settings);
 // For this process's later Opens of the stream.
 void RememberRun(const std::string& stream, const Settings& settings, Run run);
 

@@ -27,6 +27,12 @@ bool SwitchOf(const std::string& name, const std::string& text, std::string_view
   Refuse("the parameter {} is {}, and must be {}", name, Quoted(text), choices);
 }
 
+StreamEnd StreamEndOf(const std::string& name, const std::string& text) {
+  if (boost::iequals(text, "Close")) return StreamEnd::kClose;
+  if (boost::iequals(text, "Exit")) return StreamEnd::kExit;
+  Refuse("the parameter {} is {}, and must be Close or Exit", name, Quoted(text));
+}
+
 // Variables' names may hold spaces.
 std::vector<std::string> ItemsOf(const std::string& list) {
   std::vector<std::string> items;
@@ -84,6 +90,8 @@ Settings::Settings(const adios2::Params& parameters) {
       float32 = ItemsOf(value);
     } else if (is("FirstStep")) {
       first_step = NumberOf<Step>(name, value);
+    } else if (is("EndOfStream")) {
+      stream_end = StreamEndOf(name, value);
     } else if (is("OpenTimeoutSecs")) {
       constexpr double kYears = 1e9;
       const std::chrono::duration<double> time(std::min(NumberOf<double>(name, value), kYears));

@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "base/text.h"
 #include "catalog.h"
+#include "client/archive_calls.h"
 
 namespace sluice::adios {
 namespace {
@@ -69,7 +71,10 @@ Result<OpenStep> StepFinder::Next(Timeout timeout) {
     if (code == Code::kRewound || code == Code::kDataLost) {
       std::ignore = reader_.Confirm(settings_.open_timeout);
     }
-    if (has_read_ || Clock::now() >= *writer_due_) return next;
+    if (has_read_) return next;
+    if (Clock::now() >= *writer_due_) {
+      return code == Code::kEndOfStream ? Fail(JudgeEnd(next.error())) : next;
+    }
     if (!IsOfEndedRun(code)) {
       // The new run may have begun between that answer and the status.
       const bool refused = code == Code::kInvalidArgument || code == Code::kAborted;
@@ -79,6 +84,22 @@ Result<OpenStep> StepFinder::Next(Timeout timeout) {
     if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
     std::this_thread::sleep_for(std::min(left, kPollPeriod));
   }
+}
+
+// A run that has put no step ends as any other does.
+Error StepFinder::JudgeEnd(const Error& end) {
+  if (has_waited_) return end;
+  const Result<wire::StreamImage> image =
+      client::ArchiveCalls(patience_.client)
+          .Read({stream_, 0}, std::max(patience_.for_cluster, kLeastPatience));
+  if (!image) return image.error();
+  if (image->end == 0) return end;
+  writer_due_.reset();
+  return {Code::kConflict,
+          fmt::format("no writer has opened stream {} within OpenTimeoutSecs. Its last run ended "
+                      "before this reader began, and left no step for group {}. Start the writer "
+                      "first, or raise that parameter",
+                      Quoted(stream_), Quoted(settings_.groups.front()))};
 }
 
 bool StepFinder::IsOfEndedRun(Code code) const {
@@ -100,6 +121,7 @@ Result<OpenStep> StepFinder::NextPastRewinds(Timeout timeout) {
     const bool is_new = !std::exchange(answered_, true);
     Result<OpenStep> next = Ask(is_new ? Timeout() : LeftOf(timeout, began));
     if (next) return next;
+    has_waited_ = has_waited_ || next.error().code == Code::kNotYet;
     if (is_new && IsRetryable(next.error().code)) continue;
     if (next.error().code != Code::kRewound) return next;
 

@@ -38,6 +38,8 @@ class StepFinder {
   [[nodiscard]] Reader OpenReader() const;
   // Whether an error may only say how an earlier run of the writer ended.
   [[nodiscard]] bool IsOfEndedRun(Code code) const;
+  // For a reader that has had no step, and has waited in vain for a writer to reopen the stream.
+  [[nodiscard]] Error JudgeEnd(const Error& end);
   [[nodiscard]] Result<OpenStep> NextPastRewinds(Timeout timeout);
   [[nodiscard]] Result<OpenStep> Ask(Timeout timeout) const;
 
@@ -49,7 +51,8 @@ class StepFinder {
   // Until then, a stream that has ended may be one of an earlier run.
   std::optional<Instant> writer_due_;
   bool has_read_ = false;
-  bool answered_ = false;        // The cluster has answered `reader_`.
+  bool has_waited_ = false;  // For a step of an open stream, whose end is then no earlier run's.
+  bool answered_ = false;    // The cluster has answered `reader_`.
   std::optional<Step> reached_;  // If known: the group has seen only steps before this one.
 };
 

@@ -203,9 +203,12 @@ const std::vector<StepReader::Found>& StepReader::BlocksOf(std::size_t variable)
     const std::size_t length = std::min(ElementOf<std::uint64_t>(rest), after_length.size());
     for (Block& block : Must(Decode<std::vector<Block>>(after_length.first(length)))) {
       std::vector<Found>& earlier = blocks.at(block.variable);
+      // In a shorter row, as releases up to 0.4.0 have put, the gaps are closed.
+      const bool is_by_rank = header_.catalog.variables[block.variable].kind == Kind::kLocalValue &&
+                              shapes_[block.variable] == Dims{open_->declaration().participants};
       const std::uint64_t first =
           earlier.empty() ? 0 : earlier.back().first + ElementsIn(earlier.back().box.count);
-      earlier.push_back({std::move(block), writer, first});
+      earlier.push_back({std::move(block), writer, is_by_rank ? writer : first});
     }
     rest = after_length.subspan(length);
   }
@@ -216,7 +219,13 @@ void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
   const Variable& about = header_.catalog.variables[variable];
   Box whole{Dims(shapes_[variable].size()), shapes_[variable]};
   const Found* block = nullptr;
-  if (wanted.block || about.kind == Kind::kLocalArray) {
+  if (wanted.block && about.kind == Kind::kLocalValue) {
+    if (std::ranges::count(BlocksOf(variable), *wanted.block, &Found::first) == 0) {
+      Refuse("the local value {0} has no block {1}, since rank {1} did not put it",
+             Quoted(about.name), *wanted.block);
+    }
+    whole = {{*wanted.block}, {1}};
+  } else if (wanted.block || about.kind == Kind::kLocalArray) {
     const std::vector<Found>& blocks = BlocksOf(variable);
     if (wanted.block.value_or(0) >= blocks.size()) {
       Refuse("variable {} has {} blocks, and so no block {}", Quoted(about.name), blocks.size(),
@@ -231,7 +240,7 @@ void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
       Refuse("block {} of variable {} was put again, and only the last put is kept", *wanted.block,
              Quoted(about.name));
     }
-    whole = about.kind == Kind::kLocalValue ? Box{{block->first}, {1}} : block->box;
+    whole = block->box;
   }
   Box box = wanted.box.value_or(Box{Dims(whole.count.size()), whole.count});
   CheckWithin(about, box, whole.count);

@@ -20,7 +20,7 @@ class StepReader {
  public:
   struct Found : Block {
     std::uint32_t writer = 0;
-    std::uint64_t first = 0;  // The elements in the variable's earlier blocks.
+    std::uint64_t first = 0;  // Where a local block begins in its array.
   };
 
   StepReader(const std::string& stream, Ranks ranks, const Settings& settings);

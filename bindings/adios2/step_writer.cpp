@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "extremes.h"
 #include "geometry/strided.h"
+#include "held_streams.h"
 #include "precision.h"
 #include "protocol/declaration.h"
 
@@ -48,6 +49,12 @@ bool IsWhole(const Variable& variable, const Box& box) {
          (variable.IsString() || (box.count == variable.shape && ElementsIn(box.count) > 0));
 }
 
+// `elements` are those that all ranks have put.
+Dims StoredShape(const Variable& variable, std::uint64_t elements, const Ranks& ranks) {
+  if (variable.kind == Kind::kLocalValue) return {ranks.size()};
+  return variable.IsLocal() ? Dims{elements} : variable.shape;
+}
+
 Source BytesAt(std::string_view array, std::uint64_t start, const Bytes& bytes) {
   return {std::string(array), {{start}, {bytes.size()}}, DType::kUint8, bytes.data()};
 }
@@ -64,7 +71,17 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
       settings_(std::move(settings)),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
-      writer_(Open(stream_, run_, ranks_, patience_)) {}
+      writer_(Open(stream_, run_, ranks_, patience_)) {
+  HandOverHeldStream(stream_, settings_);
+  try {
+    MustAll(ranks_, CheckNoReaderHasLeft(stream_, run_, ranks_, settings_));
+  } catch (...) {
+    std::ignore = writer_.Detach(std::max(patience_.for_cluster, kLeastPatience));
+    ranks_.Barrier();  // The exception may end the job.
+    throw;
+  }
+  for (const std::string& name : ExemptionsOf(settings_)) exemptions_[name] = false;
+}
 
 void StepWriter::BeginStep() {
   CheckNotTorn();
@@ -125,6 +142,10 @@ void StepWriter::Reshape(const std::function<Dims(const Variable&)>& shape_of) {
   }
 }
 
+void StepWriter::NoteVariables(const std::function<bool(const std::string&)>& is_defined) {
+  for (auto& [name, defined] : exemptions_) defined = defined || is_defined(name);
+}
+
 void StepWriter::EndStep(std::vector<Attribute> attributes) {
   CheckNotTorn();
   if (!in_step()) Refuse("EndStep was called outside a step");
@@ -141,17 +162,25 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
   written_.clear();
   packed_.Clear();
   has_sent_ = true;
+  may_be_partial_ = false;
   ++run_.step;
   RememberRun(stream_, settings_, run_);
 }
 
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
   if (run_.torn) return;
+  may_be_partial_ = may_be_partial_ || began_;
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
+  // A program that only makes an empty stream is about to append to it.
+  const bool may_append = run_.came_back || !has_sent_;
+  if (settings_.stream_end == StreamEnd::kExit ||
+      (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
+    return HoldStream(stream_, settings_, writer_);
+  }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
 
@@ -193,6 +222,8 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   elements.push_back(blocks_bytes.size());
   const std::vector<std::uint64_t> all = ranks_.Sum(elements);
   std::vector<std::uint64_t> before = ranks_.SumOfLowerRanks(elements);
+  CheckNoNewHoles(header.catalog, all);
+  CheckExemptions(header.catalog);
 
   Declaration declaration{
       .arrays = {{std::string(kHeaderArray), DType::kUint8, {header_bytes.size()}},
@@ -212,7 +243,8 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     const DType dtype = DTypeFor(variable.type);
     ArraySpec& array =
         declaration.arrays.emplace_back(ArrayFor(variable, header.catalog, settings_));
-    array.shape = variable.IsLocal() ? Dims{all[index]} : variable.shape;
+    array.shape = StoredShape(variable, all[index], ranks_);
+    if (variable.kind == Kind::kLocalValue) before[index] = ranks_.rank();
     *declaration.expected_bytes += all[index] * SizeOf(array.dtype);
     for (const Held& block : BlocksOf(variable)) {
       const std::uint64_t count = ElementsIn(block.box.count);
@@ -233,6 +265,40 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     run_.sent = core::DigestOfDeclaration(declaration);
     throw;
   }
+}
+
+// Holes read as zeros. Those that the variable had before are the model's own, such as land.
+void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements) {
+  const bool may_be_partial = ranks_.Sum({may_be_partial_ ? 1U : 0U}).front() > 0;
+  for (auto put = elements.begin(); const Variable& variable : catalog.variables) {
+    const std::uint64_t whole = ElementsIn(StoredShape(variable, *put, ranks_));
+    const std::uint64_t holes = whole - std::min(whole, *put++);
+    if (holes <= std::exchange(holes_[variable.name], holes) || !may_be_partial) continue;
+    Refuse(
+        "step {} is not published: {} of the {} elements of variable {} were not put, and a Put "
+        "has failed or Close came before EndStep. If the step is meant so, call EndStep first",
+        run_.step, holes, whole, Quoted(variable.name));
+  }
+}
+
+void StepWriter::CheckExemptions(const Catalog& catalog) {
+  if (exemptions_.empty()) return;
+  const auto rounded = std::ranges::find_if(catalog.variables, [&](const Variable& variable) {
+    return !settings_.keep_bits.contains(variable.name) &&
+           ArrayFor(variable, catalog, settings_).keep_bits > 0;
+  });
+  if (rounded == catalog.variables.end()) return;
+  const auto own = std::views::values(exemptions_);
+  const std::vector<std::uint64_t> ranks = ranks_.Sum({own.begin(), own.end()});
+  for (auto defining = ranks.begin(); const std::string& name : std::views::keys(exemptions_)) {
+    if (*defining++ > 0) continue;
+    Refuse(
+        "the parameter KeepBits exempts {}, but no such variable is defined, and {} would be "
+        "rounded. Correct the name, define that variable before this step ends, or name only the "
+        "variables that are to be rounded",
+        Quoted(name), Quoted(rounded->name));
+  }
+  exemptions_.clear();
 }
 
 // Ranks mostly have the same, so the others send only what rank 0 lacks. The attributes are in

@@ -27,9 +27,13 @@ class StepWriter {
   void BeginStep();
   // `data` is borrowed until CopyBorrowed or EndStep, unless `copy` is set.
   void Put(Variable variable, Box box, const Box& larger_memory, const void* data, bool copy);
+  // The program may go on after the exception, and must not get zeros in place of that block.
+  void NoteFailedPut() { may_be_partial_ = true; }
   void CopyBorrowed();
   // Gives each global array of the step another shape.
   void Reshape(const std::function<Dims(const Variable&)>& shape_of);
+  // Before a step ends, so that a misspelt name in KeepBits is found before anything is rounded.
+  void NoteVariables(const std::function<bool(const std::string&)>& is_defined);
   void EndStep(std::vector<Attribute> attributes);
   // Ends the step if any rank is in one. A program without variables gets one for its attributes.
   // After a step that could not be put, it does not end the stream.
@@ -55,6 +59,9 @@ class StepWriter {
   void Keep(const Variable& variable, Held& block);
   [[nodiscard]] Bytes ValuesOf(const Variable& variable, const Held& block) const;
   void Send(std::vector<Attribute> attributes);
+  // These two are collective. `elements` are those that all ranks have put, by variable.
+  void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
+  void CheckExemptions(const Catalog& catalog);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
   // Also leaves only the lowest rank to send a variable that several ranks put whole.
   [[nodiscard]] std::vector<Extremes> Survey(const Catalog& catalog);
@@ -73,6 +80,10 @@ class StepWriter {
   Writer writer_;
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;
+  bool may_be_partial_ = false;  // This rank has not said that the step has all that it should.
+  std::map<std::string, std::uint64_t> holes_;  // How many each variable had when it was last put.
+  // The exemptions that no variable is yet known to have, and whether this rank has defined one.
+  std::map<std::string, bool> exemptions_;
   std::map<std::string, Written> written_;
   client::PackedPieces packed_;
   std::map<std::string, Attribute> own_attributes_;  // As this rank last had them.

@@ -6,13 +6,10 @@
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
+#include "packing/decoding_attributes.h"
 
 namespace sluice::archive {
 namespace {
-
-// Those by which readers turn stored numbers into values.
-constexpr std::array kDecodingAttributes{
-    "units", "calendar", "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"};
 
 // In a dataset an axis has one length, and only its coordinate has its name.
 class Names {
@@ -115,7 +112,7 @@ Status Series::CheckFits(const Manifest& step, std::size_t array) const {
   if (now.units != declared.units) return changed("units");
   if (now.keep_bits != declared.keep_bits) return changed("keep_bits");
   if (now.fill != declared.fill) return changed("fill value");
-  for (const char* name : kDecodingAttributes) {
+  for (const char* name : packing::kDecodingAttributes) {
     const Attribute* const before = FindAttribute(declared.attributes, name);
     const Attribute* const after = FindAttribute(now.attributes, name);
     if (before != nullptr && after != nullptr ? *before != *after : before != after) {

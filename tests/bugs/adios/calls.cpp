@@ -206,6 +206,7 @@ class Program {
        }},
       {"get", [this] { Print(Variable()); }},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
+      {"crash", [] { _exit(1); }},
       {"try", [this] { Try(); }},
       {"fill", [this] { Fill(0); }},
       {"ramp", [this] { Fill(1); }},

@@ -105,7 +105,7 @@ def test_a_rank_joins_its_jobs_run_after_a_restart_and_a_torn_step(lab: Lab) -> 
     assert adios(f"write s; {step(0)}; {step(9)}; close", 2) == []
     first = turn(step(1), 0) + turn(OVERLAP, 0) + turn(step(2), 0)
     later = f"pause; barrier; {turn(step(3), 1)} {turn(step(4), 0)}"
-    writer = Paused(f"split 1; {first} {later}", 2, FirstStep=1)
+    writer = Paused(f"split 1; {first} {later}", 2, FirstStep=1, EndOfStream="Close")
     expect_steps(0, 1, 2)
     expect(writer.finish() == [] and cluster.steps() == [3, 4], cluster.steps())
     expect_steps(3, 4)
@@ -177,7 +177,7 @@ def test_adios_append_rewinds_forgotten_step(lab: Lab) -> None:
     cluster = lab.up()
     turns = turn(f"put {'x' * 300} 1 0 9; try end", 0) + turn(step(1), 1)
     again = f"pause; @0 try append s; {turn(step(2), 0)}"
-    writer = Paused(f"write s; {step(0)}; close; split 1; {turns} {again}", 2)
+    writer = Paused(f"write s; {step(0)}; close; split 1; {turns} {again}", 2, EndOfStream="Close")
     expect_steps(0, 1)
     client = cluster.connect()
 

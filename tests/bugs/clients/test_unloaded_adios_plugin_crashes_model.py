@@ -1,14 +1,4 @@
-"""A model that used the ADIOS2 plugin dies of SIGSEGV as it exits, since the plugin is unloaded
-under one of its threads.
-
-Trigger: the client is reading `cluster.json` again, as it does while its nodes are away, when the
-program exits. Here the shared folder stalls while the nodes restart, every call succeeds, and an
-exit handler widens the window. With a local folder and no handler, 3 of 240 writers on a busy
-machine crashed so, after `EndStep` had thrown for dead nodes.
-Cause: at exit ADIOS2 closes the plugin with `dlclose`, while a thread from `Thread::StartDetached`
-(`BackgroundSource` in src/client/cluster_source.cpp) still runs its code. bindings/c/CMakeLists.txt
-links with `-z nodelete`, and bindings/adios2/CMakeLists.txt does not.
-"""
+"""A model exits cleanly after ADIOS2 has let go of the plugin."""
 
 import os
 import signal
@@ -16,10 +6,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from lab import BUILD, Lab, expect, open_bug, run, wait_until
+from lab import BUILD, Lab, expect, run, wait_until
 
 
-@open_bug("unloaded_adios_plugin_crashes_model")
 def test_unloaded_adios_plugin_crashes_model(lab: Lab, trigger: bool) -> None:
     adios, program = BUILD / "deps/adios2", lab.folder / "model"
     linking = [f"-L{adios}/lib", f"-Wl,-rpath,{adios}/lib,--allow-shlib-undefined", "-ladios2_cxx"]

@@ -1,18 +1,9 @@
-"""ADIOS2's `KeepBits` rounds the land value if its attribute has another separator than "/", so
-land reads as data.
+"""`KeepBits` spares a variable's mark, whatever separator its attribute has."""
 
-Trigger: a writer that defines `t::_FillValue`, as `DefineAttribute`'s separator allows, and
-`KeepBits`. The reader gets the attribute as 1e20, and land as another number. Variant: steps from
-before the attribute is defined.
-Cause: `ArrayFor` in bindings/adios2/precision.cpp looks only for NAME/_FillValue and
-NAME/missing_value.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios, throws
 
 
-@open_bug("keep_bits_rounds_marks_of_other_separator")
 def test_keep_bits_rounds_marks_of_other_separator(lab: Lab, trigger: bool) -> None:
     lab.up()
     mark = "t::_FillValue" if trigger else "t/_FillValue"

@@ -1,19 +1,10 @@
-"""An ADIOS2 array that the user meant to exempt from `KeepBits` is rounded with no word, if its
-name is misspelt.
-
-Trigger: a slip in the XML, such as `7, Depth:0` for the variable `depth`. The lost bits cannot be
-had back.
-Cause: `ArrayFor` in bindings/adios2/precision.cpp looks each variable up among the names, and
-nothing looks for names that no variable has. An ADIOS2 reader cannot even see that the array was
-rounded.
-"""
+"""A misspelt exemption from `KeepBits` is refused before anything is rounded."""
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios, throws
 
 
-@open_bug("misspelt_exemption_is_rounded")
 def test_misspelt_exemption_is_rounded(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     name = "Depth" if trigger else "depth"

@@ -1,0 +1,79 @@
+#include "held_streams.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+
+#include "patience.h"
+#include "ranks.h"
+
+namespace sluice::adios {
+namespace {
+
+struct Hold {
+  Writer writer;
+  Timeout patience;
+};
+
+using Holds = std::map<std::pair<std::string, std::string>, Hold>;  // By cluster and stream.
+
+struct Holder {
+  std::mutex mutex;
+  Holds holds;
+  pid_t process = 0;  // That will end them. Its forked children must not.
+};
+
+// A program may close its streams as it exits, so this is never destroyed.
+Holder& TheHolder() {
+  static auto& holder = *new Holder;
+  return holder;
+}
+
+Holds::node_type TakeHold(const std::string& stream, const Settings& settings) {
+  const std::scoped_lock lock(TheHolder().mutex);
+  return TheHolder().holds.extract({settings.cluster_file, stream});
+}
+
+// It fails if other ranks have taken the stream over. After any other failure, readers are told
+// that the writer is lost.
+void End(const Hold& hold) { std::ignore = hold.writer.Close(hold.patience); }
+
+void EndAllHolds() {
+  Holder& holder = TheHolder();
+  if (holder.process != ::getpid()) return;
+  const std::scoped_lock lock(holder.mutex);
+  for (const auto& [name, hold] : std::exchange(holder.holds, {})) End(hold);
+  holder.process = 0;
+}
+
+}  // namespace
+
+void HoldStream(const std::string& stream, const Settings& settings, Writer writer) {
+  Holder& holder = TheHolder();
+  const std::scoped_lock lock(holder.mutex);
+  holder.holds.insert_or_assign(
+      {settings.cluster_file, stream},
+      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
+  if (std::exchange(holder.process, ::getpid()) != 0) return;
+  Ranks::AtFinalize(EndAllHolds);
+  std::ignore = std::atexit(EndAllHolds);
+}
+
+bool HoldsStream(const std::string& stream, const Settings& settings) {
+  const std::scoped_lock lock(TheHolder().mutex);
+  return TheHolder().holds.contains({settings.cluster_file, stream});
+}
+
+void EndHeldStream(const std::string& stream, const Settings& settings) {
+  if (const auto held = TakeHold(stream, settings)) End(held.mapped());
+}
+
+void HandOverHeldStream(const std::string& stream, const Settings& settings) {
+  if (const auto held = TakeHold(stream, settings)) {
+    std::ignore = held.mapped().writer.Detach(held.mapped().patience);
+  }
+}
+
+}  // namespace sluice::adios

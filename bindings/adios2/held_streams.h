@@ -1,0 +1,21 @@
+// The streams whose engines are closed, but which go on until the program ends, since it may append
+// to them. Their writers stay open, so readers hear of it if the program is killed.
+#pragma once
+
+#include <string>
+
+#include "settings.h"
+#include "sluice/client.h"
+
+namespace sluice::adios {
+
+// Closes the writer in MPI_Finalize, or else as the process exits.
+void HoldStream(const std::string& stream, const Settings& settings, Writer writer);
+[[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
+
+// These do nothing unless this process holds the stream.
+void EndHeldStream(const std::string& stream, const Settings& settings);
+// For when a new engine has opened it.
+void HandOverHeldStream(const std::string& stream, const Settings& settings);
+
+}  // namespace sluice::adios

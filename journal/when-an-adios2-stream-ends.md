@@ -1,0 +1,28 @@
+# When an ADIOS2 stream ends
+
+A program that writes files often opens, puts and closes at each output. In 0.4.0 each such `Close` ended the stream, so
+[a reader that kept up ended after one output](bugs/adios2_append_ends_running_reader.md). Nothing in ADIOS2's calls
+tells that `Close` from a final one.
+
+## Options
+
+Only the last was built. The others were judged by the programs that they would break.
+
+| Option | What it breaks |
+|---|---|
+| Every stream ends when its program exits | A model that writes a mesh, closes it and goes on with its fields. Its reader waits for the mesh's end, and the fields stall. So does a script that waits for its reader |
+| The reader waits `OpenTimeoutSecs` for the writer to return, and then ends | Outputs are often minutes apart, so the false end stays. A program with a stream for each output loses a minute each time |
+| The same, but then it throws | The mesh's reader fails |
+| Refuse every later `Append` unless a parameter says what `Close` means | Every appending program, also those whose reader runs afterwards |
+| Take the first `Close` at its word, and learn from the first `Append` | Chosen |
+
+## What was chosen
+
+A program that never appends sees no change. One that comes back keeps its writers open after each later `Close`, so
+that a kill still reaches readers as a lost writer. They are closed from an attribute of `MPI_COMM_SELF`, which
+`MPI_Finalize` deletes first. `atexit` alone would be too late where writer and reader share one MPI job.
+
+Only the gap after the first `Close` stays in doubt. The `Append` that follows it opens its writers, and then looks
+whether some group has released every step. In that order, no reader can reach the end unnoticed. If one may have, the
+`Append` throws and names the parameter `EndOfStream`. That can happen only at a run's second output, when a failure is
+still cheap. The reader itself has had a clean end by then, and nothing can take that back.
