@@ -1,4 +1,4 @@
-"""The installed Fortran module, under two compilers."""
+"""The installed Fortran module, under several compilers."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -8,8 +8,10 @@ import pytest
 from harness import EXAMPLES, HANDOFF_OUTPUT, pkg_config, run
 
 import sluice
+from support import ROOT
 
 SOURCES = Path(__file__).parent / "fortran"
+NEWEST_GFORTRAN = ROOT / "build/deps/gfortran/bin/gfortran"
 COMPILERS = {
     "gfortran": ["gfortran", "-O2", "-std=f2018", "-Wall", "-Werror"],
     "gfortran-checked": [
@@ -17,6 +19,8 @@ COMPILERS = {
         "-fcheck=bounds,pointer,mem",
         "-ffpe-trap=invalid,zero,overflow",
     ],
+    # It brings a C library of its own, which is older than the one that Sluice was linked with.
+    "gfortran-newest": [str(NEWEST_GFORTRAN), "-O2", "-Wl,--allow-shlib-undefined"],
     "flang": ["flang-22", "-O2"],
 }
 # What old models are built with. Only the module gets these, since the tests are modern Fortran.
@@ -46,6 +50,8 @@ def build(
     """Compiles a source file, and returns the program."""
     folder = tmp_path_factory.mktemp("fortran")
     compiler = COMPILERS[request.param]
+    if request.param == "gfortran-newest" and not NEWEST_GFORTRAN.exists():
+        pytest.skip("scripts/set-up.sh has not installed the newest gfortran")
     module = pkg_config(prefix, "--variable=fortran_source")
     run(*compiler, *OLD_FLAGS.get(request.param, []), "-c", *module, cwd=folder)
     run(*compiler, "-c", SOURCES / "checks.f90", cwd=folder)

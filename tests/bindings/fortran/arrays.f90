@@ -199,7 +199,7 @@ contains
     call expect(all(cells%depth == [1, 2, 3]) .and. all(cells%other(1) == 7), "a component arrives")
   end subroutine
 
-  ! gfortran 12 misplaces these, so there they must be refused. Ordinary single elements never are.
+  ! gfortran misplaces these, so there they must be refused. Ordinary single elements never are.
   subroutine pieces_of_components_are_right_or_refused()
     type :: cell
       integer :: other = 7

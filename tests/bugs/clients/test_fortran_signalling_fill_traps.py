@@ -1,17 +1,8 @@
-"""A Fortran model that traps invalid operations dies of SIGFPE in `set_array`, if a float32 fill is
-a signalling NaN.
-
-Trigger: `-ffpe-trap=invalid`, as in most models' debug builds, and `fill=` a signalling NaN of kind
-real32, so that any use of a cell that nobody wrote traps. No fault is needed. Without the trap, the
-call raises the model's `ieee_invalid` flag.
-Cause: bindings/fortran/arrays.f90.in (since 29edd73c) widens every real32 fill with `real(fill,
-c_double)` before `shorten_fill` looks at the type, so also for a float32 array, which needs no
-conversion.
-"""
+"""A signalling NaN may be the fill value of a model that traps."""
 
 import textwrap
 
-from lab import BUILD, Lab, expect, open_bug, run
+from lab import BUILD, Lab, expect, run
 
 PROGRAM = """
     program model
@@ -32,7 +23,6 @@ PROGRAM = """
 """
 
 
-@open_bug("fortran_signalling_fill_traps")
 def test_fortran_signalling_fill_traps(lab: Lab, trigger: bool) -> None:
     source, program, lib = lab.folder / "model.f90", lab.folder / "model", BUILD / "lib"
     source.write_text(textwrap.dedent(PROGRAM).format(bits="7FA00001" if trigger else "7FC00001"))

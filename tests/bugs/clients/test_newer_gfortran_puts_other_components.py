@@ -1,24 +1,13 @@
-"""With gfortran 13 or later, a piece of `p => cells%depth` is acknowledged with other components'
-bytes.
-
-Trigger: any gfortran that is newer than the tested one, and a pointer or an associate name for a
-section of components, or for `z%re`, as a `sluice_piece`. Variants, all seen: a get into such a
-piece overwrites the other components. Such a pointer as `shape`, `start`, `dims` or an attribute is
-misread, so that tests/bindings/fortran/handed_over.f90 fails five of its checks.
-Cause: bindings/fortran/pieces.f90.in and arguments.f90.in. These compilers still index such a
-pointer as a packed array inside `select rank`. The guard relies on gfortran 12's `associated` then
-being false, and from 13 on it is true.
-"""
+"""With the newest gfortran, a piece of `p => cells%depth` has the depths."""
 
 import os
 from pathlib import Path
 
 import pytest
 
-from lab import ROOT, Lab, expect, open_bug, run
+from lab import ROOT, Lab, expect, run
 
 
-@open_bug("newer_gfortran_puts_other_components")
 def test_newer_gfortran_puts_other_components(
     lab: Lab, trigger: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
