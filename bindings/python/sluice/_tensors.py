@@ -82,6 +82,16 @@ def as_array(data: Any, name: str) -> NDArray[Any]:
         raise InvalidArgumentError(f"the tensor for '{name}' cannot be used: {error}") from error
 
 
+def lasting(data: Any) -> Any:
+    """Memory with those values that stays where it is, whatever the caller does next.
+
+    To share a tensor with another process, PyTorch moves its storage and frees the old memory. No
+    view can prevent that.
+    """
+    may_move = hasattr(data, "share_memory_") and not data.is_shared()
+    return data.clone() if may_move else data
+
+
 def _exported(tensor: Any) -> object:
     if tensor.__dlpack_device__()[0] not in _HOST_MEMORY:
         raise BufferError("it is not in the host's memory, so copy it there, as with .cpu()")

@@ -11,7 +11,8 @@ from collections.abc import Callable
 from . import _native
 from ._handle import Handle
 from ._lists import Start
-from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
+from ._model import DEFAULT_TIMEOUT, Declaration, Piece, Sources, compiled, flatten
+from ._tensors import lasting
 from .errors import CancelledError, SluiceError, UnavailableError
 
 _POLL_SECONDS = 0.005
@@ -125,7 +126,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = flatten(pieces, start)
+        sources = [_lasting(piece) for piece in flatten(pieces, start)]
         room = _whole_bytes(buffer)
         native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
         put = PendingPut(native)
@@ -188,6 +189,11 @@ def _whole_bytes(size: float | None) -> object:
     if isinstance(size, float) and math.isfinite(size):
         return math.floor(size)
     return 0 if size is None else size
+
+
+def _lasting(piece: _native.Piece) -> _native.Piece:
+    is_piece = isinstance(piece, tuple) and len(piece) == len(Piece._fields)
+    return (piece[0], lasting(piece[1]), piece[2]) if is_piece else piece  # The put refuses it.
 
 
 def _optional(declaration: Declaration | None) -> _native.Declaration | None:

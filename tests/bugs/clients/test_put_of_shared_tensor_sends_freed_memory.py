@@ -1,26 +1,14 @@
-"""A PyTorch tensor that is handed to another process while its put waits is sent from freed memory,
-and readers get another tensor's values.
-
-Trigger: `start_put` of a tensor, and then anything that shares it: `queue.put(tensor)` of
-multiprocessing, a DataLoader's worker that yields it, `model.share_memory()`. None of those changes
-a value, so the caller keeps the rule to leave it unchanged. The put succeeds. It need not wait for
-room: in a plain loop of `start_put` and `queue.put`, 8 of 20 puts of 120 kB failed with `conflict`
-("bytes changed"), and with 4, 16 and 48 MB the process died of SIGSEGV.
-Cause: bindings/python/sluice/_tensors.py (_pin) holds the storage through a NumPy view. That stops
-a resize, but sharing swaps new memory into the same storage and frees the old. See
-THPStorage_shareFd in its torch/csrc/StorageSharing.cpp.
-"""
+"""A PyTorch tensor may be shared with another process while its put waits."""
 
 import numpy as np
 import torch
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 SHAPE = (4_000_000,)
 
 
-@open_bug("put_of_shared_tensor_sends_freed_memory")
 def test_put_of_shared_tensor_sends_freed_memory(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3, "--memory", "128MiB").connect()
     arrays = [sluice.Array("a", "float32", SHAPE)]
