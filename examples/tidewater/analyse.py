@@ -6,29 +6,60 @@ stream, from which rank 0 saves the results and draws them. Under srun, leave RA
 
 import os
 import sys
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from picture import draw
-from tides import FIELDS, Field, summarize
+from tides import FIELDS, Field, Sums, add, summarize
 
 import sluice
 
 NY, NX = 240, 360
+FIRST_STEP = 0
 
 
-def bands(reader: sluice.Reader, rows: slice) -> Iterator[dict[str, Field]]:
-    """This rank's part of each step, until the model closes the stream."""
+def save(file: Path, sums: Sums) -> None:
+    """Replaces the file whole, and returns once that is on the disk."""
+    draft = file.with_suffix(".draft")
+    with draft.open("wb") as out:
+        np.savez(out, **sums)
+        out.flush()
+        os.fsync(out)
+    draft.replace(file)
+    folder = os.open(file.parent, os.O_RDONLY)
+    os.fsync(folder)
+    os.close(folder)
+
+
+def add_up(reader: sluice.Reader, rows: slice, file: Path) -> Sums:
+    """Reads this rank's part of each step, until the model closes the stream.
+
+    A released step is gone, so the sums are saved first. A rank that is started again goes on from
+    them, and may be given the step that it saved last once more.
+    """
+    sums = dict(np.load(file)) if file.exists() else None
     for step in reader:
-        yield step.read(dict.fromkeys(FIELDS, rows))
+        if step.number == FIRST_STEP:
+            sums = None  # They are an earlier run's.
+        elif sums is None:
+            sys.exit(f"the steps before {step.number} are gone, and {file} does not exist")
+        place = np.array([step.number, step.attempt], np.float64)
+        if sums is None or sums["last"][0] < step.number:
+            sums = add(sums, step.read(dict.fromkeys(FIELDS, rows))) | {"last": place}
+            save(file, sums)
+        elif any(sums["last"] != place):
+            sys.exit(f"{file} has the sums of another attempt at step {step.number}")
         step.release()
+    if sums is None:
+        sys.exit(f"no step is left to read, and {file} does not exist")
+    return sums
 
 
 def analyse(folder: Path, ranks: int, rank: int) -> None:
     client = sluice.connect()
     rows = slice(NY * rank // ranks, NY * (rank + 1) // ranks)
-    band = summarize(bands(client.reader("ocean", "analysis", rank, timeout=600), rows))
+    file = folder / f"sums-{rank}.npz"
+    band = summarize(add_up(client.reader("ocean", "analysis", rank, timeout=600), rows, file))
 
     layout = sluice.Declaration(
         [sluice.Array(name, np.float64, (NY, NX)) for name in band],
@@ -42,6 +73,7 @@ def analyse(folder: Path, ranks: int, rank: int) -> None:
         with client.reader("summary", "report").open(0) as step:
             report(step.read(), folder)
             step.release()
+    file.unlink()
 
 
 def report(results: dict[str, Field], folder: Path) -> None:

@@ -1,24 +1,41 @@
 """What the analysis computes. It knows nothing about staging."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 Field = NDArray[np.float64]
+Sums = dict[str, Field]
 
 FIELDS = ("depth", "eta", "u", "v")
 
 
-def summarize(steps: Iterable[Mapping[str, Field]]) -> dict[str, Field]:
-    """Reduces a series of steps, cell by cell, holding only one at a time."""
-    high, low = np.array(-np.inf), np.array(np.inf)
-    peak, total, depth = np.zeros(()), np.zeros(()), np.zeros(())
-    count = 0
-    for step in steps:
-        high, low = np.maximum(high, step["eta"]), np.minimum(low, step["eta"])
-        peak = np.maximum(peak, np.sqrt(step["u"] ** 2 + step["v"] ** 2))
-        total = total + step["eta"]
-        depth = step["depth"]
-        count += 1
-    return {"depth": depth, "range": high - low, "peak_speed": peak, "mean_level": total / count}
+def add(sums: Sums | None, step: Mapping[str, Field]) -> Sums:
+    """Takes one more step into account, cell by cell."""
+    eta, speed = step["eta"], np.sqrt(step["u"] ** 2 + step["v"] ** 2)
+    if sums is None:
+        sums = {
+            "high": eta,
+            "low": eta,
+            "peak": speed,
+            "total": np.zeros(()),
+            "count": np.zeros(()),
+        }
+    return {
+        "depth": step["depth"],
+        "high": np.maximum(sums["high"], eta),
+        "low": np.minimum(sums["low"], eta),
+        "peak": np.maximum(sums["peak"], speed),
+        "total": sums["total"] + eta,
+        "count": sums["count"] + 1,
+    }
+
+
+def summarize(sums: Sums) -> dict[str, Field]:
+    return {
+        "depth": sums["depth"],
+        "range": sums["high"] - sums["low"],
+        "peak_speed": sums["peak"],
+        "mean_level": sums["total"] / sums["count"],
+    }

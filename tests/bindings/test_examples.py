@@ -102,7 +102,10 @@ def test_tidewater_matches_a_run_with_no_staging(tmp_path: Path) -> None:
 
     tides = runpy.run_path(str(EXAMPLES / "tidewater/tides.py"))
     steps = steps_without_staging(tmp_path)
-    expected = tides["summarize"](dict(zip(tides["FIELDS"], step, strict=True)) for step in steps)
+    sums = None
+    for step in steps:
+        sums = tides["add"](sums, dict(zip(tides["FIELDS"], step, strict=True)))
+    expected = tides["summarize"](sums)
     assert set(staged) == set(expected)
     for name, values in expected.items():
         np.testing.assert_array_equal(staged[name], values, name)

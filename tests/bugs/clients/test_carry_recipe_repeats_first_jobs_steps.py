@@ -1,18 +1,9 @@
-"""With the manual's recipe for a chain of jobs, the second job's unread steps are lost, and the
-third job gets the first's again.
+"""With the manual's recipe, each job of a chain gets the steps that the one before left unread."""
 
-Trigger: three jobs that each run the two lines of "Carry unread steps to the next job". The second
-export is refused, at the very end of its job, whose cluster is then discarded. The third import
-exits with 0 and delivers steps that were already released.
-Cause: docs/recipes.md uses the folder `saved` in every job, while src/archive/export.cpp refuses a
-stream of another cluster, even of the one that imported it from that folder.
-"""
-
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.manual import example
 
 
-@open_bug("carry_recipe_repeats_first_jobs_steps")
 def test_carry_recipe_repeats_first_jobs_steps(lab: Lab, trigger: bool) -> None:
     lines = example("recipes.md", "sluice export").splitlines()
     export, take_in = (

@@ -1,24 +1,14 @@
-"""A Fortran model that copies the recipe for computing while a step travels loses a step in an
-outage, and nobody is told.
-
-Trigger: the three lines of docs/recipes.md as written, and a cluster that is away for over a
-minute. The model exits with 0, and its reader gets steps 0 and 2 and a clean end. A check after the
-three lines does not help, as the second overwrites `status`.
-Cause: docs/recipes.md and the time loop of docs/early-puts.md never look at what `wait` gives, or
-call `retry`. Starting the request again drops the failed put's buffer, and the `wait` has disarmed
-the guard that would have failed `close`.
-"""
+"""A model that copies the recipe for early puts loses no step in an outage without being told."""
 
 import re
 import subprocess
 from pathlib import Path
 
-from lab import BUILD, ROOT, Lab, error_of, expect, open_bug, run, wait_until
+from lab import BUILD, ROOT, Lab, error_of, expect, run, wait_until
 
 RECIPES = ROOT / "docs/recipes.md"
 
 
-@open_bug("early_put_recipe_drops_failed_step")
 def test_early_put_recipe_drops_failed_step(lab: Lab, trigger: bool) -> None:
     Path("recipe.inc").write_text(
         re.findall(r"^```fortran\n(.*?)^```", RECIPES.read_text(), re.M | re.S)[0]

@@ -1,14 +1,4 @@
-"""With the manual's PyTorch recipe, leaving a loop over the loader early frees dozens of steps that
-training never got.
-
-Trigger: no fault: `next(iter(loader))` to look at a batch, a limit on an epoch's batches, or early
-stopping. The manual says that "with no fault, the loader then yields each step once", and that
-`break` leaves a step unreleased. With PyTorch, one look lost 24 to 40 of 200 steps, and epochs of
-five batches lost 240 of 400. A crash of the trainer loses them too.
-Cause: the recipe in docs/workers.md, which this test runs, releases in the loader's process before
-it yields, and a loader fetches two batches ahead in each process. No call lets the trainer release
-a step that a loader's process took.
-"""
+"""The manual's PyTorch loader frees only steps that training has had, also if a loop ends early."""
 
 import re
 from typing import Any
@@ -17,12 +7,11 @@ import numpy as np
 import torch
 
 import sluice
-from lab import ROOT, Lab, expect, open_bug
+from lab import ROOT, Lab, expect
 
 STEPS = 200
 
 
-@open_bug("manual_loader_loses_prefetched_steps")
 def test_manual_loader_loses_prefetched_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     with cluster.connect().writer("lagoon") as model:
@@ -45,3 +34,4 @@ def test_manual_loader_loses_prefetched_steps(lab: Lab, trigger: bool) -> None:
     assert seen
     lost = set(range(STEPS)) - seen - set(cluster.steps("lagoon"))
     expect(not lost, f"{len(lost)} of {STEPS} steps were freed, and never reached the loop")
+    assert (len(batches), cluster.steps("lagoon")) == (STEPS // 8 + trigger, [])

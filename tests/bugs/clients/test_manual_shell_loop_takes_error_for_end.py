@@ -1,21 +1,11 @@
-"""The manual's shell loop takes every failure of `next` or `get` for the end of the stream, and
-ends with exit code 0.
-
-Trigger: a script copies the only reading loop in docs/command-line.md, and a rank is late, the
-stream is rewound, steps are lost, the output's disk is full, or the model merely takes over 60 s
-for a step. Even under `set -e` the script goes on as if it had read everything. Only a line on
-standard error tells.
-Cause: docs/command-line.md, `while step=$(sluice next ...)` and `|| break`, never asks whether the
-exit code was 4.
-"""
+"""The manual's shell loop ends well only at the end of the stream."""
 
 import re
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.manual import example
 
 
-@open_bug("manual_shell_loop_takes_error_for_end")
 def test_manual_shell_loop_takes_error_for_end(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     for step, data in enumerate([b"a", b"b", b"c"]):
@@ -43,9 +33,9 @@ def test_manual_shell_loop_takes_error_for_end(lab: Lab, trigger: bool) -> None:
         re.S,
     )
     assert loop
-    done = run("timeout", 30, "bash", "-ec", loop[1])
+    done = run("timeout", 30, "bash", "-c", loop[1])
     assert done.out.startswith(b"a")
     expect(
-        done.code != 0 if trigger else (done.code, done.out) == (0, b"abc"),
+        done.code == 1 if trigger else (done.code, done.out) == (0, b"abc"),
         f"the loop read one step of three, and ended well: {done}",
     )
