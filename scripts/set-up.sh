@@ -63,11 +63,19 @@ install_gfortran() {
   micromamba create -q -y -p "$PWD/build/deps/gfortran" -c conda-forge gfortran=16
 }
 
+# Debian 12 has PyTorch 1 and no ml_dtypes. This Python is of its version, so it loads the same build.
+install_torch() {
+  if [[ -x build/deps/torch/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/torch" -c conda-forge \
+    python=3.11 'pytorch=2.*=cpu_generic*' ml_dtypes pytest xarray
+}
+
 install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
 if [[ $1 == test || $1 == lint ]]; then
   install_adios2
   install_zarr3
   install_gfortran
+  install_torch
 fi
 if [[ $1 == lint ]]; then install_ruff; fi

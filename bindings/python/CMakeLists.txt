@@ -54,7 +54,14 @@ if(BUILD_TESTING)
     cmake_path(GET test STEM name)
     string(REPLACE "test_" "python." name ${name})
     add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q ${test})
-    set_tests_properties(${name} PROPERTIES LABELS python TIMEOUT 600 COST 20 ENVIRONMENT_MODIFICATION
-      "PYTHONPATH=set:${PROJECT_BINARY_DIR}/python;PATH=path_list_prepend:${PROJECT_BINARY_DIR}/bin")
   endforeach()
+  # python.element_types skips these, where the system's Python lacks their libraries.
+  find_program(SLUICE_TORCH_PYTHON python PATHS ${PROJECT_SOURCE_DIR}/build/deps/torch/bin NO_DEFAULT_PATH)
+  if(SLUICE_TORCH_PYTHON)
+    add_test(NAME python.tensors COMMAND ${SLUICE_TORCH_PYTHON} -B -m pytest -q -k "torch or tensor or ml_dtypes"
+                                         ${CMAKE_CURRENT_SOURCE_DIR}/tests/test_element_types.py)
+  endif()
+  get_directory_property(names TESTS)
+  set_tests_properties(${names} PROPERTIES LABELS python TIMEOUT 600 COST 20 ENVIRONMENT_MODIFICATION
+    "PYTHONPATH=set:${PROJECT_BINARY_DIR}/python;PATH=path_list_prepend:${PROJECT_BINARY_DIR}/bin")
 endif()

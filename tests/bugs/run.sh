@@ -11,4 +11,4 @@ apart=(unshare --mount --net --uts --pid --fork --mount-proc --kill-child)
 "${apart[@]}" true || exit 77
 # The shell stays as process 1, to reap the nodes that `sluice up` leaves behind.
 exec "${apart[@]}" bash -c '"$@"; exit' - \
-  "${PYTHON:-/usr/bin/python3}" -m pytest -q --tb=short -rxX -p lab.plugin "$@"
+  "${PYTHON:-/usr/bin/python3}" -m pytest -q --tb=short -rxXs -p lab.plugin "$@"

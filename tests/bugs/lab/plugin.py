@@ -15,6 +15,7 @@ from lab import BUILD, Lab, await_exit, run, shell
 
 NEW_MOUNTS_NAMES_AND_NETWORK = 0x0002_0000 | 0x0400_0000 | 0x4000_0000  # For unshare(2).
 LOG_LINES_SHOWN = 15
+SKIPPED = 77
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -26,6 +27,13 @@ def pytest_configure(config: pytest.Config) -> None:
         raise pytest.UsageError("run these tests through tests/bugs/run.sh")
     if config.getoption("control"):
         config.option.runxfail = True
+
+
+def pytest_sessionfinish(session: pytest.Session) -> None:
+    """CTest would otherwise count a test that was skipped as one that has passed."""
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    if session.exitstatus == pytest.ExitCode.OK and "skipped" in reporter.stats:
+        session.exitstatus = SKIPPED
 
 
 @pytest.fixture
