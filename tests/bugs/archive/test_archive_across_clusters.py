@@ -4,6 +4,7 @@ import pytest
 from following import Archiver, Model, reducing
 
 from lab import Cluster, Lab, declaration, filled
+from lab.full_disk import FullDisk
 
 
 def finished_run(lab: Lab, *options: object) -> Model:
@@ -76,17 +77,21 @@ def test_old_export_does_not_repeat_its_rewind(lab: Lab) -> None:
 @pytest.mark.parametrize("is_its_own", [True, False])
 def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
     earlier = None if is_its_own else finished_run(lab)
-    nodes = lab.nodes(3)
-    nodes.start_all()
+    disk = FullDisk(lab)
+    nodes = disk.start(lab.nodes(3))
     model = Model(nodes)
-    model.put(*range(4))
     if is_its_own:
         archiver = Archiver(lab)
+    model.put(0)
+    if is_its_own:
+        model.await_release()
+    disk.fill(nodes)  # So the reboot forgets the later releases, and step 1 is in doubt.
+    model.put(1, 2, 3)
+    if is_its_own:
         model.await_release()
         archiver.kill()
     model.put(4)
-    nodes.power_off(0, 1, 2)
-    nodes.start_all()
+    disk.reboot(nodes)
     nodes.await_protected()
     model.client = nodes.connect()
     model.restart(2)

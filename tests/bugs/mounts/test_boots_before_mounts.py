@@ -84,7 +84,9 @@ def test_rolling_reboot_strands_flash(
             hosts.boot(host)
             hosts.await_protected()
     if late:
-        expect(hosts.look(safe[0]) == TRY_AGAIN, "a step on missing devices is not awaited")
+        # A step that was put while a node was shunned may have a whole copy on the third host.
+        refusal = next(filter(None, map(hosts.look, safe)))
+        expect(refusal == TRY_AGAIN, "a step on missing devices is not awaited")
         expect(hosts.untouched(0, 1), "a folder was made beneath a mount point")
     if mounted_at_last:
         hosts.mount(0, 1)
