@@ -9,6 +9,7 @@ set_tests_properties(
   bugs.mounts.random_series_of_mounts
   bugs.mounts.rolling_reboot_strands_flash
   bugs.mounts.steps_spilled_before_the_first_mount_follow_it
+  bugs.room.splintered_arena_lends_no_memory
   slurm.jobs
   PROPERTIES COST 120)
 set_tests_properties(
@@ -24,15 +25,36 @@ set_tests_properties(
   bugs.mounts.late_state_mount_overwrites_flash
   bugs.mounts.steps_that_a_first_mount_has_covered_are_not_called_lost
   bugs.mounts.unmounted_devices_are_awaited
+  bugs.recovery.dead_shedder_keeps_cluster_unprotected
+  bugs.recovery.shedding_node_never_gives_up_lost_step
+  bugs.room.freed_step_blocks_next_backlog
   bugs.room.lagging_node_outgrows_memory
+  bugs.room.monitors_take_the_models_loan
+  bugs.room.opening_a_large_catalog_passes_memory
   bugs.room.returning_node_outgrows_memory
+  bugs.sites.slow_name_server_stops_every_connection
   install.packages
   simulator.small_steps
   PROPERTIES COST 60)
 
 # These keep several cores busy. Later on, CTest would not have so many free at once.
 set_tests_properties(simulator PROPERTIES PROCESSORS 8 COST 1000)
-set_tests_properties(adios2.engine python.install PROPERTIES PROCESSORS 4 COST 1000)
+set_tests_properties(adios2.engine bugs.sites.many_small_gets_choke_their_host python.install
+                     PROPERTIES PROCESSORS 4 COST 1000)
 
 # These take gigabytes, like the suites named Heavy*, so they run one at a time.
-set_tests_properties(bindings.fortran python.sizes PROPERTIES RESOURCE_LOCK memory COST 1000)
+set_tests_properties(
+  bindings.fortran
+  bugs.archive.sparse_array_exhausts_the_archive
+  bugs.recovery.pages_starve_logs_of_short_arenas
+  bugs.room.simultaneous_gets_each_hold_all_lists
+  bugs.sites.crossing_boxes_stall_every_node
+  python.sizes
+  PROPERTIES RESOURCE_LOCK memory COST 1000)
+
+# These have limits of a few seconds, so they run alone, and last.
+set_tests_properties(
+  bugs.clients.busy_link_hides_backpressure
+  bugs.clients.short_put_misses_backpressure
+  bugs.flash.no_room_to_repair_large_steps
+  PROPERTIES RUN_SERIAL ON COST -1)

@@ -148,18 +148,22 @@ def test_a_thin_read_costs_its_own_bytes(client: sluice.Client, stream: str) -> 
         ]
         for read, wanted in reads:
             deadline = time.monotonic() + PATIENCE
-            while cost_of(client, read, wanted) > 1.25 * wanted.nbytes + 8192:
-                assert time.monotonic() < deadline  # Until then, a slow node may be read around.
+            while not is_thin(client, read, wanted):
+                assert time.monotonic() < deadline
 
 
-def cost_of(client: sluice.Client, read: Callable[[], Values], wanted: Values) -> float:
+def is_thin(client: sluice.Client, read: Callable[[], Values], wanted: Values) -> bool:
+    """A read may cost more only while a node is shunned, since it may be read around."""
     before = client.status().nodes
     assert_array_equal(read(), wanted)
     after = client.status().nodes
     if not all(node.up for node in [*before, *after]):
-        return np.inf
+        return False
     earlier, later = (sum(node.usage.sent_bytes for node in nodes) for nodes in (before, after))
-    return later - earlier
+    if later - earlier <= 1.25 * wanted.nbytes + 8192:
+        return True
+    assert any(node.ailment != "none" for node in [*before, *after]), later - earlier
+    return False
 
 
 def test_statistics_leave_out_holes_but_not_zeros(step: Step) -> None:

@@ -40,7 +40,7 @@ def test_busy_link_hides_backpressure(lab: Lab) -> None:
     held, other = client.writer("s"), client.writer("other")
     one_at_a_time = declaration(MIB, queue_limit=1)
     held.put(0, filled(MIB), one_at_a_time)
-    waiting = held.start_put(1, filled(MIB), one_at_a_time, timeout=3)
+    waiting = held.start_put(1, filled(MIB), one_at_a_time, timeout=1)
     # The nodes share this link too, so the ledger must have the step before it is filled.
     wait_until(lambda: len(client.status().buffers) == 2, "the step waits")
     shell("tc qdisc add dev lo root tbf rate 8mbit burst 128kb limit 16mb")

@@ -61,7 +61,7 @@ def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
 
 def test_no_room_to_repair_large_steps(lab: Lab) -> None:
     """Likewise if it has a third, and holds its parts of fewer than four steps."""
-    expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 60)
+    expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 5)
 
 
 def test_doubled_copies_never_move(lab: Lab) -> None:

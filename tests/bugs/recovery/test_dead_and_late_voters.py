@@ -59,9 +59,9 @@ def test_lost_voters_hide_streams(lab: Lab, at_once: bool) -> None:
     expect(told.code == 75 and all(f"node-{node}'" in told.err for node in voters), told)
     accepted = cluster.sluice("recover", "--accept-loss")
     expect(accepted.code == 0 and b"forgotten" in accepted.out, accepted)
-    if not at_once:
-        told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 30)
-        expect(told.code == 6, told)
+    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 10 if at_once else 30)
+    hears_of_doubt = told.code == 75 and "one of those that were lost" in told.err
+    expect(told.code == 6 or (at_once and hears_of_doubt), told)
 
 
 def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:

@@ -64,6 +64,9 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     cluster.kill(sound)
     next(cluster.memory_folder(sound).rglob("ledger.log")).unlink()
     expect(not cluster.reaches(lambda now: now["quorum"], 7), "it went on without the sound ledger")
+    for stream in ("ocean", "ocdan"):
+        got = cluster.get(0, stream, wait=1)
+        expect(got.code == 75 and "not declared" not in got.err, got)
     cluster.kill(odd, third)
     for node in range(3):
         cluster.start(node)

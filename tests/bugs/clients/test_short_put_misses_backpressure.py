@@ -1,6 +1,4 @@
-"""A put of 1 s that finds no room. It needs a machine on which the nodes answer within that time,
-so it is run by hand. The simulator's LongCallsTest has the same case.
-"""
+"""A put of 1 s that finds no room. The simulator's LongCallsTest has the same case."""
 
 from lab import MIB, Cluster, Lab, expect, shell
 from lab.site import Host, add_switch
