@@ -52,16 +52,18 @@ std::byte FormatOf(ByteView entry) {
                   index, FormatOf(entry), kLedgerFormat));
 }
 
-// After a salvage: the rewind itself, whatever ends the steps that were kept, and an import's puts.
+// After a salvage: the rewind itself, whatever ends the steps that were kept or has ended them,
+// and an import's puts.
 bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action) {
   if (const auto* abort = std::get_if<Abort>(&action))
-    return stream.steps.live.contains(abort->step);
+    return stream.steps.live.contains(abort->step) || stream.history.freed.Has(abort->step);
   if (const auto* commit = std::get_if<Commit>(&action)) return ComesByImport(stream, commit->step);
   if (const auto* declare = std::get_if<Declare>(&action)) {
     return ComesByImport(stream, declare->step) &&
            (stream.steps.live.contains(declare->step) || stream.history.freed.Has(declare->step));
   }
-  if (std::holds_alternative<Retire>(action)) return !stream.steps.live.empty();
+  if (const auto* retire = std::get_if<Retire>(&action))
+    return !stream.steps.live.empty() || stream.readers.retired.contains(retire->who);
   return std::holds_alternative<Rewind>(action);
 }
 

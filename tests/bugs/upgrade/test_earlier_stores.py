@@ -137,7 +137,9 @@ def test_an_earlier_export_is_imported(lab: Lab, release: str) -> None:
             client.reader("rewound", "g").next()
 
 
-@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped", "0.4.0-stopped"])
+@pytest.mark.parametrize(
+    "store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped", "0.4.0-stopped"]
+)
 def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     """Earlier releases refuse a log, a copy or an export whose version is above their own."""
     cluster = unpack(lab, store)
