@@ -5,6 +5,7 @@ SLUICE_BUILD=RELEASE/build tests/bugs/run.sh tests/bugs/upgrade/record_stores.py
 
 import contextlib
 import itertools
+import os
 import signal
 
 import numpy as np
@@ -30,6 +31,7 @@ def put_lists(client: sluice.Client) -> None:
 
 
 def fill(cluster: LocalCluster) -> None:
+    os.environ["SLUICE_PACKING"] = "off"  # Or no step would need flash.
     client = cluster.connect()
     for name in SHORT_STREAMS:
         with client.writer(name) as writer:

@@ -17,7 +17,7 @@ MADE_SINCE_0_2 = [f"{release}-{end}" for release in SINCE_0_2 for end in ("stopp
 UPGRADED = [f"{release}-upgraded" for release in SINCE_0_2]
 USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_SINCE_0_2, *UPGRADED]
 EVICTED = range(3, 8)  # Of "ocean", in all of those.
-WIDE_STEPS = 9  # Those that a full ledger took.
+WIDE_STEPS = {"0.1.0-full": 9, "0.2.0-full": 9, "0.3.0-full": 9, "0.4.0-full": 8}  # That each took.
 
 
 def read(reader: sluice.Reader, steps: range) -> None:
@@ -107,13 +107,13 @@ def test_an_earlier_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str)
         assert np.array_equal(reader.open(number)["field"][:], values(number))
 
 
-@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full", "0.3.0-full", "0.4.0-full"])
+@pytest.mark.parametrize("store", WIDE_STEPS)
 def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     cluster = unpack(lab, store)
     cluster.up()
     client = cluster.connect()
     whole = [step.step for step in client.status().buffers if step.state == "ready"]
-    assert whole == list(range(WIDE_STEPS))
+    assert whole == list(range(WIDE_STEPS[store]))
     reader = client.reader("wide", "g")
     for number in whole:
         with reader.next() as step:
