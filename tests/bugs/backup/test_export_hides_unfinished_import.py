@@ -17,9 +17,9 @@ from lab.scripted import read_all
 
 @open_bug("export_hides_unfinished_import")
 def test_export_hides_unfinished_import(lab: Lab, trigger: bool) -> None:
-    first = lab.up("--memory", "128MiB", name="first")
-    second = lab.up("--memory", "64MiB" if trigger else "128MiB", name="second")
-    third = lab.up("--memory", "128MiB", name="third")
+    first = lab.up("--memory", "192MiB", name="first")
+    second = lab.up("--memory", "64MiB" if trigger else "192MiB", name="second")
+    third = lab.up("--memory", "192MiB", name="third")
     for step in range(8):
         first.put(step, noise(12 * MIB, step))
     first.sluice("export", "--to", "saved-1").must()

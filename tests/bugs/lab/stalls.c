@@ -1,0 +1,40 @@
+// Preloaded, this makes every thread late now and then, as an overloaded machine does. About once
+// in $STALL_EVERY_MS, one that has waited sleeps on for up to $STALL_MS. See ../README.md.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <poll.h>
+#include <stdlib.h>
+#include <sys/epoll.h>
+#include <time.h>
+#include <unistd.h>
+
+static long up_to(const char* variable) { return arc4random_uniform(atoi(getenv(variable))); }
+
+static int late(int result) {
+  static _Thread_local long due_ms;
+  const int error = errno;
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  const long now_ms = now.tv_sec * 1000 + now.tv_nsec / 1000000;
+  if (now_ms >= due_ms) {
+    const long stall_ms = due_ms == 0 ? 0 : up_to("STALL_MS");
+    usleep(1000 * stall_ms);
+    due_ms = now_ms + stall_ms + 2 * up_to("STALL_EVERY_MS");
+  }
+  errno = error;
+  return result;
+}
+
+#define NEXT(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+int epoll_wait(int set, struct epoll_event* events, int most, int timeout) {
+  return late(NEXT(epoll_wait)(set, events, most, timeout));
+}
+
+int poll(struct pollfd* files, nfds_t count, int timeout) {
+  return late(NEXT(poll)(files, count, timeout));
+}
+
+int fsync(int file) { return late(NEXT(fsync)(file)); }
+int fdatasync(int file) { return late(NEXT(fdatasync)(file)); }
