@@ -21,3 +21,6 @@ foreach(file ${files})
                          ENVIRONMENT "SLUICE_BUILD=${PROJECT_BINARY_DIR};PYTHON=${python}")
   endforeach()
 endforeach()
+
+# CI gives this folder a CTest of its own.
+add_subdirectory(../order order)

@@ -57,4 +57,4 @@ set_tests_properties(
   bugs.clients.busy_link_hides_backpressure
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
-  PROPERTIES RUN_SERIAL ON COST -1)
+  PROPERTIES RUN_SERIAL ON COST -1 LABELS "alone;bugs")
