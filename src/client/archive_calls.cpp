@@ -108,6 +108,14 @@ Status ArchiveCalls::Mark(const std::string& stream, Bytes note, Timeout timeout
   });
 }
 
+Status ArchiveCalls::Claim(const std::string& stream, const wire::ClaimGroup& claim,
+                           Timeout timeout) const {
+  const auto send = [&](Session& session, Tries& tries) {
+    return session.Import(tries, {stream, 0, claim});
+  };
+  return driver_->Run<wire::Outcome>(timeout, send).map([](const wire::Outcome&) {});
+}
+
 Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                         Rank participant) const {
   return NeverEnded(driver_,

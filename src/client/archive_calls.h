@@ -37,6 +37,9 @@ class ArchiveCalls {
                               Timeout timeout) const;
   // In the client's attempt. See wire::Mark.
   [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;
+  // In whatever attempt.
+  [[nodiscard]] Status Claim(const std::string& stream, const wire::ClaimGroup& claim,
+                             Timeout timeout) const;
   // It takes no rank from the stream's own writers, and is neither closed nor detached.
   [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                           Rank participant) const;

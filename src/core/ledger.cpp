@@ -18,6 +18,7 @@
 #include "core/recovery/lineage.h"
 #include "core/recovery/salvage.h"
 #include "core/recovery/withheld_steps.h"
+#include "core/rules/claims.h"
 #include "core/rules/imports.h"
 #include "core/rules/late_commands.h"
 #include "core/rules/rules.h"
@@ -94,6 +95,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
                                std::is_same_v<Action, WithdrawPins> ||
                                std::is_same_v<Action, LapseClaim> ||
                                std::is_same_v<Action, EndHold> ||
+                               std::is_same_v<Action, ClaimGroup> ||
                                std::is_same_v<Action, Subscribe> ||
                                std::is_same_v<Action, Unsubscribe>) {
             return Apply(context, action);
@@ -122,7 +124,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
   return stream.Unused() && stream.writers.opens_from == 0 &&
-         stream.readers.withdrawn.last.empty() && stream.mark.empty() &&
+         stream.readers.withdrawn.last.empty() && stream.mark.empty() && stream.claims.empty() &&
          stream.subscriptions.empty();
 }
 

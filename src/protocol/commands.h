@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/claim_commands.h"
 #include "protocol/history_commands.h"
 #include "protocol/import_commands.h"
 #include "protocol/node_commands.h"
@@ -29,10 +30,10 @@ struct Sync {};
 
 // About one stream. Clients send those of wire/commands.h, which the gateway translates.
 struct StreamCommand {
-  using Action =
-      std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream, Abort,
-                   Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume, Confirm,
-                   LapseClaim, Postpone, Delivered, EndHold, Import, Mark, Subscribe, Unsubscribe>;
+  using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
+                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
+                              Confirm, LapseClaim, Postpone, Delivered, EndHold, Import, Mark,
+                              Subscribe, Unsubscribe, ClaimGroup>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

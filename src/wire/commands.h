@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/claim_commands.h"
 #include "protocol/import_commands.h"
 #include "protocol/packed_layout.h"
 #include "protocol/packed_placement.h"
@@ -154,6 +155,11 @@ struct LeaveStream {
   std::string group;
   LogIndex as_of = core::kWhenApplied;
 };
+struct ClaimGroup {
+  std::string group;
+  core::GroupClaim claim;
+  std::uint64_t seen_beat = 0;
+};
 
 // From an import.
 
@@ -192,9 +198,10 @@ struct Import {
 };
 
 struct StreamCommand {
-  using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
-                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, Postpone, Delivered, Import, Mark, JoinStream, LeaveStream>;
+  using Action =
+      std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream, Abort,
+                   Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume, Confirm, Postpone,
+                   Delivered, Import, Mark, JoinStream, LeaveStream, ClaimGroup>;
   std::string stream;
   core::Epoch epoch = 0;
   Action action;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/claim_commands.h"
 #include "protocol/history_commands.h"
 #include "protocol/import_commands.h"
 
@@ -27,6 +28,13 @@ struct StepImage {
   bool complete = false;
   std::uint64_t written_bytes = 0;
   std::vector<core::GroupReleases> releases{};
+  bool is_imported = false;
+  bool awaits_subscriber = false;
+};
+
+struct ClaimImage {
+  std::string group;
+  core::GroupClaim claim;
 };
 
 // One stream at one entry of the log.
@@ -45,6 +53,11 @@ struct StreamImage {
   Token rewound_by{};                   // Of its last rewind, while that is remembered.
   std::optional<Digest> declared{};     // Of the `only` step unless discarded. Zero if forgotten.
   Bytes mark{};                         // See core::Mark.
+  // If an import has brought the record since the last salvage: as in StreamOrigin.
+  std::optional<core::Epoch> origin_epoch{};
+  std::uint64_t origin_source = 0;
+  std::optional<Step> written_from{};  // As in core::Beginning.
+  std::vector<ClaimImage> claims{};
 };
 
 }  // namespace sluice::wire

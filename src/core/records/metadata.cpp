@@ -223,6 +223,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const std::string& named : std::views::keys(stream.subscriptions.left)) {
     bytes += Cost(96, 10) + NameCost(named);
   }
+  for (const auto& [named, claim] : stream.claims) {
+    bytes += kGroup + NameCost(named) + NameCost(claim.path);
+  }
   bytes += stream.subscriptions.sizes.by_hash.size() * GroupSizeMetadata();
   for (const Consumer& consumer : std::views::keys(stream.news.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);

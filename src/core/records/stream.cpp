@@ -39,6 +39,7 @@ void Stream::NoteDeclaration(const StagedStep& staged) {
   writers.former.missed.EraseFrom(participants);
   writers.newest_discarded = false;
   ending.OnStepDeclared(staged.declared_at);
+  beginning.written_from = std::min(beginning.written_from.value_or(staged.step), staged.step);
 }
 
 void Stream::ForgetWriters() {

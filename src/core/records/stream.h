@@ -174,6 +174,9 @@ struct Beginning {
   std::optional<Step> first_step{};
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
   std::optional<Step> restored_to{};
+  // The lowest step that a writer has declared here and no rewind has discarded, since the last
+  // salvage, restore or implied rewind. What an archive has from before then is of another history.
+  std::optional<Step> written_from{};
 };
 
 // Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.
@@ -219,6 +222,7 @@ struct Stream {
   Writers writers;
   Readers readers;
   Subscriptions subscriptions;
+  std::map<std::string, GroupClaim> claims;  // By group.
   StreamNews news;
   GiveUps give_ups;
   EarlyPins early_pins;

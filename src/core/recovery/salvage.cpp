@@ -88,7 +88,8 @@ bool RevealsLoss(const State& state, const StreamCommand& command) {
   if (std::holds_alternative<Sync>(command.action) || (resume != nullptr && resume->is_new)) {
     return command.epoch != 0;  // Otherwise its client has never met the stream.
   }
-  return !std::holds_alternative<WithdrawPins>(command.action);
+  return !std::holds_alternative<WithdrawPins>(command.action) &&
+         !std::holds_alternative<ClaimGroup>(command.action);
 }
 
 void NoteRevealedLoss(Stream& stream, Epoch epoch) {

@@ -134,12 +134,14 @@ bool IsDueAgain(const Stream& stream, const StagedStep& staged) {
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
   Declare declare{import.step, {{DigestOfDeclaration(import.declaration), import.declaration}}};
+  const std::optional<Step> written_from = context.stream.beginning.written_from;
   Status declared = CheckDeclaration(shown)
                         .and_then([&] { return CheckReleases(context, import, shown); })
                         .and_then([&] { return Apply(context, declare); });
   if (!declared) return declared;
 
   Stream& stream = context.stream;
+  stream.beginning.written_from = written_from;
   StagedStep& staged = *context.state.FindLive(stream, import.step);
   // Only a stream that has its first cluster's attempts can number the step's among them.
   const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();

@@ -79,6 +79,15 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     stream.loss->resumed_at = rewind.first;
   }
   NoteRewind(stream, rewind);
+  if (stream.epochs.rewinds.back().kind != RewindKind::kRequested ||
+      rewind.first <= stream.beginning.written_from) {
+    stream.beginning.written_from.reset();
+  }
+  // A run that begins anew may go to other folders.
+  if (stream.End() == 0 && !stream.loss &&
+      stream.epochs.rewinds.back().kind != RewindKind::kRestore) {
+    for (GroupClaim& claim : std::views::values(stream.claims)) claim.binds = false;
+  }
   // Their writers are gone, and no step mixes attempts.
   for (const Step step : std::set(stream.steps.unfinished)) {
     StagedStep& staged = *state.FindLive(stream, step);

@@ -271,6 +271,7 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
 
   subscriptions.groups.erase(name);
   NoteLeft(subscriptions, name, context.state.index);
+  if (stream.claims.contains(name)) stream.claims.at(name).binds = false;
   if (!declared) {
     KeepOnlyRanks(stream, name, 0);
     EndRetirements(stream, name);

@@ -185,7 +185,9 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
   }
   ++stream.epochs.attempt;
   std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
-  rewinds.push_back({rewind.first, rewind.token, rewind.kind});
+  // Who asks that no step be lost has not asked that saved results be discarded.
+  rewinds.push_back(
+      {rewind.first, rewind.token, rewind.spares_steps ? RewindKind::kImplied : rewind.kind});
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
   if (rewinds[0].kind != rewinds[1].kind) rewinds[1].kind = RewindKind::kRequested;

@@ -5,6 +5,7 @@
 #include "core/budget/dormancy.h"
 #include "core/recovery/lineage.h"
 #include "core/steps/workers.h"
+#include "core/streams/origin.h"
 #include "core/streams/portable.h"
 
 namespace sluice::node {
@@ -18,7 +19,9 @@ wire::StepImage ImageOf(const core::StagedStep& staged) {
           .has_room = staged.has_room(),
           .has_puts = !staged.contents.puts.empty() || staged.sealed.count > 0,
           .complete = staged.complete(),
-          .written_bytes = staged.contents.written_bytes};
+          .written_bytes = staged.contents.written_bytes,
+          .is_imported = staged.origin.has_value(),
+          .awaits_subscriber = staged.holders.awaits_subscriber};
 }
 
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
@@ -31,6 +34,11 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   image.end = stream.End();
   image.mark = stream.mark;
+  if (core::TookRecordInThisEra(stream)) {
+    image.origin_epoch = stream.origin.value().epoch;
+    image.origin_source = stream.origin.value().source;
+  }
+  image.written_from = stream.beginning.written_from;
   if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
     const core::StagedStep* staged = state.FindLive(stream, *request.only);
@@ -46,6 +54,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     return image;
   }
   if (!stream.Unknown()) image.record = core::PortableRecord(stream);
+  for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);
