@@ -107,6 +107,11 @@ class Archive {
     app.add_flag(
         "--replace", choices_.replace,
         "The model has restarted in a new cluster: its steps and rewinds replace the old steps");
+    app.add_flag(
+        "--take-over", choices_.take_over,
+        "Take the group from the folder or the program that has it, which gets no more steps");
+    app.add_flag("--trust-filters", choices_.trust_filters,
+                 "Release steps even before --every, and each name of --arrays, has matched one");
     app.add_option("--group", choices_.group, "The consumer group that the archive is")
         ->capture_default_str()
         ->check(NotEmpty());
@@ -201,7 +206,7 @@ void AddArchiveCommands(const CommandGroup& group) {
   group.Add<Archive>("archive", "Follow a stream into one compressed Zarr store, or its means");
   group.Add<Export>("export", "Save the unreleased steps in a folder, as Zarr, and verify them");
   group.Add<Import>("import", "Put the steps of an export into this cluster");
-  group.Add<Prune>("prune", "Delete an export's rewound steps, or an archive's old sums");
+  group.Add<Prune>("prune", "Delete an export's rewound steps, or an archive's, and its old sums");
 }
 
 }  // namespace sluice::cli

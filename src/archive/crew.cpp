@@ -33,11 +33,32 @@ Result<Connected> Connect(const Options& options) {
 }
 
 Status Crew::Run(std::size_t count, const Task& task) {
+  return Deal(count, [&](std::size_t number, Hand& hand) -> Status {
+    if (!hand.client) {
+      auto client = Client::Connect(options_.client);
+      if (!client) return Fail(client.error());
+      hand.client = std::move(*client);
+    }
+    return task(number, *hand.client, {hand.buffer.get(), kBatchBytes});
+  });
+}
+
+Status Crew::RunOffline(std::size_t count,
+                        const std::function<Status(std::size_t, ByteSpan)>& task) {
+  return Deal(count, [&](std::size_t number, const Hand& hand) {
+    return task(number, {hand.buffer.get(), kBatchBytes});
+  });
+}
+
+Status Crew::Deal(std::size_t count, const std::function<Status(std::size_t, Hand&)>& task) {
   std::atomic<std::size_t> next = 0;
   const auto work = [&](Hand& hand) {
+    // NOLINTNEXTLINE(*-avoid-c-arrays)
+    if (!hand.buffer) hand.buffer = std::make_unique_for_overwrite<std::byte[]>(kBatchBytes);
     Status status;
     for (std::size_t number = 0; status && (number = next++) < count;) {
-      status = Perform(hand, number, task);
+      const bool is_interrupted = options_.client.interrupted && options_.client.interrupted();
+      status = is_interrupted ? Fail(Code::kCancelled, "interrupted") : task(number, hand);
     }
     next = count;
     return status;
@@ -51,19 +72,6 @@ Status Crew::Run(std::size_t count, const Task& task) {
     if (Status status = outcome.get(); first) first = std::move(status);
   }
   return first;
-}
-
-Status Crew::Perform(Hand& hand, std::size_t number, const Task& task) const {
-  if (options_.client.interrupted && options_.client.interrupted()) {
-    return Fail(Code::kCancelled, "interrupted");
-  }
-  if (!hand.client) {
-    auto client = Client::Connect(options_.client);
-    if (!client) return Fail(client.error());
-    hand = {std::move(*client),
-            std::make_unique_for_overwrite<std::byte[]>(kBatchBytes)};  // NOLINT(*-avoid-c-arrays)
-  }
-  return task(number, *hand.client, {hand.buffer.get(), kBatchBytes});
 }
 
 void Shortfall::Note(const std::string& stream, Step step, const Error& error) {

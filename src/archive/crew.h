@@ -36,6 +36,9 @@ class Crew {
 
   // Runs tasks 0 to `count` - 1. After a failure or an interrupt it starts no more.
   [[nodiscard]] Status Run(std::size_t count, const Task& task);
+  // The same for tasks that need no cluster.
+  [[nodiscard]] Status RunOffline(
+      std::size_t count, const std::function<Status(std::size_t number, ByteSpan buffer)>& task);
 
  private:
   struct Hand {
@@ -43,7 +46,8 @@ class Crew {
     std::unique_ptr<std::byte[]> buffer;  // NOLINT(*-avoid-c-arrays): untouched, it costs nothing.
   };
 
-  [[nodiscard]] Status Perform(Hand& hand, std::size_t number, const Task& task) const;
+  [[nodiscard]] Status Deal(std::size_t count,
+                            const std::function<Status(std::size_t, Hand&)>& task);
 
   const Options& options_;
   std::vector<Hand> hands_;

@@ -179,7 +179,9 @@ Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
                    json.at("period_start"),
                    json.at("mark"),
                    Each(json.at("attributes"), AttributeFrom),
-                   Each(json.at("series"), SeriesFrom)};
+                   Each(json.at("series"), SeriesFrom),
+                   json.value("id", std::uint64_t{}),
+                   json.value("has_begun", json.at("mark") != 0)};
   });
 }
 
@@ -191,7 +193,9 @@ Status Catalog::Write(const std::filesystem::path& archive) {
                                           {"period_start", period_start},
                                           {"mark", mark},
                                           {"attributes", Each(attributes, AttributeJson)},
-                                          {"series", Each(series, SeriesJson)}});
+                                          {"series", Each(series, SeriesJson)},
+                                          {"id", id},
+                                          {"has_begun", has_begun}});
 }
 
 }  // namespace sluice::archive

@@ -49,6 +49,8 @@ struct Catalog {
   std::uint64_t mark = 0;  // As in Manifest.
   std::vector<Attribute> attributes{};
   std::vector<Series> series{};  // In the order in which they were met.
+  std::uint64_t id = 0;          // Of the folder. Release 0.4.0 drew none.
+  bool has_begun = false;        // It has had a step, though that may have been taken back.
 
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);

@@ -5,7 +5,6 @@
 
 #include "base/text.h"
 #include "client/archive_calls.h"
-#include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "protocol/declaration.h"
 
@@ -21,58 +20,35 @@ constexpr Timeout kBacklogTimeout = 100ms;
 // Between looks at a stream whose model has stopped.
 constexpr Timeout kStalledPause = 200ms;
 
-// If no step comes for so long, the model may be waiting for those that were spared.
-constexpr Timeout kSparePause = 1s;
+// Between looks at whether the model waits for the room of steps that are held.
+constexpr Timeout kYieldPause = 1s;
 
 }  // namespace
 
-// It names no arrays, since a mistyped one would then free every step that waits for a subscriber.
-Status Feed::Join() {
-  const Subscription terms{.every = recipe_.every, .from_oldest = true};
+// The cluster would free the steps that a mistyped filter leaves out. So the subscription names no
+// arrays, and is thinned only once --every has matched a step.
+Status Feed::Join(const Catalog& catalog, const StreamView& view) {
+  const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
+  const auto& groups = view.record.subscriptions.groups;
+  const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
+  return Subscribe(is_thinned || probation.is_every_right() ? recipe_.every : 1).and_then([&] {
+    return Restart();
+  });
+}
+
+Status Feed::Subscribe(std::uint64_t every) {
+  asked_every_ = every;
+  const Subscription terms{.every = every, .from_oldest = true};
   const Result<Step> joined = client_.Subscribe(recipe_.stream, group_, terms, options_.patience);
+  if (joined && !subscribed_from_) subscribed_from_ = *joined;
   const bool is_declared = !joined && joined.error().code == Code::kConflict;
   // Another part may subscribe the group later, at a moment when no step declares it.
   if (is_declared) client::ArchiveCalls(client_).StateRanks(recipe_.stream, group_, terms.ranks);
-  return joined || is_declared ? Restart() : Fail(joined.error());
-}
-
-Result<StepLog::Source> Feed::Identify(const StepLog& log, const std::string& cluster) const {
-  const client::ArchiveCalls calls(client_);
-  const auto image = calls.Read({recipe_.stream}, options_.patience);
-  if (!image) return Fail(image.error());
-  const Result<core::Stream> record =
-      image->record.empty() ? core::Stream() : core::OpenRecord(image->record);
-  if (!record) return Fail(record.error());
-  return calls.LifeOf(recipe_.stream, options_.patience).map([&](core::Life life) {
-    StepLog::Source source = log.source();
-    const core::Epoch era = core::EraOf(image->epoch);
-    const bool is_same = source.stream.cluster == cluster && source.stream.life == life &&
-                         (source.stream.era == era || !record->news.groups_lost_in);
-    if (!is_same) source.unproven = log.steps().size();
-    source.stream = {cluster, life, era};
-    return source;
-  });
-}
-
-Result<bool> Feed::MayContinue(const StepLog::Source& source, const std::string& cluster) const {
-  const auto image = client::ArchiveCalls(client_).Read({recipe_.stream}, options_.patience);
-  if (!image) return Fail(image.error());
-  if (image->record.empty()) return false;
-  return core::OpenRecord(image->record).map([&](const core::Stream& record) {
-    const auto group = record.news.groups.find(group_);
-    if (group == record.news.groups.end()) return false;
-    const std::optional<core::Behind> behind = group->second.behind.Find(0);
-    if (group->second.reached == 0 && !behind) return false;
-    if (cluster == source.stream.cluster) return true;
-    // An import has brought that progress, unless a loss has left only a guess at it. An export
-    // that is older than the log would tell of a rewind again, after the steps that followed it.
-    const bool is_guessed = record.loss || record.news.groups_lost_in;
-    return !is_guessed && (behind ? behind->heard : record.epochs.attempt) >= source.attempt;
-  });
+  return joined || is_declared ? Status() : Fail(joined.error());
 }
 
 Status Feed::Restart() {
-  spared_.clear();
+  probation_.value().Forget();
   ranks_ = 1;  // A rewind ends retirements.
   return client_.OpenReader(recipe_.stream, group_, 0).map([&](Reader reader) {
     reader_ = std::move(reader);
@@ -83,18 +59,61 @@ Status Feed::Confirm() {
   return reader_.value().Confirm(options_.patience).and_then([&] { return Restart(); });
 }
 
-Status Feed::Release(Step step) const { return reader_.value().Release(step, options_.patience); }
-
-Status Feed::ReleaseSpared() {
-  Status status;
-  for (const Step step : std::exchange(spared_, {})) {
-    if (status) status = Release(step);
-  }
-  return status;
+Status Feed::Release(const Steps& steps) {
+  for (const LiveStep& step : steps) probation_.value().Hold(step.step);
+  return ReleaseAll(probation_.value().TakeCleared()).and_then([&] {
+    return asked_every_ == recipe_.every ? Status() : Subscribe(recipe_.every);
+  });
 }
 
+Status Feed::ReleaseAll(const std::vector<Step>& steps) const {
+  return crew_.RunOffline(steps.size(), [&](std::size_t each, ByteSpan) {
+    return reader_.value().Release(steps[each], options_.patience);
+  });
+}
+
+Status Feed::YieldToModel() {
+  if (!probation_.value().MayYield()) return {};
+  return client_.GetStatus(options_.patience).and_then([&](const ClusterStatus& status) {
+    const auto waiting = std::ranges::find_if(status.buffers, [&](const BufferStatus& buffer) {
+      return buffer.stream == recipe_.stream && buffer.wait_cause != WaitCause::kNothing;
+    });
+    return waiting == status.buffers.end() ? Status()
+                                           : ReleaseAll(probation_.value().YieldTo(waiting->step));
+  });
+}
+
+// Where steps may leave no row, or the model may name the group in only some, a gap in the log
+// shows nothing. There it counts only the steps from before the group's present terms.
+void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
+  const Step from = accounted_to_.value_or(log.steps().empty() ? 0 : log.steps().back().step + 1);
+  Step to = end;
+  if (!subscribed_from_) {
+    to = accounted_to_ ? 0 : came_.FirstFrom(from).value_or(end);
+  } else if (!recipe_.arrays.empty()) {
+    to = std::min(end, *subscribed_from_);
+  }
+  core::StepSet missed;
+  for (auto step = view.FirstOfferedFrom(from); step && *step < to;
+       step = view.FirstOfferedFrom(*step + 1)) {
+    if (recipe_.Takes(*step) && !came_.Has(*step)) missed.Add(*step);
+  }
+  accounted_to_ = std::max(from, end);
+  came_.TakeBefore(end);
+  if (missed.empty()) return;
+  options_.tell(
+      fmt::format("Missed {} step{} of stream {}, from step {} to step {}: group {} had yet to "
+                  "subscribe, was retired, or "
+                  "was released by another program",
+                  missed.Count(), missed.Count() == 1 ? "" : "s", Quoted(recipe_.stream),
+                  missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
+}
+
+void Feed::AccountFrom(Step first) { accounted_to_ = first; }
+
 Result<Feed::News> Feed::Await(std::size_t most) {
-  Result<OpenStep> first = reader_.value().Next(spared_.empty() ? options_.patience : kSparePause);
+  Result<OpenStep> first =
+      reader_.value().Next(probation_.value().MayYield() ? kYieldPause : options_.patience);
   if (!first) return Interpret(first.error());
   last_told_.clear();
   return Gather(std::move(*first), most);
@@ -114,9 +133,10 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     Status status = RetireOtherRanks(step.declaration());
     const std::uint64_t weight = WeightOf(step);
     if (weight > 0) steps.push_back({recipe_.stream, step.step(), step.fingerprint()});
-    if (weight == 0) spared_.push_back(step.step());
-    has_taken_any_ |= weight > 0;
-    if (status && (has_taken_any_ || recipe_.arrays.empty())) status = ReleaseSpared();
+    came_.Add(step.step());
+    probation_.value().Meet(step.step(), step.declaration());
+    if (weight == 0) probation_.value().Hold(step.step());
+    if (status) status = ReleaseAll(probation_.value().TakeCleared());
     if (!status) return Fail(status.error());
     const bool more = std::any_of(std::ranges::upper_bound(*complete, step.step()), complete->end(),
                                   [&](Step later) { return recipe_.Takes(later); });
@@ -139,15 +159,9 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
 }
 
 // 0 if the recipe does not take it.
-std::uint64_t Feed::WeightOf(const OpenStep& step) {
+std::uint64_t Feed::WeightOf(const OpenStep& step) const {
   if (!recipe_.Takes(step.step())) return 0;
   const std::vector<ArraySpec>& arrays = step.declaration().arrays;
-  for (const std::string& name : recipe_.arrays) {
-    if (has_checked_names_ || std::ranges::count(arrays, name, &ArraySpec::name) > 0) continue;
-    options_.tell(fmt::format("There is no array {} in {}: check --arrays, unless it comes later",
-                              Quoted(name), core::NameOf(recipe_.stream, step.step())));
-  }
-  has_checked_names_ = true;
   std::optional<std::uint64_t> bytes;
   for (const ArraySpec& array : arrays) {
     if (recipe_.Takes(array)) bytes = bytes.value_or(0) + core::ArrayBytes(array);
@@ -175,11 +189,11 @@ Status Feed::RetireOtherRanks(const Declaration& declaration) {
 Result<Feed::News> Feed::Interpret(const Error& error) {
   switch (error.code) {
     case Code::kRewound:
-      return MeetRewind(error.step.value());
+      return Rewound{};
     case Code::kEndOfStream:
       return Ended{};
     case Code::kNotYet:
-      return ReleaseSpared().map([] { return News(); });
+      return YieldToModel().map([] { return News(); });
     case Code::kUnavailable:  // The wait may only have ended during an election.
       return client::ArchiveCalls(client_)
           .Read({recipe_.stream, 0}, options_.patience)
@@ -202,24 +216,16 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
   return Fail(error.code == Code::kAborted ? Error{Code::kConflict, error.message} : error);
 }
 
-Result<Feed::News> Feed::MeetRewind(Step first) const {
-  return client::ArchiveCalls(client_)
-      .Read({recipe_.stream}, options_.patience)
-      .and_then([](const wire::StreamImage& image) { return core::OpenRecord(image.record); })
-      .map([&](const core::Stream& record) -> News {
-        return Rewound{first, record.epochs.attempt};
-      });
-}
-
 // A step is given up only if nobody can finish it any more.
 Result<Feed::News> Feed::MeetUnfinished(const Error& error) {
   const Step step = error.step.value();
+  came_.Add(step);
   const auto image = client::ArchiveCalls(client_).Read({recipe_.stream}, options_.patience);
   if (!image) return Fail(image.error());
   const auto found = std::ranges::find(image->steps, step, &wire::StepImage::step);
   if (found != image->steps.end() && !found->complete) {
     if (core::AttemptOf(found->put_in) != core::AttemptOf(image->epoch)) {
-      return Release(step).map([&] {
+      return ReleaseAll({step}).map([&] {
         options_.tell(fmt::format("Left out {}: it was unfinished when the model restarted",
                                   core::NameOf(recipe_.stream, step)));
         return News();

@@ -5,36 +5,32 @@
 
 #include "archive/crew.h"
 #include "archive/live_step.h"
-#include "archive/series/recipe.h"
-#include "archive/series/step_log.h"
+#include "archive/series/follow.h"
+#include "archive/series/probation.h"
+#include "archive/series/stream_view.h"
 
 namespace sluice::archive {
 
 class Feed {
  public:
   using Steps = std::vector<LiveStep>;
-  struct Rewound {
-    Step first = 0;
-    core::Attempt attempt = 0;
-  };
+  struct Rewound {};
   struct Ended {
     Status verdict;
   };
   using News = std::variant<Steps, Rewound, Ended>;
 
-  Feed(const Recipe& recipe, std::string group, const Client& client, const Options& options)
-      : recipe_(recipe), group_(std::move(group)), client_(client), options_(options) {}
+  Feed(const Recipe& recipe, const FollowChoices& choices, const Client& client,
+       const Options& options, Crew& crew)
+      : recipe_(recipe),
+        choices_(choices),
+        group_(choices.group),
+        client_(client),
+        options_(options),
+        crew_(crew) {}
 
   // Makes the group a consumer of the stream, unless the model has.
-  [[nodiscard]] Status Join();
-  // The log's source with this stream in it. Unless that is the very one which the log has
-  // followed, all steps so far become unproven.
-  [[nodiscard]] Result<StepLog::Source> Identify(const StepLog& log,
-                                                 const std::string& cluster) const;
-  // Whether the group's progress may be that which led to the log's steps. It proves nothing, since
-  // the group may have read into another folder. Reading a step changes the answer.
-  [[nodiscard]] Result<bool> MayContinue(const StepLog::Source& source,
-                                         const std::string& cluster) const;
+  [[nodiscard]] Status Join(const Catalog& catalog, const StreamView& view);
   // Starts again at the oldest step that is not released.
   [[nodiscard]] Status Restart();
   // Waits for a step, and adds those that are ready behind it, up to `most` and a round's worth of
@@ -42,29 +38,38 @@ class Feed {
   [[nodiscard]] Result<News> Await(std::size_t most);
   // Once a rewind has been dealt with. Until then no other call may be made.
   [[nodiscard]] Status Confirm();
-  [[nodiscard]] Status Release(Step step) const;
-  // Until it has seen one of the recipe's arrays, their names may be mistyped. So it releases the
-  // steps that lack them only when no more come, and at the end of the stream only by this call.
-  [[nodiscard]] Status ReleaseSpared();
+  // For steps that the archive is done with. They stay held while the recipe is on probation.
+  [[nodiscard]] Status Release(const Steps& steps);
+
+  // Names the steps between the log's last and `end` that never came, though the recipe takes them.
+  void TellOfMissed(const StreamView& view, const StepLog& log, Step end);
+  // The steps from there on are due again.
+  void AccountFrom(Step first);
 
  private:
+  [[nodiscard]] Status Subscribe(std::uint64_t every);
+  [[nodiscard]] Status ReleaseAll(const std::vector<Step>& steps) const;
+  [[nodiscard]] Status YieldToModel();
   [[nodiscard]] Result<News> Gather(OpenStep first, std::size_t most);
   [[nodiscard]] Result<News> Interpret(const Error& error);
-  [[nodiscard]] Result<News> MeetRewind(Step first) const;
   [[nodiscard]] Result<News> MeetUnfinished(const Error& error);
   [[nodiscard]] Status RetireOtherRanks(const Declaration& declaration);
-  [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step);
+  [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step) const;
   void TellOnce(const std::string& line);
 
   const Recipe& recipe_;
-  const std::string group_;
+  const FollowChoices& choices_;
+  const std::string& group_;
   const Client& client_;
   const Options& options_;
+  Crew& crew_;
   std::optional<Reader> reader_;
   Rank ranks_ = 1;  // Of the group, as far as they have been dealt with.
-  bool has_checked_names_ = false;
-  bool has_taken_any_ = false;
-  std::vector<Step> spared_;
+  std::optional<Probation> probation_;
+  std::uint64_t asked_every_ = 1;
+  std::optional<Step> subscribed_from_;  // None if only the model's declarations name the group.
+  core::StepSet came_;                   // Since the last account of those that did not,
+  std::optional<Step> accounted_to_;     // which reached so far.
   std::string last_told_;
 };
 

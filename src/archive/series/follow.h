@@ -14,6 +14,8 @@ struct FollowChoices {
   // A step whose number the archive has from another history replaces that one, and all later ones.
   bool replace = false;
   std::optional<std::size_t> restart_points{};  // See restart_points.h.
+  bool take_over = false;                       // The group, from another folder or program.
+  bool trust_filters = false;                   // See probation.h.
 };
 
 // Runs until the stream ends. It may be killed at any moment, and run again.
@@ -21,7 +23,8 @@ struct FollowChoices {
                             const FollowChoices& choices, const Options& options);
 
 [[nodiscard]] bool IsArchive(const std::filesystem::path& folder);
-// Deletes the sums that it keeps for restarts of the model. It needs no cluster.
+// Deletes the rows that were taken back and the sums that it keeps for restarts of the model, and
+// shows a last period that is short. It needs no cluster.
 [[nodiscard]] Status PruneArchive(const std::filesystem::path& folder, const Options& options);
 
 }  // namespace sluice::archive

@@ -224,4 +224,13 @@ Status ChunkTail::Outcome(bool succeeded) const {
   return Fail(error);
 }
 
+Result<bool> RevealChunk(const std::filesystem::path& path) {
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666));
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+  if (size < 0 || (size == 0 && ::unlink(path.c_str()) != 0)) {
+    return Fail(wire::FileError("open", path, errno));
+  }
+  return size > 0;
+}
+
 }  // namespace sluice::archive

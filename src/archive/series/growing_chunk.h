@@ -79,4 +79,8 @@ class ChunkTail {
   bool is_draft_ = false;
 };
 
+// For a chunk that should exist. A network file system may remember that a name was missing, and
+// only a call that could create it makes that ask again. False if it is missing indeed.
+[[nodiscard]] Result<bool> RevealChunk(const std::filesystem::path& path);
+
 }  // namespace sluice::archive

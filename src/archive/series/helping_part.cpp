@@ -73,7 +73,7 @@ class HelpingPart {
   }
 
   Status Write(const Order::Write& order) {
-    if (order.cluster != connected_.cluster) {
+    if (!order.round.steps.empty() && order.round.cluster != connected_.cluster) {
       return Fail(Code::kConflict, "it was given another cluster than part 0");
     }
     if (!share_ || share_->version() != order.catalog) {

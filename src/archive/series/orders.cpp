@@ -3,10 +3,11 @@
 #include <thread>
 
 #include "archive/files.h"
+#include "archive/folder_lock.h"
 #include "archive/series/catalog.h"
 #include "archive/series/checked_file.h"
+#include "base/text.h"
 #include "launch/data_folder.h"
-#include "launch/turn.h"
 
 namespace sluice::archive {
 namespace {
@@ -20,10 +21,17 @@ struct PartReport {
   std::optional<Error> failure{};
 };
 
+Result<FolderLock> LockPart(const fs::path& part, Timeout timeout) {
+  return LockFolder(part, part / "lock", timeout);
+}
+
 }  // namespace
 
-Orders::Orders(const fs::path& archive, const Options& options)
-    : folder_(OwnFolder(archive) / "parts"), options_(options) {}
+Orders::Orders(const fs::path& archive, const Options& options, std::function<Status()> may_lead)
+    : folder_(OwnFolder(archive) / "parts"),
+      options_(options),
+      may_lead_(std::move(may_lead)),
+      leader_(launch::RandomId()) {}
 
 // A part has the turn in its own folder while it works, and looks at the order again once it has.
 fs::path Orders::ReportOf(std::size_t part) const {
@@ -33,7 +41,7 @@ fs::path Orders::ReportOf(std::size_t part) const {
 Status Orders::TakeOver() {
   Status status = launch::CreateFolders(folder_).and_then([&] { return Replace(Order::Wait{}); });
   for (const fs::path& part : launch::EntriesStartingWith(folder_, "part-")) {
-    if (status) status = launch::TakeTurn(part, options_.patience).map([](const auto&) {});
+    if (status) status = LockPart(part, options_.patience).map([](const auto&) {});
   }
   for (std::size_t part = 1; status && part < options_.part.count; ++part) {
     const fs::path report = ReportOf(part);
@@ -44,13 +52,24 @@ Status Orders::TakeOver() {
   return status.and_then([&] { return SyncFolder(folder_); });
 }
 
+Status Orders::CheckLead() const {
+  if (Status may = may_lead_(); !may || !has_led_) return may;
+  const Result<Order> order = ReadChecked<Order>(folder_ / kOrderFile);
+  if (!order || order->leader == leader_) return {};
+  return Fail(Code::kUnavailable, "another sluice command has taken over {}",
+              Quoted(folder_.parent_path().parent_path().native()));
+}
+
 Status Orders::Post(decltype(Order::what) what) {
-  return options_.part.count == 1 ? Status() : Replace(std::move(what));
+  return options_.part.count == 1 ? CheckLead() : Replace(std::move(what));
 }
 
 Status Orders::Replace(decltype(Order::what) what) {
   posted_ = launch::RandomId();
-  return WriteChecked(folder_ / kOrderFile, Order{posted_, options_.part.count, std::move(what)});
+  const Order order{posted_, options_.part.count, std::move(what), leader_};
+  return CheckLead().and_then([&] { return WriteChecked(folder_ / kOrderFile, order); }).map([&] {
+    has_led_ = true;
+  });
 }
 
 Status Orders::AwaitReports() const {
@@ -82,7 +101,7 @@ std::optional<Order> Orders::Current() const {
 
 Status Orders::Obey(const Order& order, const std::function<Status()>& work) const {
   const fs::path path = ReportOf(options_.part.index);
-  const Result<io::Descriptor> turn = launch::TakeTurn(path.parent_path(), options_.patience);
+  const Result<FolderLock> turn = LockPart(path.parent_path(), options_.patience);
   if (!turn) return Fail(turn.error());
   // Rows that have been reported may have been released, and must never be written again.
   const Result<PartReport> last = ReadChecked<PartReport>(path);

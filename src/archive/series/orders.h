@@ -21,13 +21,15 @@ struct Round {
   std::uint64_t first_row = 0;
   std::uint64_t end_row = 0;
   std::optional<LoggedStep> summed_to{};  // The first row begins with the sums of this step.
+  std::string cluster{};                  // Of the steps, as in Connected.
+  // By series: one past the last earlier row that has it. That row's chunks must exist.
+  std::vector<std::uint64_t> filled_to{};
 };
 
 struct Order {
   struct Wait {};
   struct Write {
     Round round;
-    std::string cluster;        // As in Connected.
     std::uint64_t catalog = 0;  // Its version.
   };
   // Part 0 has ended.
@@ -39,14 +41,20 @@ struct Order {
   std::uint64_t id = 0;
   std::uint64_t parts = 1;
   std::variant<Wait, Write, Leave> what{};
+  std::uint64_t leader = 0;  // Drawn by each process that is part 0.
 };
 
 class Orders {
  public:
-  Orders(const std::filesystem::path& archive, const Options& options);
+  // `may_lead` is asked whenever part 0 is about to change the folder.
+  Orders(
+      const std::filesystem::path& archive, const Options& options,
+      std::function<Status()> may_lead = [] { return Status(); });
 
   // For part 0. When TakeOver returns, no part is still at work on an order of an earlier run.
   [[nodiscard]] Status TakeOver();
+  // Fails once another process has become part 0.
+  [[nodiscard]] Status CheckLead() const;
   [[nodiscard]] Status Post(decltype(Order::what) what);
   // However long it takes. Gives the first failure, but only once all have reported.
   [[nodiscard]] Status AwaitReports() const;
@@ -66,6 +74,9 @@ class Orders {
 
   const std::filesystem::path folder_;
   const Options& options_;
+  const std::function<Status()> may_lead_;
+  const std::uint64_t leader_;
+  bool has_led_ = false;
   std::uint64_t posted_ = 0;
 };
 

@@ -119,6 +119,10 @@ Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row
   const std::uint64_t chunks = DivideUp(log_.rows(), kNumbersInChunk);
   for (std::uint64_t chunk = first_row / kNumbersInChunk; status && chunk < chunks; ++chunk) {
     std::vector<std::uint64_t> numbers(kNumbersInChunk);
+    // Rows that are being taken back are still shown, so their numbers stay.
+    if (const Result<Bytes> before = LoadAll(folder / std::to_string(chunk))) {
+      std::ignore = Decompress(*before, as_writable_bytes(std::span(numbers)));
+    }
     const std::uint64_t first = chunk * kNumbersInChunk;
     for (std::uint64_t row = first; row < std::min(first + kNumbersInChunk, log_.rows()); ++row) {
       numbers[row - first] = variable.numbers(row);
@@ -186,15 +190,23 @@ Status Publisher::ShowGrowth() {
     if (catalog_.series.empty() || is_shown(catalog_.series.back())) return {};
   }
   const std::vector<Variable> variables = Variables();
-  const auto write = [&](std::size_t each, const Client&, ByteSpan) {
-    return Write(variables[each]);
-  };
-  return crew_.Run(variables.size(), write)
+  const auto write = [&](std::size_t each, ByteSpan) { return Write(variables[each]); };
+  return crew_.RunOffline(variables.size(), write)
       .and_then([&] { return Consolidate(variables); })
       .map([&] {
         rows_ = log_.rows();
         for (const Variable& each : variables) described_[each.name] = each.Outline();
       });
+}
+
+Status Publisher::Sync() const {
+  const std::vector<Variable> variables = Variables();
+  return crew_.RunOffline(variables.size(), [&](std::size_t each, ByteSpan) -> Status {
+    const fs::path path = archive_ / variables[each].name / variables[each].node.file;
+    const io::Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (file && ::fdatasync(file.get()) == 0) return {};
+    return Fail(wire::FileError("sync", path, errno));
+  });
 }
 
 Status Publisher::ShowAfresh() {

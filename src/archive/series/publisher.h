@@ -20,6 +20,8 @@ class Publisher {
   // archive that has only grown since the last call, and the second trusts nothing that it wrote.
   [[nodiscard]] Status ShowGrowth();
   [[nodiscard]] Status ShowAfresh();
+  // Until then a loss of power may leave a variable's own description behind the consolidated one.
+  [[nodiscard]] Status Sync() const;
 
  private:
   struct Variable;

@@ -30,17 +30,17 @@ bool HasSums(const fs::path& archive, const LoggedStep& step) {
   return step.has_sums && (fs::exists(FolderOfSums(archive, step), unknown) || unknown);
 }
 
-std::size_t UsualRestartPoints(const Recipe& recipe, const StepLog& log) {
+RestartPoints RestartPointsFor(const Recipe& recipe, const StepLog& log,
+                               std::optional<std::size_t> chosen) {
   constexpr std::size_t kCheckpoints = 8;
   constexpr std::size_t kLeastSteps = 48;
-  if (!log.steps().empty() && log.steps().back().checkpoint != Checkpoint::kMaybe) {
-    return kCheckpoints;
-  }
-  return std::max(2 * recipe.period, kLeastSteps);
+  const bool announces =
+      !log.steps().empty() && log.steps().back().checkpoint != Checkpoint::kMaybe;
+  const std::size_t steps = std::max(2 * recipe.period, kLeastSteps);
+  return {chosen.value_or(announces ? kCheckpoints : steps), chosen.value_or(steps)};
 }
 
-Result<std::size_t> DeleteOldSums(const fs::path& archive, const StepLog& log,
-                                  std::size_t restart_points) {
+Result<std::size_t> DeleteOldSums(const fs::path& archive, const StepLog& log, RestartPoints kept) {
   const fs::path trash = OwnFolder(archive) / "trash";
   std::multimap<Step, fs::path, std::greater<>> found;
   for (fs::path& path : launch::EntriesStartingWith(FolderOfSums(archive, {}).parent_path(), "")) {
@@ -51,9 +51,13 @@ Result<std::size_t> DeleteOldSums(const fs::path& archive, const StepLog& log,
   for (const auto& [number, path] : found) {
     const LoggedStep* const step = log.Find(number);
     if (step != nullptr && step->has_sums && FolderOfSums(archive, *step) == path) {
-      const bool is_restart_point = step->checkpoint != Checkpoint::kNo && restart_points > 0;
-      if (is_restart_point) --restart_points;
-      if (is_restart_point || step == &log.steps().back()) continue;
+      const bool is_last = step == &log.steps().back();
+      const bool is_checkpoint = step->checkpoint != Checkpoint::kNo;
+      std::size_t& left = is_checkpoint ? kept.checkpoints : kept.before_unseen;
+      const bool is_restart_point =
+          left > 0 && (is_checkpoint || (!is_last && std::next(step)->follows_unseen));
+      if (is_restart_point) --left;
+      if (is_restart_point || is_last) continue;
     }
     // Sums that are half deleted must not keep their name.
     if (Status emptied = Remove(trash); !emptied) return Fail(emptied.error());

@@ -20,10 +20,17 @@ inline constexpr const char* kCheckpointAttribute = "sluice_checkpoint";
                                                  const LoggedStep& step);
 [[nodiscard]] bool HasSums(const std::filesystem::path& archive, const LoggedStep& step);
 
-[[nodiscard]] std::size_t UsualRestartPoints(const Recipe& recipe, const StepLog& log);
-// Leaves those of the last step, and of the newest `restart_points` after which the model may
-// restart. Gives the number of steps whose sums it has deleted.
+// How many of the newest are kept.
+struct RestartPoints {
+  std::size_t checkpoints = 0;    // Of the steps that are, or may be, checkpoints.
+  std::size_t before_unseen = 0;  // Of those after which the archive may have missed one.
+};
+inline constexpr std::size_t kEveryRestartPoint = SIZE_MAX;
+
+[[nodiscard]] RestartPoints RestartPointsFor(const Recipe& recipe, const StepLog& log,
+                                             std::optional<std::size_t> chosen);
+// Leaves those of the last step too. Gives the number of steps whose sums it has deleted.
 [[nodiscard]] Result<std::size_t> DeleteOldSums(const std::filesystem::path& archive,
-                                                const StepLog& log, std::size_t restart_points);
+                                                const StepLog& log, RestartPoints kept);
 
 }  // namespace sluice::archive

@@ -16,9 +16,13 @@ namespace fs = std::filesystem;
 // One thread at one task.
 class Share::Pass {
  public:
-  Pass(const Share& share, const Task& task, const Client& client, ByteSpan buffer)
+  // It writes rows into `store`, and needs a client only to read steps.
+  Pass(const Share& share, const Round& round, const Task& task, const fs::path& store,
+       const Client* client, ByteSpan buffer)
       : share_(share),
         catalog_(share.catalog_),
+        round_(round),
+        store_(store),
         task_(task),
         tiles_(share.bundles_[task.bundle].tiles),
         client_(client),
@@ -26,21 +30,21 @@ class Share::Pass {
         row_(task.first_row),
         tails_(tiles_.size() * catalog_.recipe.statistics.size()) {}
 
-  Status Copy(const Round& round, std::deque<SourceStep>& sources) {
+  Status Copy(std::deque<SourceStep>& sources) {
     Status status;
     while (status && row_ < task_.end_row) {
-      status = Read(sources[row_ - round.first_row]).and_then([&](const auto& values) {
+      status = Read(sources[row_ - round_.first_row]).and_then([&](const auto& values) {
         return AddRow([&](std::size_t tile, std::size_t) { return values[tile]; });
       });
     }
     return status;
   }
 
-  Status Reduce(const Round& round, std::deque<SourceStep>& sources) {
+  Status Reduce(std::deque<SourceStep>& sources) {
     for (const Tile& tile : tiles_) sums_.emplace_back(catalog_, catalog_.series[tile.series]);
-    Status status = round.summed_to ? LoadSums(*round.summed_to) : Status();
+    Status status = round_.summed_to ? LoadSums(*round_.summed_to) : Status();
     for (std::size_t each = 0; status && each < sources.size(); ++each) {
-      const LoggedStep& step = round.steps[each];
+      const LoggedStep& step = round_.steps[each];
       if (step.row != row_) status = EndPeriod();
       if (status) status = AddToSums(sources[each]);
       if (status && step.has_sums) status = SaveSums(step);
@@ -65,7 +69,7 @@ class Share::Pass {
       values[each] = batch.back().In(buffer_);
       used += RoundUp(bytes, alignof(std::max_align_t));
     }
-    return source.Get(client_, batch, buffer_).map([&] { return std::move(values); });
+    return source.Get(*client_, batch, buffer_).map([&] { return std::move(values); });
   }
 
   // The half of the buffer that Read does not reach.
@@ -81,9 +85,9 @@ class Share::Pass {
       const ChunkForm& form = *share_.forms_[tile.series][statistic];
       std::optional<ChunkTail>& tail = tails_[each];
       if (!tail) {
-        tail.emplace(share_.archive_ / catalog_.series[tile.series].variables[statistic] /
-                         fmt::format("{}{}", row_ / form.rows, tile.key),
-                     form, row_ % form.rows);
+        const fs::path chunk = store_ / share_.ChunkOf(tile, statistic, row_);
+        if (Status whole = CheckEarlierRows(chunk, tile, form); !whole) return whole;
+        tail.emplace(chunk, form, row_ % form.rows);
       }
       if (Status added = tail->Add(values_of(each / statistics, statistic)); !added) return added;
       if (!tail->IsFull() && row_ + 1 < task_.end_row) continue;
@@ -92,6 +96,20 @@ class Share::Pass {
     }
     ++row_;
     return ChunkTail::Write(finished);
+  }
+
+  // A new file would take the place of the rows that the old one has.
+  [[nodiscard]] Status CheckEarlierRows(const fs::path& chunk, const Tile& tile,
+                                        const ChunkForm& form) const {
+    if (round_.filled_to.empty() || round_.filled_to[tile.series] <= row_ - row_ % form.rows)
+      return {};
+    return RevealChunk(chunk).and_then([&](bool exists) -> Status {
+      if (exists) return {};
+      return Fail(Code::kDataLost,
+                  "{} is missing, and had archived steps: put it back, or go on in another folder "
+                  "with --take-over",
+                  Quoted(chunk.native()));
+    });
   }
 
   Status AddToSums(SourceStep& source) {
@@ -135,9 +153,11 @@ class Share::Pass {
 
   const Share& share_;
   const Catalog& catalog_;
+  const Round& round_;
+  const fs::path& store_;
   const Task task_;
   const std::vector<Tile>& tiles_;
-  const Client& client_;
+  const Client* const client_;
   const ByteSpan buffer_;
   std::uint64_t row_;                            // The next to be written.
   std::vector<std::optional<ChunkTail>> tails_;  // By tile, and then by statistic.
@@ -193,15 +213,75 @@ std::vector<Share::Task> Share::TasksOf(const Round& round, const Part& part) co
 Status Share::Write(const Round& round, std::deque<SourceStep>& sources, const Part& part,
                     Crew& crew) const {
   const std::vector<Task> tasks = TasksOf(round, part);
+  const auto perform = [&](std::size_t task, const Client* client, ByteSpan buffer) {
+    Pass pass(*this, round, tasks[task], archive_, client, buffer);
+    return catalog_.recipe.Reduces() ? pass.Reduce(sources) : pass.Copy(sources);
+  };
+  const auto offline = [&](std::size_t task, ByteSpan buffer) {
+    return perform(task, nullptr, buffer);
+  };
+  const auto online = [&](std::size_t task, const Client& client, ByteSpan buffer) {
+    return perform(task, &client, buffer);
+  };
   Status status =
-      crew.Run(tasks.size(), [&](std::size_t task, const Client& client, ByteSpan buffer) {
-        Pass pass(*this, tasks[task], client, buffer);
-        return catalog_.recipe.Reduces() ? pass.Reduce(round, sources) : pass.Copy(round, sources);
-      });
+      sources.empty() ? crew.RunOffline(tasks.size(), offline) : crew.Run(tasks.size(), online);
   for (const LoggedStep& step : round.steps) {
     if (status && step.has_sums) status = SyncFolder(FolderOfSums(archive_, step));
   }
   return status;
+}
+
+Status Share::CopyRows(const StepLog& log, std::uint64_t first_row, const fs::path& store,
+                       Crew& crew) const {
+  const std::uint64_t rows = log.rows() - first_row;
+  const Round last{{}, rows, rows + 1, log.steps().back()};
+  return crew.RunOffline(bundles_.size(), [&](std::size_t bundle, ByteSpan buffer) {
+    Status status;
+    for (const Tile& tile : bundles_[bundle].tiles) {
+      for (std::size_t statistic = 0; status && statistic < forms_[tile.series].size();
+           ++statistic) {
+        status = CopyTile(tile, statistic, log, first_row, store);
+      }
+    }
+    if (!status || !log.IsSumming()) return status;
+    std::deque<SourceStep> none;
+    return Pass(*this, last, {bundle, rows, rows + 1}, store, nullptr, buffer).Reduce(none);
+  });
+}
+
+Status Share::CopyTile(const Tile& tile, std::size_t statistic, const StepLog& log,
+                       std::uint64_t first_row, const fs::path& store) const {
+  const ChunkForm& form = *forms_[tile.series][statistic];
+  std::optional<ChunkTail> tail;
+  std::optional<Bytes> values;  // Of the row's chunk.
+  for (std::uint64_t row = first_row; row < log.rows(); ++row) {
+    if (row % form.rows == 0) values.reset();
+    const bool has_it =
+        log.FilledTo(tile.series, catalog_.series[tile.series].since, row, row + 1) > 0;
+    if (has_it && !values) {
+      const fs::path chunk = archive_ / ChunkOf(tile, statistic, row);
+      Result<Bytes> read = RevealChunk(chunk).and_then([&](bool) { return ReadChunk(chunk); });
+      if (!read) return Fail(read.error());
+      values = std::move(*read);
+    }
+    if (!tail) tail.emplace(store / ChunkOf(tile, statistic, row - first_row), form, 0);
+    const bool is_there = has_it && values.value().size() == form.rows * form.row_bytes;
+    Status status = tail->Add(
+        is_there
+            ? ByteView(values.value()).subspan(row % form.rows * form.row_bytes, form.row_bytes)
+            : ByteView());
+    if (status && (tail->IsFull() || row + 1 == log.rows())) {
+      status = ChunkTail::Write({&*tail, 1});
+      tail.reset();
+    }
+    if (!status) return status;
+  }
+  return {};
+}
+
+fs::path Share::ChunkOf(const Tile& tile, std::size_t statistic, std::uint64_t row) const {
+  return fs::path(catalog_.series[tile.series].variables[statistic]) /
+         fmt::format("{}{}", row / forms_[tile.series][statistic]->rows, tile.key);
 }
 
 }  // namespace sluice::archive

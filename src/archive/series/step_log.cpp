@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 
 #include "archive/files.h"
 #include "archive/series/catalog.h"
@@ -31,7 +32,12 @@ Status StepLog::Load() {
         {json.at("cluster"), json.value("life", core::Life{}), json.value("era", core::Epoch{})},
         json.at("attempt"),
         json.at("inherited"),
-        json.value("unproven", std::size_t{})};
+        json.value("unproven", std::size_t{}),
+        json.value("restored", std::size_t{}),
+        json.value("knows_every_rewind", false),
+        json.value("exports", decltype(Source::exports){}),
+        json.value("export_void_from", kNoStep),
+        json.value("is_export_older", false)};
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -45,7 +51,7 @@ Status StepLog::Load() {
       const Json json = Json::parse(line);
       Note(line,
            {json.at("step"), json.at("fingerprint"), json.at("row"), json.value("sums", false),
-            json.value("checkpoint", Checkpoint::kMaybe)},
+            json.value("checkpoint", Checkpoint::kMaybe), json.value("follows_unseen", false)},
            json.value("lacks", Lacking()));
     }
   } catch (const Json::exception& error) {
@@ -62,6 +68,7 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
     Json json{{"step", step.step}, {"fingerprint", step.fingerprint}, {"row", step.row}};
     if (step.has_sums) json["sums"] = true;
     if (step.checkpoint != Checkpoint::kMaybe) json["checkpoint"] = step.checkpoint;
+    if (step.follows_unseen) json["follows_unseen"] = true;
     if (!lacking.empty()) json["lacks"] = lacking;
     if (!attributes.is_null()) json.update(attributes);
     const std::string line = json.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -79,8 +86,6 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
 Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
   steps_.resize(steps);
   lines_.resize(steps);
-  source_.inherited = std::min(source_.inherited, steps);
-  source_.unproven = std::min(source_.unproven, steps);
   std::set<const Lacking*> left;
   for (const Line& line : lines_) left.insert(line.lacking);
   ever_lacking_.clear();
@@ -90,8 +95,27 @@ Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
 }
 
 Status StepLog::NoteSource(Source source) {
+  if (source == source_) return {};
   source_ = std::move(source);
   return Commit(rows_);
+}
+
+Status StepLog::CopyRows(std::uint64_t first_row, StepLog& copy) const {
+  const std::size_t first = InRow(first_row).data() - steps_.data();
+  std::ifstream file(file_);
+  file.seekg(static_cast<std::streamoff>(first == 0 ? 0 : lines_[first - 1].end));
+  std::vector<Addition> additions;
+  for (std::size_t each = first; each < steps_.size(); ++each) {
+    std::string line;
+    std::getline(file, line);
+    Json json = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!json.is_object()) return Fail(Damaged(file_, "it has changed since it was read"));
+    LoggedStep step = steps_[each];
+    json["row"] = step.row -= first_row;
+    additions.push_back({step, *lines_[each].lacking, std::move(json)});
+  }
+  return copy.Create().and_then(
+      [&] { return copy.Append(additions, additions.back().step.row + 1); });
 }
 
 void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking& lacking) {
@@ -105,6 +129,9 @@ void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking&
 
 Status StepLog::Commit(std::uint64_t rows) {
   rows_ = rows;
+  for (std::size_t* count : {&source_.inherited, &source_.unproven, &source_.restored}) {
+    *count = std::min(*count, steps_.size());
+  }
   return WriteRecord(folder_, {{"length", LastLine().end},
                                {"checksum", LastLine().checksum},
                                {"rows", rows},
@@ -113,7 +140,12 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"era", source_.stream.era},
                                {"attempt", source_.attempt},
                                {"inherited", source_.inherited},
-                               {"unproven", source_.unproven}});
+                               {"unproven", source_.unproven},
+                               {"restored", source_.restored},
+                               {"knows_every_rewind", source_.knows_every_rewind},
+                               {"exports", source_.exports},
+                               {"export_void_from", source_.export_void_from},
+                               {"is_export_older", source_.is_export_older}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {
@@ -127,6 +159,16 @@ const LoggedStep* StepLog::Find(Step step) const {
 
 std::span<const LoggedStep> StepLog::InRow(std::uint64_t row) const {
   return std::ranges::equal_range(steps_, row, {}, &LoggedStep::row);
+}
+
+std::uint64_t StepLog::FilledTo(std::uint32_t series, Step since, std::uint64_t first_row,
+                                std::uint64_t end_row) const {
+  const auto end = std::ranges::lower_bound(steps_, end_row, {}, &LoggedStep::row);
+  for (const LoggedStep& step : std::span(steps_.begin(), end) | std::views::reverse) {
+    if (step.row < first_row || step.step < since) break;
+    if (!Lacks(step, series)) return step.row + 1;
+  }
+  return 0;
 }
 
 bool StepLog::Lacks(const LoggedStep& step, std::uint32_t series) const {

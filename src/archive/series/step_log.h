@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "protocol/terms.h"
 
 namespace sluice::archive {
+
+inline constexpr Step kNoStep = kMaxStep + 1;
 
 // Whether the model may restart just after a step. The numbers are part of the format.
 enum class Checkpoint : std::uint8_t {
@@ -24,6 +27,7 @@ struct LoggedStep {
   std::uint64_t row = 0;  // Its place along the step axis, which the steps of a period share.
   bool has_sums = false;  // Those of its period up to it were saved. They may have gone since.
   Checkpoint checkpoint = Checkpoint::kMaybe;
+  bool follows_unseen = false;  // A step between it and the one before may have been a checkpoint.
 };
 
 class StepLog {
@@ -41,14 +45,25 @@ class StepLog {
     std::string cluster{};
     core::Life life = 0;
     core::Epoch era = 0;  // It matters only if a salvage may have lost the stream's record.
+    bool operator==(const Identity&) const = default;
   };
 
   // A rewind discards only its own stream's steps, and a folder may outlive many streams.
   struct Source {
     Identity stream{};          // The last that it has followed.
-    core::Attempt attempt = 0;  // Which the last rewind that it has met there began.
+    core::Attempt attempt = 0;  // It has dealt with the rewinds up to this one's.
     std::size_t inherited = 0;  // So many of the first steps are an earlier run's.
     std::size_t unproven = 0;   // So many of the first steps are not known to be that stream's.
+    std::size_t restored = 0;   // So many of the first steps are from before a restore.
+    bool knows_every_rewind = false;  // Release 0.4.0 counted only those that it was told of.
+
+    // By export that it has met: the first of its steps that has been discarded since.
+    std::map<std::uint64_t, Step> exports{};
+    // Of the export that began this stream, as they were when the log came to it.
+    Step export_void_from = kNoStep;
+    bool is_export_older = false;
+
+    bool operator==(const Source&) const = default;
   };
 
   explicit StepLog(const std::filesystem::path& archive);
@@ -61,8 +76,11 @@ class StepLog {
   [[nodiscard]] Status Append(const std::vector<Addition>& additions, std::uint64_t rows);
   [[nodiscard]] Status Shorten(std::size_t steps, std::uint64_t rows);
   [[nodiscard]] Status NoteSource(Source source);
+  // Makes `copy` a log of the rows from `first_row` on, which are all whole there.
+  [[nodiscard]] Status CopyRows(std::uint64_t first_row, StepLog& copy) const;
 
   [[nodiscard]] const Source& source() const { return source_; }
+  [[nodiscard]] Checksum checksum() const { return LastLine().checksum; }
   // In order of their numbers.
   [[nodiscard]] const std::vector<LoggedStep>& steps() const { return steps_; }
   // Those that are in the chunks. The last steps may be of one more, which is still being summed.
@@ -73,6 +91,9 @@ class StepLog {
   [[nodiscard]] std::span<const LoggedStep> InRow(std::uint64_t row) const;
   // For one of steps().
   [[nodiscard]] bool Lacks(const LoggedStep& step, std::uint32_t series) const;
+  // One past the last row in that range which has the series, or 0. It came with step `since`.
+  [[nodiscard]] std::uint64_t FilledTo(std::uint32_t series, Step since, std::uint64_t first_row,
+                                       std::uint64_t end_row) const;
   [[nodiscard]] bool AnyLacks(std::uint32_t series) const { return ever_lacking_.contains(series); }
 
  private:

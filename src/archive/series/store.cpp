@@ -8,10 +8,9 @@
 #include "archive/series/intake.h"
 #include "archive/series/integer_marks.h"
 #include "archive/series/restart_points.h"
+#include "archive/series/set_aside.h"
 #include "archive/zarr.h"
 #include "base/text.h"
-#include "client/archive_calls.h"
-#include "core/streams/portable.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
 
@@ -25,27 +24,38 @@ SeriesStore::SeriesStore(const Context& context)
       log_(folder_),
       publisher_(folder_, catalog_, log_, context.crew) {}
 
-Status SeriesStore::Open(const Recipe& recipe) {
-  const Result<Catalog> found = Catalog::Read(folder_);
-  if (!found && found.error().code == Code::kUnavailable) return Create(recipe);
-  if (Status recovered = Recover(); !recovered || catalog_.recipe == recipe) return recovered;
-  if (log_.steps().empty()) return Create(recipe);
-  return Fail(Code::kConflict, "{} is the archive of {}: give just that, or another folder",
-              Quoted(folder_.native()), catalog_.recipe.Describe());
+Status SeriesStore::Load(const Recipe& recipe) {
+  Result<Catalog> found = Catalog::Read(folder_);
+  if (!found && found.error().code != Code::kUnavailable) return Fail(found.error());
+  if (Status loaded = found ? log_.Load() : Status(); !loaded) return loaded;
+  is_new_ = !found || found->recipe != recipe;
+  if (is_new_ && !log_.steps().empty()) {
+    return Fail(Code::kConflict, "{} is the archive of {}: give just that, or another folder",
+                Quoted(folder_.native()), found->recipe.Describe());
+  }
+  catalog_ = is_new_ ? Catalog{recipe} : std::move(*found);
+  return {};
 }
 
 // Readers that list the store take a folder that is no group for a mistake.
-Status SeriesStore::Create(const Recipe& recipe) {
-  return log_.Create()
-      .and_then([&] { return launch::CreateFolders(FolderOfSums(folder_, {}).parent_path()); })
-      .and_then([&] { return WriteGroup(OwnFolder(folder_)); })
-      .and_then([&] { return Catalog{recipe}.Write(folder_); })
-      .and_then([&] { return SyncFolder(folder_); })
-      .and_then([&] { return Recover(); });
+Status SeriesStore::Open() {
+  Status status = context_.orders.TakeOver();
+  if (status && is_new_) {
+    status = log_.Create()
+                 .and_then(
+                     [&] { return launch::CreateFolders(FolderOfSums(folder_, {}).parent_path()); })
+                 .and_then([&] { return WriteGroup(OwnFolder(folder_)); });
+  }
+  if (status && std::exchange(catalog_.id, context_.id) != context_.id) {
+    status = catalog_.Write(folder_).and_then([&] { return SyncFolder(folder_); });
+  }
+  return status.and_then([&] { return KeepOnly(log_.steps().size()); });
 }
 
+// Another part may still be at work on an order whose posting has failed.
 Status SeriesStore::Recover() {
-  return Catalog::Read(folder_)
+  return context_.orders.TakeOver()
+      .and_then([&] { return Catalog::Read(folder_); })
       .and_then([&](Catalog catalog) {
         catalog_ = std::move(catalog);
         return log_.Load();
@@ -53,53 +63,82 @@ Status SeriesStore::Recover() {
       .and_then([&] { return KeepOnly(log_.steps().size()); });
 }
 
-Status SeriesStore::Append(std::deque<SourceStep>& steps) {
+Status SeriesStore::Obey(const Ruling& ruling) {
+  Status status = context_.orders.CheckLead();
+  if (status && ruling.rewound_from) status = TakeBack(*ruling.rewound_from);
+  return status && ruling.is_settled ? log_.NoteSource(ruling.source) : status;
+}
+
+Status SeriesStore::Append(const Arrival& arrival) {
+  std::deque<SourceStep>& steps = arrival.steps;
   return SourceStep::Survey(steps, context_.crew)
-      .and_then([&] { return Admit(steps); })
+      .and_then([&] { return MakeWay(arrival); })
+      .and_then([&] { return Admit(arrival); })
       .and_then([&](Additions additions) {
         return ReopenPeriod(steps.front().live().step).and_then([&] {
-          return Write(Plan(steps, additions), steps, additions);
+          return Write(Plan(arrival, additions), steps, additions);
         });
       });
 }
 
-Status SeriesStore::EndPeriod() {
-  if (!log_.IsSumming()) return {};
-  std::deque<SourceStep> none;
-  return Write({{}, log_.rows(), log_.rows() + 1, log_.steps().back()}, none, {});
+Status SeriesStore::MakeWay(const Arrival& arrival) {
+  const Ruling& ruling = arrival.ruling;
+  Status status = context_.orders.CheckLead();
+  if (!status || (ruling.is_settled && !ruling.replaced_from)) return status;
+  Catalog trial = catalog_;
+  std::erase_if(trial.series, [&](const Series& series) {
+    return series.since >= ruling.replaced_from.value_or(kNoStep);
+  });
+  std::map<std::string, Bytes> coordinates;
+  return TakeIn(arrival.steps.front(), arrival.client, trial, coordinates)
+      .and_then([&](const auto&) {
+        return ruling.replaced_from ? TakeBack(*ruling.replaced_from) : Status();
+      })
+      .and_then([&] { return log_.NoteSource(ruling.source); });
 }
 
-// An archive that joins a running stream has the same periods as one that was there from the start.
-Status SeriesStore::Begin(const SourceStep& first) {
-  const auto image = client::ArchiveCalls(context_.connected.client)
-                         .Read({catalog_.recipe.stream}, context_.options.patience);
-  if (!image) return Fail(image.error());
-  Step lowest = first.live().step;
-  if (!image->steps.empty()) lowest = std::min(lowest, image->steps.front().step);
-  return core::OpenRecord(image->record).map([&](const core::Stream& record) {
-    lowest = std::min(lowest, record.history.freed.FirstFrom(0).value_or(lowest));
-    catalog_.first_step = first.live().step;
-    catalog_.period_start = catalog_.recipe.period_start.value_or(lowest);
-    catalog_.mark = DrawMark(first.live().fingerprint);
-    catalog_.attributes = ShownAttributes(first.manifest().declaration);
-  });
+Status SeriesStore::Finish() {
+  std::deque<SourceStep> none;
+  const Status ended =
+      log_.IsSumming() ? Write({{}, log_.rows(), log_.rows() + 1, log_.steps().back()}, none, {})
+                       : Status();
+  return ended.and_then([&] { return publisher_.Sync(); });
+}
+
+// Periods go by the first step that the stream has had in any cluster, whether or not the archive
+// got that step, and still has it.
+void SeriesStore::Begin(const SourceStep& first, const StreamView& view) {
+  Step lowest = view.FirstUsedFrom(0).value();
+  const std::optional<core::Loss>& loss = view.record.loss;
+  if (catalog_.has_begun) {
+    lowest = std::min(lowest, catalog_.period_start);
+  } else if (loss && loss->Covers(loss->first)) {
+    lowest = std::min(lowest, loss->first);
+  }
+  catalog_.has_begun = true;
+  catalog_.first_step = first.live().step;
+  catalog_.period_start = catalog_.recipe.period_start.value_or(lowest);
+  catalog_.mark = DrawMark(first.live().fingerprint);
+  catalog_.attributes = ShownAttributes(first.manifest().declaration);
 }
 
 // The catalog names a variable before it has a folder, so that Recover knows what to remove.
-Result<SeriesStore::Additions> SeriesStore::Admit(std::deque<SourceStep>& steps) {
+Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
+  std::deque<SourceStep>& steps = arrival.steps;
   const bool is_first = log_.steps().empty();
   const std::size_t known = catalog_.series.size();
-  Status status = is_first ? Begin(steps.front()) : Status();
+  if (is_first) Begin(steps.front(), arrival.view);
+  Status status;
   Additions additions;
   std::map<std::string, Bytes> coordinates;
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
     status =
-        TakeIn(*step, context_.connected.client, catalog_, coordinates)
-            .map([&](StepLog::Addition addition) { additions.push_back(std::move(addition)); });
+        TakeIn(*step, arrival.client, catalog_, coordinates).map([&](StepLog::Addition addition) {
+          additions.push_back(std::move(addition));
+        });
   }
-  const Result<bool> marked = status.and_then([&] {
-    return MarkMissingIntegers(folder_, log_, steps, context_.connected.client, catalog_);
-  });
+  const Result<bool> marked = status.and_then(
+      [&] { return MarkMissingIntegers(folder_, log_, steps, arrival.client, catalog_); });
   if (!marked) return Fail(marked.error());
   if (*marked || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(
@@ -136,13 +175,20 @@ Status SeriesStore::ReopenPeriod(Step next) {
   });
 }
 
-Round SeriesStore::Plan(const std::deque<SourceStep>& steps, Additions& additions) const {
-  Round round{.first_row = log_.rows(), .end_row = log_.rows()};
+Round SeriesStore::Plan(const Arrival& arrival, Additions& additions) const {
+  const std::deque<SourceStep>& steps = arrival.steps;
+  Round round{
+      .first_row = log_.rows(), .end_row = log_.rows(), .cluster = arrival.view.identity.cluster};
   LoggedStep last = log_.steps().empty() ? LoggedStep{} : log_.steps().back();
   bool is_summing = log_.IsSumming();
   if (is_summing) round.summed_to = last;
   for (std::size_t each = 0; each < steps.size(); ++each) {
     LoggedStep& step = additions[each].step;
+    step.follows_unseen = is_summing && last.checkpoint == Checkpoint::kNo &&
+                          arrival.view.MayHaveUsedBetween(last.step, step.step);
+    if (step.follows_unseen && each > 0) {
+      round.steps.back().has_sums = additions[each - 1].step.has_sums = true;
+    }
     if (is_summing && !catalog_.InOnePeriod(last.step, step.step)) ++round.end_row;
     step.row = round.end_row;
     is_summing = !catalog_.EndsPeriod(step.step);
@@ -154,8 +200,12 @@ Round SeriesStore::Plan(const std::deque<SourceStep>& steps, Additions& addition
   return round;
 }
 
-Status SeriesStore::Write(const Round& round, std::deque<SourceStep>& steps,
-                          const Additions& additions) {
+Status SeriesStore::Write(Round round, std::deque<SourceStep>& steps, const Additions& additions) {
+  const std::uint64_t reach = round.first_row - std::min(round.first_row, ChunkForm::RowsFor(1));
+  for (const Series& series : catalog_.series) {
+    round.filled_to.push_back(
+        log_.FilledTo(round.filled_to.size(), series.since, reach, round.first_row));
+  }
   Status status;
   for (const LoggedStep& step : round.steps) {
     if (status && step.has_sums) status = launch::CreateFolders(FolderOfSums(folder_, step));
@@ -164,18 +214,18 @@ Status SeriesStore::Write(const Round& round, std::deque<SourceStep>& steps,
     status = SyncFolder(FolderOfSums(folder_, {}).parent_path());
   }
   Orders& orders = context_.orders;
-  if (status)
-    status = orders.Post(Order::Write{round, context_.connected.cluster, catalog_.version});
+  if (status) status = orders.Post(Order::Write{round, catalog_.version});
   if (!status) return status;
   if (!share_ || share_->version() != catalog_.version) share_.emplace(folder_, catalog_);
   // Even after a failure, nothing may change until the other parts have stopped writing.
   status = share_.value().Write(round, steps, context_.options.part, context_.crew);
   Status others = orders.AwaitReports();
   if (!others && (status || others.error().code == Code::kCancelled)) return others;
-  return status.and_then([&] { return log_.Append(additions, round.end_row); })
+  return status.and_then([&] { return orders.CheckLead(); })
+      .and_then([&] { return log_.Append(additions, round.end_row); })
       .and_then([&] { return publisher_.ShowGrowth(); })
       .map([&] { TellShortPeriods(round); })
-      .and_then([&] { return TidySums(); });
+      .and_then([&] { return TidySums(context_.restart_points); });
 }
 
 void SeriesStore::TellShortPeriods(const Round& round) const {
@@ -190,44 +240,17 @@ void SeriesStore::TellShortPeriods(const Round& round) const {
 Status SeriesStore::TakeBack(Step first) {
   const std::size_t kept = log_.CountBelow(first);
   if (kept < log_.steps().size()) {
+    const Result<fs::path> aside = SetRowsAside(folder_, catalog_, log_, kept, context_.crew);
+    if (!aside) return Fail(aside.error());
     const std::string line =
-        fmt::format("Took back steps {} to {} of stream {}", log_.steps()[kept].step,
-                    log_.steps().back().step, Quoted(catalog_.recipe.stream));
-    if (Status shortened = KeepOnly(kept); !shortened) return shortened;
+        fmt::format("Took back steps {} to {} of stream {}, and set their rows aside in {}",
+                    log_.steps()[kept].step, log_.steps().back().step,
+                    Quoted(catalog_.recipe.stream), Quoted(aside->native()));
+    Status shortened = context_.orders.CheckLead().and_then([&] { return KeepOnly(kept); });
+    if (!shortened) return shortened;
     context_.options.tell(line);
   }
   return DeleteVoidChunks();
-}
-
-Status SeriesStore::MeetStream(StepLog::Source source, bool may_continue) {
-  if (!may_continue) {
-    source.attempt = 0;
-    source.inherited = log_.steps().size();
-  }
-  return log_.NoteSource(std::move(source));
-}
-
-Status SeriesStore::MeetRewind(Step first, core::Attempt attempt, bool replace) {
-  if (const std::size_t inherited = log_.source().inherited; log_.CountBelow(first) < inherited) {
-    const Step last = log_.steps()[inherited - 1].step;
-    context_.options.tell(fmt::format(
-        "The rewind to step {} leaves the steps up to {}, which an earlier run archived", first,
-        last));
-    first = last + 1;
-  }
-  if (const std::size_t kept = log_.CountBelow(first); kept < log_.source().unproven && !replace) {
-    return Fail(Code::kConflict,
-                "a rewind of stream {} would remove steps {} to {} from {}, which may be another "
-                "run's archive. Nothing was removed. If it is this run's, as after an import, give "
-                "--replace. Otherwise choose another folder",
-                Quoted(catalog_.recipe.stream), log_.steps()[kept].step, log_.steps().back().step,
-                Quoted(folder_.native()));
-  }
-  return TakeBack(first).and_then([&] {
-    StepLog::Source source = log_.source();
-    source.attempt = attempt;
-    return log_.NoteSource(std::move(source));
-  });
 }
 
 // A period that loses steps goes back to the last of its sums that are left.
@@ -250,7 +273,7 @@ Status SeriesStore::KeepOnly(std::size_t steps) {
   catalog_.series.erase(first_dropped, catalog_.series.end());
   if (all.empty()) catalog_.attributes.clear();
   return publisher_.ShowAfresh().and_then([&] { return DropArrays(dropped); }).and_then([&] {
-    return TidySums();
+    return TidySums(kEveryRestartPoint);
   });
 }
 
@@ -268,9 +291,9 @@ Status SeriesStore::DropArrays(std::span<const Series> dropped) {
   });
 }
 
-// Only to free the disk: a row that is written again replaces whatever its chunk had.
+// None may come back after a loss of power, since rows that lack their array need no file.
 Status SeriesStore::DeleteVoidChunks() const {
-  return context_.crew.Run(catalog_.series.size(), [&](std::size_t each, const Client&, ByteSpan) {
+  return context_.crew.RunOffline(catalog_.series.size(), [&](std::size_t each, ByteSpan) {
     const Series& series = catalog_.series[each];
     Status status;
     for (std::size_t number = 0; !series.coordinate && number < series.variables.size(); ++number) {
@@ -284,16 +307,16 @@ Status SeriesStore::DeleteVoidChunks() const {
         const auto parsed = std::from_chars(name.data(), name.data() + name.size(), place);
         if (status && parsed.ec == std::errc() && place >= needed) status = Remove(file);
       }
+      if (status) status = SyncFolder(folder_ / variable.name);
     }
     return status;
   });
 }
 
-Status SeriesStore::TidySums() const {
+Status SeriesStore::TidySums(std::optional<std::size_t> restart_points) const {
   if (!catalog_.recipe.Reduces()) return {};
-  const std::size_t usual = UsualRestartPoints(catalog_.recipe, log_);
-  return DeleteOldSums(folder_, log_, context_.restart_points.value_or(usual)).map([](std::size_t) {
-  });
+  const RestartPoints kept = RestartPointsFor(catalog_.recipe, log_, restart_points);
+  return DeleteOldSums(folder_, log_, kept).map([](std::size_t) {});
 }
 
 }  // namespace sluice::archive

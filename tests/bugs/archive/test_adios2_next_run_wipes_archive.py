@@ -1,24 +1,12 @@
-"""When an ADIOS2 model goes on in a second launch, the archive deletes all that the first had
-written, and exits with 0.
-
-Trigger: a job script runs two legs of a model on one cluster with one XML file, and `sluice
-archive` beside each. A program that was written for SST numbers no steps, so it sets no FirstStep.
-Nobody types a rewind or --replace, and the deleted steps were released, so no copy is left. The
-same slip in a new cluster is refused, because "a model that starts from step 0 by mistake would
-replace everything".
-Cause: bindings/adios2/runs.cpp (MakeWay) rewinds to step 0 by itself once every step is read, which
-it takes to lose nothing. src/archive/series/store.cpp (MeetRewind) cannot tell that from a rewind
-that someone asked for, and takes the steps back.
-"""
+"""An ADIOS2 model's second launch without `FirstStep` removes no archived step."""
 
 from typing import Any
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 from lab.archives import opened
 
 
-@open_bug("adios2_next_run_wipes_archive", "adios2_restart_empties_the_archive")
 def test_adios2_next_run_wipes_archive(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
 

@@ -97,8 +97,9 @@ def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
     model.restart(2)
     model.put(2)
     model.writer.close()
-    Archiver(lab).finish(6)
-    nodes.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
+    if is_its_own:
+        Archiver(lab).finish(6)
+        nodes.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
     Archiver(lab).finish(0 if is_its_own else 1)
     (earlier or model).check()
 

@@ -1,22 +1,10 @@
-"""An archive that starts before the import keeps the steps that a rewind then discards, even with
-`--replace`.
+"""An archive that starts before the import still follows the rewinds after it."""
 
-Trigger: the next job starts its archive, and then imports, as docs/export.md allows and for a large
-export demands. The model rewinds to its checkpoint. A discarded step then goes only if a step of
-exactly its number, or an earlier archived one, comes again. Otherwise it stays in the store and in
-the means, and the exit code is 0. Here the new model's first step is aborted. If the new model's
-numbers differ, as with an adaptive time step, the archive stops with exit code 1 for good.
-Cause: `LeadingPart` in src/archive/series/follow.cpp asks MayContinue once, at the start, and
-store.cpp (MeetStream) marks all steps as inherited for ever. One start against a wrong or empty
-cluster does the same, although it should change nothing.
-"""
-
-from lab import PATIENCE, Lab, eventually, expect, open_bug
+from lab import PATIENCE, Lab, eventually, expect
 from lab.archives import archive, opened, start_archive
 from lab.models import put
 
 
-@open_bug("archive_before_import_ignores_rewind")
 def test_archive_before_import_ignores_rewind(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="first")
     with first.connect().writer("s") as writer:
@@ -31,7 +19,7 @@ def test_archive_before_import_ignores_rewind(lab: Lab, trigger: bool) -> None:
         second.sluice("import", "--from", "saved", "--keep-open").must()
     archiver = start_archive(lab, "--replace")
     second.await_status(lambda now: any(each["subscriptions"] for each in now["streams"]))
-    eventually(lambda: record.read_bytes() != before, 5)
+    eventually(lambda: record.read_bytes() != before, 5)  # If it notes the stream too early.
     if trigger:
         second.sluice("import", "--from", "saved", "--keep-open").must()
 
@@ -44,4 +32,4 @@ def test_archive_before_import_ignores_rewind(lab: Lab, trigger: bool) -> None:
     code = archiver.wait(PATIENCE)
 
     values = opened().a.values[:, 0].tolist()
-    expect(code != 0 or values == [0, 1, 2, 104, 105], f"it exits with 0, and has {values}")
+    expect(code == 0 and values == [0, 1, 2, 104, 105], f"it exits with {code}, and has {values}")

@@ -1,17 +1,4 @@
-"""On a shared file system a second archive of one folder is not kept out, and the first then erases
-steps that the second has released.
-
-Trigger: the archive's host stalls or loses the file system for a while, the same command is run on
-another host, as docs/archive.md says to, and the first host comes back. Both exit with 0, and the
-steps between are in neither the store nor the cluster. With no stall, as from `srun sluice archive`
-without --part, one of the two dies with exit code 1 of a file that the other has renamed. Each host
-here is a bindfs mount of one folder, with no caching. Locks on files reach the other host, as with
-NFS.
-Cause: src/launch/turn.cpp (TryLock) takes flock on the *folder*. Neither NFS nor FUSE has a flock
-method for folders, so the kernel keeps that lock to its own host: see nfs_dir_operations in
-https://github.com/torvalds/linux/blob/master/fs/nfs/dir.c. TryLock also takes any error but
-EWOULDBLOCK for success, as the ENOSYS of a Lustre mounted with noflock.
-"""
+"""An archive that has lost its file server for a while keeps one on another host out."""
 
 import signal
 import subprocess
@@ -19,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lab import PATIENCE, SLUICE, Lab, declaration, expect, filled, open_bug, wait_until
+from lab import PATIENCE, SLUICE, Lab, declaration, expect, filled, wait_until
 from lab.archives import opened
 
 SIZE, STEPS = 1000, 6
@@ -39,7 +26,6 @@ def waits_for_files(pid: int) -> bool:
     return any("request_wait" in place or "fuse" in place for place in places)
 
 
-@open_bug("archive_lock_does_not_span_hosts", "archive_on_second_host_erases_rows")
 def test_archive_lock_does_not_span_hosts(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     Path("server").mkdir()

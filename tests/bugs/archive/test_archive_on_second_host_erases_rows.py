@@ -1,27 +1,14 @@
-"""Archives on two hosts do not keep each other out of a shared folder, and one overwrites the steps
-that the other has released.
-
-Trigger: the archive's host loses its file server for a while, the user runs the same command on
-another host, as the manual says, and the first host comes back. Or the command is simply started
-twice, as by `srun -n 2` without `--part`. Each host is a FUSE mount of one folder here. On Linux, a
-lock on a *folder* of FUSE stays within its host, and by my reading so it does on NFS and Lustre,
-whatever their options. The first archive then finishes its round over the second's rows, cuts their
-lines off the log, and exits with 0.
-Cause: `TryLock` in src/launch/turn.cpp takes `flock` on the folder itself, and also goes on if that
-fails with anything but EWOULDBLOCK. src/archive/series/step_log.cpp (Append) and :106 (Commit)
-trust the log that they have in memory.
-"""
+"""An archive that has lost its file server for a while keeps one on another host out."""
 
 import os
 import signal
 from pathlib import Path
 
-from lab import PATIENCE, Lab, eventually, expect, open_bug, wait_until
+from lab import PATIENCE, Lab, eventually, expect, wait_until
 from lab.archives import await_release, start_archive, steps_in
 from lab.models import put
 
 
-@open_bug("archive_on_second_host_erases_rows", "archive_lock_does_not_span_hosts")
 def test_archive_on_second_host_erases_rows(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     for name in "shared", "host0", "host1":

@@ -1,14 +1,4 @@
-"""On NFS, a part of an archive replaces a chunk that another part has written, and a released
-step's array becomes NaN.
-
-Trigger: --part on hosts that share the folder by NFS with default options, and an array that some
-steps lack. No fault is needed, and every part exits with 0. Part 1 looks for the chunk at a step
-that lacks the array, and its host remembers for 30 to 60 s that there is none. A round of two steps
-then deals that chunk to part 0, and the next deals it back. The pause only makes that round.
-Cause: src/archive/series/growing_chunk.cpp (Open) takes ENOENT to mean that no earlier row has
-values, and renames a fresh chunk over the real one. wire::OpenAfresh knows of remembered misses,
-but nothing in src/archive uses it.
-"""
+"""A part keeps another's rows, though its host remembers that their chunk was missing."""
 
 import os
 import signal
@@ -18,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 import sluice
-from lab import MIB, PATIENCE, SLUICE, Lab, expect, open_bug, run, wait_until
+from lab import MIB, PATIENCE, SLUICE, Lab, expect, run, wait_until
 from lab.archives import opened
 
 # A chunk of `sst` has 4 rows, and one of `ice` has 8.
@@ -26,7 +16,6 @@ ELEMENTS = {"sst": 2 * MIB, "ice": MIB}
 WITH_ICE = [0, 12, 14]
 
 
-@open_bug("archive_part_on_nfs_overwrites_a_chunk", "part_overwrites_chunk_that_it_cannot_see")
 def test_archive_part_on_nfs_overwrites_a_chunk(lab: Lab, trigger: bool) -> None:
     mock, out = lab.folder / "nfs.so", lab.folder / "out"
     source = Path(__file__).with_name("nfs_misses.cpp")

@@ -1,20 +1,11 @@
-"""An archive whose `--group` names another program's subscription changes its terms, and frees the
-steps that it was due.
-
-Trigger: `sluice archive --group maps`, where `maps` is an analysis of four ranks that is down or
-behind. The group becomes one rank, and the archive releases every step for it, with no warning and
-exit code 0. With `--arrays` or `--mean`, the data are gone.
-Cause: src/archive/series/feed.cpp (Feed::Join) subscribes with its own terms, which replace
-whatever the group had.
-"""
+"""An archive refuses a group that is another program's subscription."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("archive_takes_over_other_subscription")
 def test_archive_takes_over_other_subscription(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

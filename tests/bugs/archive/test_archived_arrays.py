@@ -210,7 +210,8 @@ def test_archive_joins_a_running_stream(lab: Lab) -> None:
 
 def test_archive_waits_for_an_array_that_comes_later(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
-    archiver = Archiver(lab, "--arrays", "rare", "--every", 2)
+    cluster.sluice("subscribe", "s", "archive").must()
+    archiver = Archiver(lab, "--arrays", "rare", "--every", 2, "--trust-filters")
     model = Model(cluster, consumers={}, queue_limit=1)
     model.put(*range(13))
     model.writer.close()

@@ -1,26 +1,16 @@
-"""If posting an order fails, part 0 goes on while another part still obeys it, and a discarded step
-overwrites the new one.
-
-Trigger: rare. The shared disk stalls for some seconds, and one sync of the order's file then fails,
-while the model rewinds. Part 1 has already seen the order and read the old step. Part 0 writes the
-new step's row, and part 1 then replaces it. All exit with 0.
-Cause: src/archive/series/store.cpp (Write) returns at once if Post fails, although the order may be
-visible. The comment below it has the rule: nothing may change until the other parts have stopped
-writing. `LeadingPart` in follow.cpp then recovers in the same process.
-"""
+"""No part writes a discarded step after the posting of its order has failed."""
 
 import subprocess
 
 import numpy as np
 
 import sluice
-from lab import MIB, PATIENCE, SLUICE, Lab, expect, open_bug, wait_until
+from lab import MIB, PATIENCE, SLUICE, Lab, expect, wait_until
 from lab.archives import archive, opened
 
 LAYOUT = sluice.Declaration([sluice.Array("a", "float32", MIB)], consumers={"archive": 1})
 
 
-@open_bug("failed_order_lets_part_write_old_step")
 def test_failed_order_lets_part_write_old_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--memory", "128MiB")
     client, out = cluster.connect(), lab.folder / "out"

@@ -1,21 +1,9 @@
-"""In a next job with no import, an archive that starts a little after the model keeps steps that
-the restart has replaced, and its mean mixes two attempts.
-
-Trigger: a job loses its allocation. The next restarts from a checkpoint before the folder's last
-step, and runs the archive with --replace, as docs/archive.md says. The archive comes up after the
-analysis has freed the first repeated steps, as when `srun` starts them together. It replaces only
-from the first step that it gets, so the old run's steps before that stay. `step_count` is full,
-nothing is said, and it exits with 0. If it starts later than the folder's last step, it needs no
---replace and keeps them all.
-Cause: `LeadingPart` in src/archive/series/follow.cpp (MakePlaceFor) looks only at the step in hand.
-The stream's record, which the archive has read, shows the rewind and the freed steps of the same
-numbers, but a group that subscribes later is told of no rewind.
-"""
+"""With `--replace`, old steps go from the new job's first on, though the archive starts late."""
 
 import numpy as np
 
 import sluice
-from lab import SLUICE, Lab, LocalCluster, expect, open_bug, wait_until
+from lab import SLUICE, Lab, LocalCluster, expect, wait_until
 from lab.archives import opened
 
 LAYOUT = sluice.Declaration([sluice.Array("sst", "float32", (4,))], consumers={"analysis": 1})
@@ -32,7 +20,6 @@ def model(cluster: LocalCluster, hours: range, value: float) -> sluice.Writer:
     return writer
 
 
-@open_bug("late_archive_keeps_discarded_steps", "replace_mixes_two_jobs_in_one_mean")
 def test_late_archive_keeps_discarded_steps(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="job-1")
     first.sluice("subscribe", "ocean", "archive").must()
@@ -51,12 +38,8 @@ def test_late_archive_keeps_discarded_steps(lab: Lab, trigger: bool) -> None:
         "subscribe", "ocean", "archive", "--from-oldest"
     ).must()  # As the archive does when it starts.
     model(second, range(14 if trigger else 12, 24), 10).close()
-    code = second.sluice(*ARCHIVE, "--replace").code
+    second.sluice(*ARCHIVE, "--replace").must()
 
-    assert trigger or code == 0
-    days = opened("days") if code == 0 else None
-    expect(
-        days is None or days.sst.values.tolist() == [[10] * 4],
-        f"it exited with 0, and a day of 10 degrees has the mean {days and days.sst.values[:, 0]} "
-        f"over {days and days.step_count.values} hours",
-    )
+    days = opened("days")
+    got = days.sst.values.tolist(), days.step_count.item()
+    expect(got == ([[10] * 4], 22 if trigger else 24), f"the day's mean and count are {got}")

@@ -1,20 +1,10 @@
-"""If the stream's first steps are lost before the archive has saved any, all periods shift, and
-look whole.
+"""The loss of a stream's first steps shifts no period."""
 
-Trigger: the hosts reboot early in a run, the model goes on from its checkpoint, and the operator
-accepts the gap, as the archive's message offers. Every row then runs from the wrong hour, with a
-full `step_count`. The manual says that a missing step shifts no period, and an aborted first step
-indeed does not.
-Cause: src/archive/series/store.cpp (Begin) takes the stream's first step from the live and the
-freed ones. The record's `loss` has the true one.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, opened
 from lab.models import put
 
 
-@open_bug("lost_first_steps_shift_every_period")
 def test_lost_first_steps_shift_every_period(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     put(cluster.connect().writer("s"), 0, 1)

@@ -1,21 +1,10 @@
-"""If the next job restarts within the folder's first period, with no restart point there, all
-periods shift, and look whole.
+"""A folder's periods stay where they are, though all its steps are taken back."""
 
-Trigger: the first job is shorter than a period, as with monthly means. The next job goes on in a
-new cluster with `--replace`, from a checkpoint whose sums were pruned or are too old. The period is
-said to be short, which is right. But every later row then runs from noon to noon, with a full
-`step_count`, and the exit code is 0.
-Cause: src/archive/series/store.cpp (Admit) calls Begin whenever the log is empty, and :81 then
-takes `period_start` from the new cluster's stream. The log is empty here only because KeepOnly has
-dropped the steps that lack sums.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, opened
 from lab.models import put
 
 
-@open_bug("next_job_shifts_every_period", "replace_of_first_step_shifts_periods")
 def test_next_job_shifts_every_period(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="first")
     with first.connect().writer("s") as writer:

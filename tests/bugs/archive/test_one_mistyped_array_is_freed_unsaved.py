@@ -1,20 +1,12 @@
-"""If one name in `--arrays` is mistyped, the archive frees every step without that array, and fails
-only at the stream's end.
-
-Trigger: `--arrays sst,Salt`. There is one warning, in a batch job's log. At the end the archive
-calls it an error, but the whole run's salt is gone by then. If all the names are mistyped, the
-steps of a closed stream are spared.
-Cause: src/archive/series/feed.cpp (WeightOf) spares a step only if it has none of the names.
-"""
+"""No step is freed while a name in `--arrays` has matched no array."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("one_mistyped_array_is_freed_unsaved")
 def test_one_mistyped_array_is_freed_unsaved(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     layout = sluice.Declaration([sluice.Array(name, "float64", 4) for name in ("sst", "salt")])

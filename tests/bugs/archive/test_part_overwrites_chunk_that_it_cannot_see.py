@@ -1,14 +1,4 @@
-"""On a file system that caches missing names, as NFS does, a part replaces another part's chunk,
-and released steps turn to NaN.
-
-Trigger: parts on two hosts, an array that some steps lack, and rounds of varying length, so that a
-chunk passes between the parts. Part 1 finds no file for a chunk and needs none. Part 0 then creates
-it. When part 1 gets that chunk again within the cache's time (30 to 60 s on NFS by default), it
-makes a new file with only its own row. All exit with 0. Each host is a FUSE mount here.
-Cause: src/archive/series/growing_chunk.cpp (Open) takes ENOENT to mean that all earlier rows are
-missing, and PointToRows renames over whatever is there. checked_file.h says itself that a new name
-may stay hidden for many seconds.
-"""
+"""A part keeps another's rows, though its host remembers that their chunk was missing."""
 
 import os
 import signal
@@ -16,13 +6,12 @@ import signal
 import numpy as np
 
 import sluice
-from lab import MIB, PATIENCE, Lab, expect, open_bug, wait_until
+from lab import MIB, PATIENCE, Lab, expect, wait_until
 from lab.archives import await_release, opened, start_archive
 
 CELLS = MIB  # A chunk then has 8 rows.
 
 
-@open_bug("part_overwrites_chunk_that_it_cannot_see", "archive_part_on_nfs_overwrites_a_chunk")
 def test_part_overwrites_chunk_that_it_cannot_see(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3, "--memory", "128MiB").connect()
     for name in "host0", "host1":

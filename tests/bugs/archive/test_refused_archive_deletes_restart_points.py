@@ -1,22 +1,12 @@
-"""A mistyped `sluice archive` that is refused has already deleted the folder's restart points, so a
-later rewind loses steps.
+"""A refused command deletes no restart point."""
 
-Trigger: a folder of means has `--restart-points` above the default, and the user once forgets the
-options, or names that folder for another stream. The command exits with 1 and says "give just
-that", as if nothing had happened. The right command then finds only the default number of points,
-and a restart from an older checkpoint drops archived steps from its period.
-Cause: src/archive/series/store.cpp (Open) runs Recover, which ends in TidySums with this run's
-number, before it compares the recipes.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, opened
 from lab.models import put
 
 OPTIONS = "--mean", 10, "--restart-points", 200
 
 
-@open_bug("refused_archive_deletes_restart_points")
 def test_refused_archive_deletes_restart_points(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect().writer("s") as writer:

@@ -1,23 +1,13 @@
-"""With `--replace`, a step that does not fit the store first deletes the archived steps from its
-number on, and is then refused.
-
-Trigger: the next job's script gives `--replace`, and its model has another shape or other units, as
-after a slip in its settings. The archive exits with 1 and says to go on in another folder, as for
-any step that does not fit. But it has already destroyed the only copy of the old steps, and nothing
-replaces them. The same happens if the new step turns out to be lost or aborted.
-Cause: `LeadingPart` in src/archive/series/follow.cpp (Save) calls MakePlaceFor, which takes the
-rows back, before Append has looked at the step.
-"""
+"""`--replace` removes nothing for a step that does not fit."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, steps_in
 from lab.models import put
 
 
-@open_bug("replace_deletes_rows_for_refused_step")
 def test_replace_deletes_rows_for_refused_step(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="first")
     with first.connect().writer("s") as writer:

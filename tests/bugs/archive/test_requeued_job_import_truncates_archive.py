@@ -1,24 +1,11 @@
-"""A requeued job imports its predecessor's export again, and one long-discarded step in it makes
-`archive --replace` delete every later step.
-
-Trigger: the chain of docs/slurm.md, with an archive. Job 1 exports a step from after its
-checkpoint. Job 2 imports, rewinds to the checkpoint (which needs --replace), goes on, and loses its
-allocation. Slurm requeues it with the same argument, or the user follows docs/restarting.md
-("Import what the last job exported"). It has found a later checkpoint, so --replace is given as
-docs/archive.md allows. The archive takes job 1's step for the model's restart, removes all that job
-2 archived from there on, keeps the discarded values, and exits with 0. Without --replace it stops,
-and its message advises --replace. The model never puts those steps again.
-Cause: `LeadingPart` in src/archive/series/follow.cpp (MakePlaceFor) lets any step with another
-fingerprint replace, even an imported one of an earlier attempt than the log has already seen, and
-below the step that the new model was rewound to.
-"""
+"""A step of an old export replaces no archived step, even with `--replace`."""
 
 import subprocess
 
 import numpy as np
 
 import sluice
-from lab import SLUICE, Lab, LocalCluster, expect, open_bug, wait_until
+from lab import SLUICE, Lab, LocalCluster, expect, wait_until
 from lab.archives import opened
 
 LAYOUT = sluice.Declaration([sluice.Array("sst", "float32", (4,))], consumers={"archive": 1})
@@ -31,7 +18,6 @@ def model(cluster: LocalCluster, job: int, steps: range) -> sluice.Writer:
     return writer
 
 
-@open_bug("requeued_job_import_truncates_archive", "old_export_replaces_newer_rows")
 def test_requeued_job_import_truncates_archive(lab: Lab, trigger: bool) -> None:
     def archive(*options: str) -> "subprocess.Popen[bytes]":
         return lab.spawn(SLUICE, "archive", "ocean", "--to", "hours", *options)

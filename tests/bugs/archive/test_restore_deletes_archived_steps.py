@@ -1,15 +1,4 @@
-"""After a reboot, `import --restore` of an older export makes the archive delete its only copy of
-the later steps.
-
-Trigger: the manual's own recovery. Analysis lags, so steps 0 to 3 are exported as a backup. The
-model goes on to step 7, and the archive saves and releases all eight. The hosts reboot, the
-operator restores the backup, and the model goes on from its checkpoint at step 8. The import
-rewinds to 0, so the archive removes steps 0 to 7 and gets only 0 to 3 again. All exit with 0. With
-no restore, the archive would have kept all eight.
-Cause: src/archive/restore.cpp (Discarded) looks only at live and freed steps. Those that a salvage
-has dropped are neither, although groups have read and released them. The check is meant to prevent
-just this (see the comment at :35).
-"""
+"""Restoring an older backup removes no archived step."""
 
 from lab import Lab, expect, open_bug, wait_until
 from lab.archives import archive, start_archive, steps_in

@@ -1,21 +1,12 @@
-"""An archive whose group was retired for a while goes on after a gap, without a word, and exits
-with 0.
-
-Trigger: the archive's disk is full, so the operator retires its group to let the model go on, as
-the manual's recipe says. Later the same command runs again. A stray `release` or `unsubscribe` of
-that group does the same. With `--mean`, whole rows are absent.
-Cause: src/archive/series/feed.cpp (Join) drops the first step that Subscribe returns, and nothing
-compares it with the log.
-"""
+"""An archive names the steps that it missed while its group was retired."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("retired_archive_hides_its_gap")
 def test_retired_archive_hides_its_gap(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     archive = ("archive", "s", "--to", "out", "--threads", 2)

@@ -1,26 +1,14 @@
-"""Two archives that were both left in the default group release each other's steps, so each folder
-lacks some, and both exit with 0.
-
-Trigger: `sluice archive ocean --to hours` from docs/archive.md beside `sluice archive ocean --to
-days --mean 24` from docs/recipes.md, which has no --group. With no pause at all, 4 of 96 hours were
-missing. The pause here only makes it certain. Nothing is printed for a plain archive, and the steps
-are freed. Variants: a second archive with --every changes the first one's terms; a restart with a
-mistyped --to takes steps that the true folder then lacks, again in silence.
-Cause: src/archive/series/feed.cpp (Join) takes any group as its own, and `LeadingPart` in
-follow.cpp (Meet) never asks whether the steps between its log's last and the next one were released
-by someone else. The lock covers only the folder.
-"""
+"""A second archive of one group is refused, and frees none of the first one's steps."""
 
 import signal
 
 import numpy as np
 
 import sluice
-from lab import SLUICE, Lab, eventually, expect, open_bug, wait_until
+from lab import SLUICE, Lab, eventually, expect, wait_until
 from lab.archives import opened
 
 
-@open_bug("two_archives_of_one_group_split_steps", "two_archives_release_each_others_steps")
 def test_two_archives_of_one_group_split_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

@@ -1,23 +1,12 @@
-"""Two archives of one stream that both have the default group free each other's steps, and both
-exit with 0.
-
-Trigger: the manual's first example with `--group daily` forgotten, and the hourly archive being the
-slower one (here it is paused for a while). Nothing warns: the slower store silently lacks steps,
-and only their mean is left. The same happens if the second archive is run while the first is down,
-and a rewind that one has confirmed is never told to the other.
-Cause: src/archive/series/feed.cpp (Join) takes the group whoever else is using it. Then follow.cpp
-(SaysStepIsGone) and `CheckLive` in live_step.cpp treat a step that somebody else has released as if
-it had been rewound or aborted, and go on without a word.
-"""
+"""A second archive of one group is refused, and frees none of the first one's steps."""
 
 import signal
 
-from lab import PATIENCE, Lab, eventually, expect, open_bug
+from lab import PATIENCE, Lab, eventually, expect
 from lab.archives import await_release, start_archive, steps_in
 from lab.models import put
 
 
-@open_bug("two_archives_release_each_others_steps", "two_archives_of_one_group_split_steps")
 def test_two_archives_release_each_others_steps(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     writer = client.writer("s")

@@ -1,23 +1,10 @@
-"""An archive with `--every` frees the unread steps that were waiting for the analysis, and exits
-with 0.
+"""An archive with `--every` frees no step that waits for its first subscriber."""
 
-Trigger: the model names no consumers and has begun, and a thinned archive starts before the
-analysis. Nobody has typed a first step, yet the steps between the archive's are gone. The analysis
-then subscribes without an error.
-Cause: src/archive/series/feed.cpp (Join) subscribes from the oldest step by itself, which elsewhere
-is a caller's consent.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, steps_in
 from lab.models import put
 
 
-@open_bug(
-    "thin_archive_frees_waiting_steps",
-    "first_monitor_frees_waiting_steps",
-    "first_thin_subscriber_frees_unread_steps",
-)
 def test_thin_archive_frees_waiting_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect().writer("s") as writer:

@@ -1,0 +1,76 @@
+#include "archive/series/joining.h"
+
+#include <algorithm>
+
+#include "archive/live_step.h"
+#include "archive/series/follow.h"
+#include "base/text.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+// After a loss or an import, the record does not say who has read.
+bool HasBeenRead(const std::string& group, const StreamView& view) {
+  const core::Stream& record = view.record;
+  if (record.loss || record.news.groups_lost_in || view.image.origin_epoch) return false;
+  const auto known = record.news.groups.find(group);
+  return known != record.news.groups.end() && known->second.reached > 0;
+}
+
+// Empty if there is none.
+std::string SignOfOtherProgram(const Catalog& catalog, const std::string& group,
+                               const core::Subscriber& subscriber, const StreamView& view) {
+  const Recipe& recipe = catalog.recipe;
+  const Subscription& terms = subscriber.terms;
+  if (subscriber.workers) return "has workers";
+  if (terms.ranks != 1) return fmt::format("has {} ranks", terms.ranks);
+  if (terms.max_lag) return "may skip steps";
+  if (!terms.arrays.empty() && !std::ranges::equal(terms.arrays, recipe.arrays)) {
+    return "takes other arrays";
+  }
+  if (view.ClaimOn(group).beat != 0 || group == FollowChoices().group) return "";
+  if (terms.every != 1 && terms.every != recipe.every) return "takes other steps";
+  return !catalog.has_begun && HasBeenRead(group, view) ? "has read steps that this folder lacks"
+                                                        : "";
+}
+
+}  // namespace
+
+Status CheckGroupIsFree(const Catalog& catalog, const std::string& group, const StreamView& view) {
+  const auto& groups = view.record.subscriptions.groups;
+  if (!groups.contains(group)) return {};
+  const std::string sign = SignOfOtherProgram(catalog, group, groups.at(group), view);
+  if (sign.empty()) return {};
+  return Fail(Code::kConflict,
+              "group {} of stream {} {}, so it seems to be another program's, whose steps the "
+              "archive would free. Give another --group, or --take-over if that program is done",
+              Quoted(group), Quoted(catalog.recipe.stream), sign);
+}
+
+Status CheckTakesBacklog(const Recipe& recipe, const std::string& group, const StreamView& view,
+                         const Client& client, Timeout patience) {
+  if (view.record.subscriptions.groups.contains(group)) return {};
+  for (const wire::StepImage& step : view.image.steps) {
+    if (!step.awaits_subscriber) continue;
+    Result<bool> takes = recipe.Takes(step.step);
+    if (*takes && step.complete && !recipe.arrays.empty()) {
+      takes = Observe(client, {recipe.stream, step.step, step.fingerprint}, patience)
+                  .map([&](const OpenStep& opened) {
+                    return std::ranges::any_of(
+                        opened.declaration().arrays,
+                        [&](const ArraySpec& array) { return recipe.Takes(array); });
+                  });
+    }
+    if (!takes && takes.error().code != Code::kRewound) return Fail(takes.error());
+    if (takes.value_or(true)) continue;
+    return Fail(Code::kConflict,
+                "{} waits for its first reader, and an archive of {} would free it unread. If the "
+                "options are right, first subscribe the groups that want it, or else run `sluice "
+                "subscribe --from-oldest` for group {}",
+                core::NameOf(recipe.stream, step.step), recipe.Describe(), Quoted(group));
+  }
+  return {};
+}
+
+}  // namespace sluice::archive

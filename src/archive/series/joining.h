@@ -1,0 +1,18 @@
+// What an archive makes sure of before it becomes a consumer, so that it frees no step which
+// another program is due.
+#pragma once
+
+#include "archive/series/catalog.h"
+#include "archive/series/stream_view.h"
+
+namespace sluice::archive {
+
+// Fails if the group has a subscription that is not an archive's.
+[[nodiscard]] Status CheckGroupIsFree(const Catalog& catalog, const std::string& group,
+                                      const StreamView& view);
+// Fails if the group is new, and would free unsaved a step that waits for its first subscriber.
+[[nodiscard]] Status CheckTakesBacklog(const Recipe& recipe, const std::string& group,
+                                       const StreamView& view, const Client& client,
+                                       Timeout patience);
+
+}  // namespace sluice::archive

@@ -1,0 +1,57 @@
+#include "archive/series/probation.h"
+
+#include "base/text.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+
+Probation::Probation(const Catalog& catalog, bool is_trusted, const Options& options)
+    : recipe_(catalog.recipe),
+      options_(options),
+      is_every_right_(is_trusted || recipe_.every == 1 || !catalog.series.empty()) {
+  if (!is_trusted) unmet_ = recipe_.arrays;
+  for (const Series& series : catalog.series) unmet_.erase(series.declared.name);
+}
+
+void Probation::Meet(Step step, const Declaration& declaration) {
+  for (const ArraySpec& array : declaration.arrays) unmet_.erase(array.name);
+  is_every_right_ |= recipe_.Takes(step);
+  if (MayYield()) std::ignore = PassesMultiple(step);
+  if (!recipe_.Takes(step) || std::exchange(has_told_of_arrays_, true)) return;
+  for (const std::string& name : unmet_) {
+    options_.tell(fmt::format(
+        "There is no array {} in {}, so steps are held until it comes, even if the model must "
+        "wait. Check --arrays, and if it is right, give --trust-filters",
+        Quoted(name), core::NameOf(recipe_.stream, step)));
+  }
+}
+
+std::vector<Step> Probation::TakeCleared() {
+  const auto is_cleared = [&](Step step) {
+    return recipe_.Takes(step) ? unmet_.empty() : is_every_right_;
+  };
+  std::vector<Step> cleared;
+  std::ranges::copy_if(held_, std::back_inserter(cleared), is_cleared);
+  std::erase_if(held_, is_cleared);
+  return cleared;
+}
+
+std::vector<Step> Probation::YieldTo(Step waiting) {
+  if (PassesMultiple(std::max(waiting, *held_.rbegin()))) return {};
+  const std::set<Step> yielded = std::exchange(held_, {});
+  return {yielded.begin(), yielded.end()};
+}
+
+bool Probation::PassesMultiple(Step step) {
+  const Step multiple = RoundUp(*held_.begin(), recipe_.every);
+  if (step <= multiple || recipe_.Takes(step)) return false;
+  if (!std::exchange(has_told_of_every_, true)) {
+    options_.tell(fmt::format(
+        "There is no {}, so steps are held until a multiple of {} comes, even if the model must "
+        "wait. Check --every, and if it is right, give --trust-filters",
+        core::NameOf(recipe_.stream, multiple), recipe_.every));
+  }
+  return true;
+}
+
+}  // namespace sluice::archive

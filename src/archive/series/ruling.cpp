@@ -1,0 +1,206 @@
+#include "archive/series/ruling.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/streams/news.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+class Court {
+ public:
+  explicit Court(const Hearing& hearing)
+      : hearing_(hearing),
+        log_(hearing.log),
+        view_(hearing.view),
+        ruling_{log_.source()},
+        source_(ruling_.source),
+        standing_(log_.steps().size()) {}
+
+  Result<Ruling> Decide(std::span<const LiveStep> steps) {
+    Status status = FollowRewindsSince(IsOwnStream() ? SeenInOwnStream() : EnterStream());
+    if (status) status = MeetWriters();
+    for (const LiveStep& step : steps) {
+      if (status) status = Place(step);
+    }
+    source_.stream = view_.identity;
+    source_.attempt = view_.record.epochs.attempt;
+    source_.knows_every_rewind = true;
+    return status.map([&] { return std::move(ruling_); });
+  }
+
+ private:
+  [[nodiscard]] bool IsOwnStream() const {
+    const StepLog::Identity& now = view_.identity;
+    return source_.stream.cluster == now.cluster && source_.stream.life == now.life &&
+           (source_.stream.era == now.era || !view_.record.news.groups_lost_in);
+  }
+
+  // No rewind up to this attempt has discarded a step of the group without its knowing.
+  [[nodiscard]] core::Attempt Heard() const {
+    const auto& groups = view_.record.news.groups;
+    const auto group = groups.find(hearing_.group);
+    const auto behind = group != groups.end() ? group->second.behind.Find(0) : std::nullopt;
+    return behind ? behind->heard : view_.record.epochs.attempt;
+  }
+
+  // This and the next give the attempt after which the stream's rewinds are new to the log.
+  core::Attempt SeenInOwnStream() {
+    ruling_.is_settled = true;
+    return source_.knows_every_rewind ? source_.attempt : Heard();
+  }
+
+  core::Attempt EnterStream() {
+    source_.unproven = standing_;
+    source_.is_export_older = false;
+    source_.export_void_from = kNoStep;
+    const std::optional<core::Epoch>& origin = view_.image.origin_epoch;
+    if (!origin) {
+      source_.inherited = standing_;
+      return view_.record.epochs.attempt;
+    }
+    const core::Attempt exported = core::AttemptOf(*origin);
+    source_.is_export_older = exported < source_.attempt;
+    if (const std::uint64_t name = view_.image.origin_source; name != 0) {
+      source_.export_void_from = source_.exports.try_emplace(name, kNoStep).first->second;
+    }
+    return std::min(exported, std::max(source_.attempt, Heard()));
+  }
+
+  Status FollowRewindsSince(core::Attempt seen) {
+    const core::Epochs& epochs = view_.record.epochs;
+    if (seen >= epochs.attempt) return {};
+    ruling_.is_settled = true;
+    const std::size_t unseen = epochs.attempt - seen;
+    // The oldest that the record has also stands for earlier ones, of whatever kinds.
+    if (unseen >= epochs.rewinds.size() && epochs.attempt > epochs.rewinds.size()) {
+      return Rewind(core::FirstToDiscard(view_.record, seen, {hearing_.group, 0}), standing_);
+    }
+    Status status;
+    for (const core::PastRewind& rewind : std::span(epochs.rewinds).last(unseen)) {
+      if (status) status = Follow(rewind);
+    }
+    return status;
+  }
+
+  Status Follow(const core::PastRewind& rewind) {
+    // What an import brings from there on, someone has asked for again.
+    if (rewind.first <= source_.export_void_from) source_.export_void_from = kNoStep;
+    if (rewind.kind == core::RewindKind::kRequested) {
+      return Rewind(rewind.first, hearing_.group_was_elsewhere ? standing_ : source_.unproven);
+    }
+    if (log_.CountBelow(rewind.first) >= standing_) return {};
+    if (rewind.kind == core::RewindKind::kRestore) {
+      source_.restored = standing_;
+    } else {
+      source_.inherited = source_.unproven = standing_;
+    }
+    return {};
+  }
+
+  Status Rewind(Step first, std::size_t unproven) {
+    const std::size_t inherited = std::min(source_.inherited, standing_);
+    if (log_.CountBelow(first) < inherited) {
+      const Step last = log_.steps()[inherited - 1].step;
+      ruling_.remarks.push_back(fmt::format(
+          "The rewind to step {} leaves the steps up to {}, which an earlier run archived", first,
+          last));
+      first = last + 1;
+    }
+    const std::size_t kept = log_.CountBelow(first);
+    if (kept < std::min(unproven, standing_) && !hearing_.replace) {
+      return Fail(Code::kConflict,
+                  "a rewind of stream {} would remove steps {} to {} from {}, which may be another "
+                  "run's archive. Nothing was removed. If it is this run's, as after an import, "
+                  "give --replace. Otherwise choose another folder",
+                  Quoted(hearing_.stream), log_.steps()[kept].step, LastStanding(),
+                  Quoted(hearing_.folder.native()));
+    }
+    Cut(first, ruling_.rewound_from);
+    return {};
+  }
+
+  // The model has made its steps anew from there on, whether or not the archive gets them all.
+  Status MeetWriters() {
+    const std::size_t earlier = std::min(std::max(source_.unproven, source_.restored), standing_);
+    const std::optional<Step>& first = view_.image.written_from;
+    return first && log_.CountBelow(*first) < earlier ? Replace(*first) : Status();
+  }
+
+  Status Replace(Step first) {
+    if (!hearing_.replace) {
+      return Fail(Code::kConflict,
+                  "a model has put {}, but {} has another run's or job's steps up to {}. Nothing "
+                  "was removed. If the model was meant to restart there, give --replace. If it "
+                  "began there by mistake, rewind the stream to that step, and start the model "
+                  "where it should go on (in ADIOS2, with FirstStep). Otherwise choose another "
+                  "folder",
+                  core::NameOf(hearing_.stream, first), Quoted(hearing_.folder.native()),
+                  LastStanding());
+    }
+    Cut(first, ruling_.replaced_from);
+    return {};
+  }
+
+  void Cut(Step first, std::optional<Step>& from) {
+    from = std::min(from.value_or(first), first);
+    standing_ = std::min(standing_, log_.CountBelow(first));
+    for (Step& void_from : std::views::values(source_.exports)) {
+      void_from = std::min(void_from, first);
+    }
+  }
+
+  // A step that the log has already was restored, or saved just before an earlier run ended.
+  Status Place(const LiveStep& step) {
+    const bool is_next = log_.CountBelow(step.step) >= standing_;
+    const LoggedStep* const logged = is_next ? nullptr : log_.Find(step.step);
+    if (logged != nullptr && logged->fingerprint == step.fingerprint) return {};
+    const bool is_imported = view_.FindLive(step.step)->is_imported;
+    const bool is_behind =
+        !is_next && (source_.is_export_older || (logged == nullptr && source_.restored > 0 &&
+                                                 step.step < log_.steps().front().step));
+    if (is_imported && (is_behind || step.step >= source_.export_void_from)) {
+      ruling_.outdated.push_back(step.step);
+      return {};
+    }
+    const std::string name = core::NameOf(hearing_.stream, step.step);
+    if (is_imported && logged != nullptr) {
+      return Fail(
+          Code::kConflict,
+          "an import has brought {}, and {} has another step of that number. Nothing was "
+          "removed. To keep that one, release the step. To replace it, rewind the stream "
+          "to it, import with --restore, and give --replace. Otherwise choose another folder",
+          name, Quoted(hearing_.folder.native()));
+    }
+    if (!is_next && logged == nullptr) {
+      if (!ruling_.in_order) return {};
+      ruling_.in_order = Fail(Code::kConflict,
+                              "{} has come after step {}, and an archive's steps are in order: "
+                              "export and release it, or go on in another folder",
+                              name, LastStanding());
+      return {};
+    }
+    ruling_.fresh.push_back(step);
+    return is_next ? Status() : Replace(step.step);
+  }
+
+  [[nodiscard]] Step LastStanding() const { return log_.steps()[standing_ - 1].step; }
+
+  const Hearing& hearing_;
+  const StepLog& log_;
+  const StreamView& view_;
+  Ruling ruling_;
+  StepLog::Source& source_;
+  std::size_t standing_;  // So many of the log's first steps.
+};
+
+}  // namespace
+
+Result<Ruling> Judge(const Hearing& hearing, std::span<const LiveStep> steps) {
+  return Court(hearing).Decide(steps);
+}
+
+}  // namespace sluice::archive

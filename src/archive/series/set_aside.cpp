@@ -1,0 +1,82 @@
+#include "archive/series/set_aside.h"
+
+#include "archive/files.h"
+#include "archive/series/publisher.h"
+#include "archive/series/share.h"
+#include "archive/zarr.h"
+#include "launch/data_folder.h"
+#include "wire/settings_file.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path ShelfOf(const fs::path& archive) { return OwnFolder(archive) / "rewound"; }
+// A store that is half written, or half deleted, must not have its name.
+fs::path BenchOf(const fs::path& archive) { return ShelfOf(archive) / ".draft"; }
+
+Status Rename(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) == 0) return {};
+  return Fail(wire::FileError("rename", from, errno));
+}
+
+Status MakeVariables(const fs::path& archive, const Catalog& catalog, const fs::path& copy) {
+  Status status;
+  for (const Series& series : catalog.series) {
+    for (const std::string& variable : series.variables) {
+      if (status) status = launch::CreateFolders(copy / variable);
+      if (!status || !series.coordinate) continue;
+      status = LoadAll(archive / variable / "0").and_then([&](const Bytes& chunk) {
+        return Save(copy / variable / "0", chunk);
+      });
+    }
+  }
+  return status;
+}
+
+Status WriteCopy(const fs::path& archive, Catalog catalog, const StepLog& log,
+                 std::uint64_t first_row, const fs::path& copy, Crew& crew) {
+  StepLog tail(copy);
+  catalog.id = launch::RandomId();
+  const Share share(archive, catalog);
+  return WriteGroup(OwnFolder(copy))
+      .and_then([&] { return log.CopyRows(first_row, tail); })
+      .and_then([&] { return MakeVariables(archive, catalog, copy); })
+      .and_then([&] { return share.CopyRows(log, first_row, copy, crew); })
+      .and_then([&] { return catalog.Write(copy); })
+      .and_then([&] { return Publisher(copy, catalog, tail, crew).ShowAfresh(); });
+}
+
+}  // namespace
+
+Result<fs::path> SetRowsAside(const fs::path& archive, const Catalog& catalog, const StepLog& log,
+                              std::size_t first, Crew& crew) {
+  const std::uint64_t row = log.steps().at(first).row;
+  const fs::path bench = BenchOf(archive);
+  fs::path place = ShelfOf(archive) / fmt::format("{}-{}-{:016x}", log.InRow(row).front().step,
+                                                  log.steps().back().step,
+                                                  HashOf(log.checksum(), catalog.version));
+  Status status;
+  if (LastTouched(place) == 0) {
+    status = Remove(bench)
+                 .and_then([&] { return WriteCopy(archive, catalog, log, row, bench, crew); })
+                 .and_then([&] { return Rename(bench, place); });
+    if (!status) std::ignore = Remove(bench);
+  }
+  return status.and_then([&] { return SyncFolder(ShelfOf(archive)); })
+      .and_then([&] { return SyncFolder(OwnFolder(archive)); })
+      .map([&] { return std::move(place); });
+}
+
+Result<std::size_t> DeleteRowsSetAside(const fs::path& archive) {
+  const fs::path bench = BenchOf(archive);
+  Status status = Remove(bench);
+  const std::vector<fs::path> places = launch::EntriesStartingWith(ShelfOf(archive), "");
+  for (const fs::path& place : places) {
+    if (status) status = Rename(place, bench).and_then([&] { return Remove(bench); });
+  }
+  return status.map([&] { return places.size(); });
+}
+
+}  // namespace sluice::archive

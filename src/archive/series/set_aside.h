@@ -1,0 +1,19 @@
+// What an archive takes back stays in its folder, as a small archive of its own, until it is
+// pruned.
+#pragma once
+
+#include "archive/crew.h"
+#include "archive/series/catalog.h"
+#include "archive/series/step_log.h"
+
+namespace sluice::archive {
+
+// Copies the row of the log's step at place `first`, and all later rows, also one that is still
+// being summed. Gives their folder, which is whole and on the disk. A repeated call finds it there.
+[[nodiscard]] Result<std::filesystem::path> SetRowsAside(const std::filesystem::path& archive,
+                                                         const Catalog& catalog, const StepLog& log,
+                                                         std::size_t first, Crew& crew);
+// Gives the number of such folders that there were.
+[[nodiscard]] Result<std::size_t> DeleteRowsSetAside(const std::filesystem::path& archive);
+
+}  // namespace sluice::archive
