@@ -39,7 +39,8 @@ void Extra(test::Rig& rig, sim::Rng& rng) {
       rig.Apply(rng.OneOf({"ocean", "ice"}), core::Resume{consumer, rng.Percent(50)});
       break;
     case 2:
-      for (NodeId node = 0; node < 3; ++node) rig.Apply(core::OnDisk{rig.ReceiptOf(node), state.index});
+      for (NodeId node = 0; node < 3; ++node)
+        rig.Apply(core::OnDisk{rig.ReceiptOf(node), state.index});
       break;
     case 3:
       rig.Apply(core::SetQuota{rng.OneOf({"ice", "brief-*"}), {rng.OneOf({5 * kMiB, 8 * kMiB})}});
@@ -50,16 +51,21 @@ void Extra(test::Rig& rig, sim::Rng& rng) {
     case 5: {
       const std::string name = rng.OneOf({"ocean", "ice"});
       const Step step = rig.StreamOf(name).history.freed.FirstAbsentFrom(0);
-      rig.Apply(name, rng.OneOf<core::StreamCommand::Action>(
-          {core::Postpone{consumer}, core::Delivered{step, consumer, rng.Percent(50)}, core::Mark{Bytes(5)},
-           core::WithdrawPins{consumer, Token{rng.Next()}}, core::EndHold{rig.StreamOf(name).late.held_at}}));
+      rig.Apply(name,
+                rng.OneOf<core::StreamCommand::Action>(
+                    {core::Postpone{consumer}, core::Delivered{step, consumer, rng.Percent(50)},
+                     core::Mark{Bytes(5)}, core::WithdrawPins{consumer, Token{rng.Next()}},
+                     core::EndHold{rig.StreamOf(name).late.held_at}}));
       break;
     }
     case 6: {
       const Declaration declaration = test::StepOf(100);
       const std::string name = "imported-" + brief;
-      rig.Apply(name, core::Import{core::ImportStream{7, core::PortableRecord(rig.StreamOf("ice")), {900}}});
-      rig.Apply(name, core::Import{core::ImportStep{900, rng.Next(), 0, core::PutSettings::Of(declaration), declaration, {{}}}});
+      rig.Apply(name, core::Import{
+                          core::ImportStream{7, core::PortableRecord(rig.StreamOf("ice")), {900}}});
+      rig.Apply(name,
+                core::Import{core::ImportStep{
+                    900, rng.Next(), 0, core::PutSettings::Of(declaration), declaration, {{}}}});
       if (rig.Find(name, 900) == nullptr || rig.Find(name, 900)->complete()) break;
       rig.Apply(name, rig.Store(name, {900, 0, 0, 100}));
       if (rng.Percent(70)) rig.Apply(name, core::Release{900, {"analysis", 0}});
@@ -69,13 +75,15 @@ void Extra(test::Rig& rig, sim::Rng& rng) {
       const Step step = rig.StreamOf("shared").End();
       rig.Apply("shared", core::Subscribe{"pool", {}, state.index, true});
       PutWhole(rig, "shared", step);
-      rig.Apply("shared", core::Pin{step, {"pool", 0}, Token{rng.Next()}, 0, rng.Pick(rig.clients.sessions)});
+      rig.Apply("shared",
+                core::Pin{step, {"pool", 0}, Token{rng.Next()}, 0, rng.Pick(rig.clients.sessions)});
       break;
     }
     case 8: {
       PutWhole(rig, "backlog", rig.StreamOf("backlog").End());
       std::vector<Generation> complete;
-      for (const auto& [generation, staged] : state.steps) if (staged.complete()) complete.push_back(generation);
+      for (const auto& [generation, staged] : state.steps)
+        if (staged.complete()) complete.push_back(generation);
       for (const Generation step : complete) rig.Apply(core::StepCommand{step, core::StartSpill{}});
       break;
     }
@@ -101,7 +109,8 @@ int main(int, char** argv) {
     auto& state = const_cast<core::State&>(ledger.state());
     if (seed % 2 == 1) state.on_disk = 1;
     rig.on_applied = [&](const auto&, ByteView entry, const auto&) {
-      logs.back().entries.emplace_back(Bytes(entry.begin(), entry.end()), ChecksumOf(ledger.Snapshot()));
+      logs.back().entries.emplace_back(Bytes(entry.begin(), entry.end()),
+                                       ChecksumOf(ledger.Snapshot()));
     };
     test::CatalogNodes nodes(rig, {.page_bytes = 64, .longest_stay = 300ms});
     for (int half = 0; half < 2; ++half) {
@@ -118,12 +127,15 @@ int main(int, char** argv) {
       dormant += state.dormant.streams > 0;
       quotas += !state.quotas.empty();
       lent += state.lent_bytes() > 0;
-      for (const auto& [name, stream] : state.streams) subscribed += stream.subscriptions.groups.size();
+      for (const auto& [name, stream] : state.streams)
+        subscribed += stream.subscriptions.groups.size();
       for (const auto& [generation, staged] : state.steps) away += !staged.catalog.present();
     }
   }
-  std::fprintf(stderr, "%zu logs end with: dormant %zu, quotas %zu, loan %zu; subscribers %zu, catalogs away %zu\n",
-               logs.size(), dormant, quotas, lent, subscribed, away);
+  std::fprintf(
+      stderr,
+      "%zu logs end with: dormant %zu, quotas %zu, loan %zu; subscribers %zu, catalogs away %zu\n",
+      logs.size(), dormant, quotas, lent, subscribed, away);
   const Bytes out = Encode(logs);
   std::FILE* const file = std::fopen(argv[3], "w");  // The warden logs to standard output.
   std::fwrite(out.data(), 1, out.size(), file);

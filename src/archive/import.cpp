@@ -10,10 +10,12 @@
 #include "archive/step_import.h"
 #include "archive/stream_record.h"
 #include "archive/stream_window.h"
+#include "archive/verdicts.h"
 #include "base/text.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/portable.h"
 #include "launch/readiness.h"
+#include "protocol/declaration.h"
 
 namespace sluice::archive {
 namespace {
@@ -64,9 +66,13 @@ class StreamImport {
   // Does the next thing that it can. It fails with a retryable error if it must wait.
   Status Advance() {
     if (!epoch_) return Begin();
-    if (at_ == saved_.steps.end()) return End();
+    if (IsPastLast(at_)) return End();
+    if (const auto ended = verdicts_.ended.find(at_->first); ended != verdicts_.ended.end()) {
+      Skip(ended->second);
+      return {};
+    }
     Result<bool> whole = Prepare(step_, at_).and_then([&] {
-      if (!had_gap_) step_->Follow(Source());
+      if (!had_gap_) step_->Follow(SourceOf(saved_));
       return step_->Advance([this] { DeclareNext(); });
     });
     if (whole && !*whole) return {};
@@ -91,11 +97,11 @@ class StreamImport {
   using Place = std::map<Step, Index::Entry>::const_iterator;
 
   Status Begin() {
-    const Timeout patience = context_.options.patience;
-    Result<core::Epoch> epoch =
-        context_.calls.Read({name_, 0}, patience).and_then([&](const wire::StreamImage& image) {
-          return context_.calls.Import(name_, image.epoch, RecordToImport(), patience);
-        });
+    Result<core::Epoch> epoch = LookAtStream(context_, name_).and_then([&](const StreamNow& now) {
+      verdicts_ = Judge({context_, name_, saved_, now}, choices_);
+      return context_.calls.Import(name_, now.image.epoch, RecordToImport(),
+                                   context_.options.patience);
+    });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
     if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};
     if (!epoch) {
@@ -103,20 +109,49 @@ class StreamImport {
       done_ = true;
       return {};
     }
-    if (Status looked = LookForMixture(); !looked) return looked;
     epoch_ = *epoch;
-    if (const Status whole = CheckNoLoss(saved_); !whole && !std::exchange(loss_noted_, true)) {
-      shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
-                      whole.error());
-    }
+    if (!std::exchange(loss_noted_, true)) NoteWhatIsMissing();
     return {};
   }
 
-  Status LookForMixture() {
-    if (choices_.skip_gaps || saved_.steps.empty()) return {};
-    return LookAtStream(context_, name_).map([&](const StreamNow& now) {
-      mixture_ = Lineage{context_, name_, saved_, now}.FirstMixture();
-    });
+  void NoteWhatIsMissing() {
+    if (const Status whole = CheckNoLoss(saved_); !whole) {
+      shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
+                      whole.error());
+    }
+    if (verdicts_.discarded) {
+      shortfall_.Note(LeftOut(verdicts_.discarded->first), verdicts_.discarded->advice);
+    }
+    if (const std::optional<Step> first = verdicts_.unsaved.FirstFrom(0)) {
+      shortfall_.Note(
+          fmt::format("stream {} was not restored whole", Quoted(name_)),
+          {Code::kDataLost,
+           fmt::format("the folder lacks {} of the lost steps, from step {} on. Restart the model "
+                       "there, or its consumers are told of the loss",
+                       verdicts_.unsaved.Count(), *first)});
+    }
+  }
+
+  [[nodiscard]] std::string LeftOut(Step first) const {
+    return fmt::format("the rewound steps of stream {}, from {} on, were left out", Quoted(name_),
+                       first);
+  }
+
+  [[nodiscard]] bool IsPastLast(Place place) const {
+    return place == saved_.steps.end() ||
+           (verdicts_.discarded && place->first >= verdicts_.discarded->first);
+  }
+
+  [[nodiscard]] Place NextToPut(Place place) const {
+    while (!IsPastLast(place) && verdicts_.ended.contains(place->first)) ++place;
+    return place;
+  }
+
+  void Skip(Verdicts::End end) {
+    const Step step = (at_++)->first;
+    if (!context_.options.part.Leads()) return;
+    context_.options.tell(fmt::format("Skipped {}: it has been {} since", core::NameOf(name_, step),
+                                      end == Verdicts::End::kAborted ? "aborted" : "freed"));
   }
 
   // Where the cluster has lost a step, or is in doubt. If it may not, it says why in `loss`.
@@ -125,7 +160,7 @@ class StreamImport {
     const Result<Step> first =
         context_.options.part.count > 1
             ? Fail(Code::kConflict, "the other parts would not know of the rewind")
-            : RewindToRestore(context_, name_, saved_, lost);
+            : RewindToRestore(context_, name_, saved_, verdicts_, lost);
     if (!first) {
       loss.message += ". It was not rewound, since " + first.error().message;
       return false;
@@ -138,12 +173,6 @@ class StreamImport {
     return true;
   }
 
-  // As in wire::ImportStream.
-  [[nodiscard]] std::uint64_t Source() const {
-    const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
-    return saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch);
-  }
-
   // The cluster that the record is from has told its consumers, or will.
   [[nodiscard]] wire::ImportStream RecordToImport() const {
     core::Stream record = saved_.record;
@@ -153,16 +182,18 @@ class StreamImport {
       return !record.history.freed.Has(step) &&
              (entry == saved_.steps.end() || !entry->second.fingerprint);
     });
-    const auto steps = std::views::keys(saved_.steps);
-    return {Source(),
-            core::PortableRecord(record),
-            {steps.begin(), steps.end()},
+    std::vector<Step> steps;
+    for (auto place = saved_.steps.begin(); !IsPastLast(place); ++place) {
+      steps.push_back(place->first);
+    }
+    return {SourceOf(saved_), core::PortableRecord(record), std::move(steps),
             choices_.skip_gaps || saved_.cluster == context_.cluster};
   }
 
   Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
     if (step) return {};
-    if (mixture_ && mixture_->saved == place->first) return Fail(WouldMix(mixture_->follows));
+    const std::optional<Lineage::Mixture>& mixture = verdicts_.mixture;
+    if (mixture && mixture->saved == place->first) return Fail(WouldMix(mixture->follows));
     return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
         .map([&](std::unique_ptr<StepImport> made) {
           step = std::move(made);
@@ -172,8 +203,8 @@ class StreamImport {
 
   // Then some step is unfinished whenever the importer dies, and its readers are told so.
   void DeclareNext() {
-    const auto next = std::next(at_);
-    if (next != saved_.steps.end() && Prepare(next_, next)) std::ignore = next_->Declare();
+    const auto next = NextToPut(std::next(at_));
+    if (!IsPastLast(next) && Prepare(next_, next)) std::ignore = next_->Declare();
   }
 
   void NoteGap(const Error& error) {
@@ -201,8 +232,7 @@ class StreamImport {
         .map([&](const wire::StreamImage& image) {
           const std::optional<Step> first = FirstToRestore(saved_, image.end);
           if (!first) return;
-          const std::string what = fmt::format(
-              "the rewound steps of stream {}, from {} on, were left out", Quoted(name_), *first);
+          const std::string what = LeftOut(*first);
           const Error advice{Code::kConflict,
                              "give --restore to put them, or delete them with `sluice prune`"};
           if (saved_.cluster == context_.cluster) {
@@ -214,7 +244,8 @@ class StreamImport {
   }
 
   Status End() {
-    if (saved_.record.closed() && !choices_.keep_open && context_.options.part.Leads()) {
+    const bool ends = (saved_.record.closed() || verdicts_.was_closed) && !verdicts_.discarded;
+    if (ends && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
       const Result<core::Epoch> closed = context_.calls.Import(
           name_, epoch_.value(), wire::CloseImported{std::max(end, saved_.record.End())},
@@ -238,7 +269,7 @@ class StreamImport {
   std::unique_ptr<StepImport> step_;
   std::unique_ptr<StepImport> next_;
   std::optional<Step> rewound_to_;  // By this import, last.
-  std::optional<Lineage::Mixture> mixture_;
+  Verdicts verdicts_;
   bool loss_noted_ = false;
   bool had_gap_ = false;
   bool done_ = false;

@@ -13,15 +13,26 @@ namespace {
 std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
   const std::optional<std::uint64_t>& fingerprint = lineage.saved.steps.at(step).fingerprint;
   if (!fingerprint) return std::nullopt;
-  const StepImport::Context& context = lineage.context;
-  return ReadReceipt(context.folder, {lineage.name, step, *fingerprint}, context.cluster)
-      .value_or(ImportReceipt{})
-      .attempt;
+  const auto& [context, name, saved, now] = lineage;
+  const auto receipt = ReadReceipt(context.folder, {name, step, *fingerprint}, context.cluster);
+  if (receipt) return receipt->attempt;
+  // The folder may be read-only, or the import may have been cut short.
+  const bool began_stream = now.image.origin_epoch && now.image.origin_source == SourceOf(saved) &&
+                            now.image.origin_source != 0 && FindRewound(saved, step) == nullptr;
+  return began_stream ? std::optional(core::AttemptOf(*now.image.origin_epoch)) : std::nullopt;
+}
+
+std::optional<core::Attempt> ExportedIn(const Lineage& lineage, Step step) {
+  const Index::Stream& saved = lineage.saved;
+  if (saved.cluster != lineage.context.cluster || !saved.steps.at(step).attempt)
+    return std::nullopt;
+  return saved.record.epochs.attempt;
 }
 
 // For a number that the cluster has used. The import itself refuses another step under a saved
 // one's number, unless an earlier import's receipt misleads it.
 bool IsAWriters(const Lineage& lineage, Step step) {
+  if (OutlastedRestore(lineage.now.record, step)) return false;
   if (lineage.saved.steps.contains(step)) {
     return lineage.now.record.history.freed.Has(step) && ImportedIn(lineage, step) &&
            lineage.DiscardedFrom(step);
@@ -34,6 +45,11 @@ bool IsAWriters(const Lineage& lineage, Step step) {
 
 }  // namespace
 
+std::uint64_t SourceOf(const Index::Stream& saved) {
+  const Checksum cluster = ChecksumOf(as_bytes(std::span(saved.cluster)));
+  return saved.landmark.index == 0 ? 0 : HashOf(cluster, saved.epoch);
+}
+
 Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name) {
   Result<wire::StreamImage> image = context.calls.Read({name}, context.options.patience);
   if (!image) return Fail(image.error());
@@ -43,24 +59,47 @@ Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::st
   });
 }
 
+const Index::Rewound* FindRewound(const Index::Stream& saved, Step step) {
+  const auto found = std::ranges::find_if(saved.rewound, [&](const Index::Rewound& old) {
+    return old.step == step && old.entry.fingerprint == saved.steps.at(step).fingerprint;
+  });
+  return found != saved.rewound.end() ? &*found : nullptr;
+}
+
+std::optional<core::Attempt> Lineage::HadIn(Step step) const {
+  std::optional<core::Attempt> exported_in = ExportedIn(*this, step);
+  const Index::Rewound* const old = FindRewound(saved, step);
+  if (exported_in && old != nullptr) exported_in = old->entry.attempt;
+  return std::max(exported_in, ImportedIn(*this, step));
+}
+
+std::optional<core::Attempt> Lineage::DiscardedAt(Step step) const {
+  const core::Epochs& epochs = now.record.epochs;
+  const std::optional<core::Attempt> had_in = epochs.attempt > 0 ? HadIn(step) : std::nullopt;
+  if (!had_in) return std::nullopt;
+  core::Attempt began = epochs.attempt - epochs.rewinds.size();
+  for (const core::PastRewind& rewind : epochs.rewinds) {
+    if (++began > *had_in && rewind.first <= step && rewind.kind != core::RewindKind::kRestore) {
+      return began;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Step> Lineage::DiscardedFrom(Step step) const {
   std::optional<Step> from;
   const auto note = [&](std::optional<core::Attempt> had_in, const core::Stream& record) {
     if (!had_in || !WasRewound(step, {.attempt = had_in}, record)) return;
     from = std::min(from.value_or(step), core::FirstDiscardedSince(record, *had_in));
   };
-  const Index::Entry& entry = saved.steps.at(step);
-  std::optional<core::Attempt> exported_in;
-  if (saved.cluster == context.cluster && entry.attempt) exported_in = saved.record.epochs.attempt;
+  const std::optional<core::Attempt> exported_in = ExportedIn(*this, step);
   if (const auto imported_in = ImportedIn(*this, step); imported_in && imported_in >= exported_in) {
     note(imported_in, now.record);
     return from;
   }
   note(exported_in, now.record);
-  for (const Index::Rewound& old : saved.rewound) {
-    if (old.step == step && old.entry.fingerprint == entry.fingerprint) {
-      note(old.entry.attempt, saved.record);
-    }
+  if (const Index::Rewound* const old = FindRewound(saved, step)) {
+    note(old->entry.attempt, saved.record);
   }
   return from;
 }

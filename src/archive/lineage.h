@@ -9,6 +9,9 @@
 
 namespace sluice::archive {
 
+// As in wire::ImportStream.
+[[nodiscard]] std::uint64_t SourceOf(const Index::Stream& saved);
+
 struct StreamNow {
   wire::StreamImage image;
   core::Stream record;
@@ -17,13 +20,21 @@ struct StreamNow {
 [[nodiscard]] Result<StreamNow> LookAtStream(const StepImport::Context& context,
                                              const std::string& name);
 
+// If that one of `saved.steps` has been taken from the rewound ones.
+[[nodiscard]] const Index::Rewound* FindRewound(const Index::Stream& saved, Step step);
+
 struct Lineage {
   const StepImport::Context& context;
   const std::string& name;
   const Index::Stream& saved;
   const StreamNow& now;
 
-  // If a rewind has discarded that saved step since the cluster last had it: from which number on.
+  // The last attempt in which the cluster is known to have had that saved step.
+  [[nodiscard]] std::optional<core::Attempt> HadIn(Step step) const;
+  // If a rewind that was no restore's has discarded it since: the attempt that the first such
+  // began.
+  [[nodiscard]] std::optional<core::Attempt> DiscardedAt(Step step) const;
+  // If any rewind has discarded it since, here or before the export: from which number on.
   [[nodiscard]] std::optional<Step> DiscardedFrom(Step step) const;
 
   struct Mixture {

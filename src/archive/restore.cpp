@@ -50,11 +50,16 @@ Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
 }  // namespace
 
 Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
-                             const Index::Stream& saved, std::optional<Step> lost) {
+                             const Index::Stream& saved, const Verdicts& verdicts,
+                             std::optional<Step> lost) {
   Result<StreamNow> now = LookAtStream(context, name);
   if (!now) return Fail(now.error());
   const std::optional<Step> first = lost ? lost : FirstMissing(saved, *now);
   if (!first) return Fail(Code::kConflict, "it lacks none of the folder's steps");
+  if (verdicts.discarded && verdicts.discarded->first <= *first) {
+    return Fail(Code::kConflict, "the folder's steps from {} on have been rewound: {}",
+                verdicts.discarded->first, verdicts.discarded->advice.message);
+  }
   std::set<LiveStep> sound;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
@@ -73,7 +78,9 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
     now = LookAtStream(context, name);
     if (!now) return Fail(now.error());
   }
-  return context.client.Rewind(name, *first, context.options.patience).map([&] { return *first; });
+  const wire::Rewind rewind{
+      .first = *first, .kind = core::RewindKind::kRestore, .looked_at = now->image.index};
+  return context.calls.Rewind(name, rewind, context.options.patience).map([&] { return *first; });
 }
 
 }  // namespace sluice::archive

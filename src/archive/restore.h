@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "archive/step_import.h"
+#include "archive/verdicts.h"
 
 namespace sluice::archive {
 
@@ -11,6 +11,7 @@ namespace sluice::archive {
 // has freed, and gives that step. It refuses while a writer is at work, and unless the folder has a
 // sound copy of every step that the rewind would discard.
 [[nodiscard]] Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
-                                           const Index::Stream& saved, std::optional<Step> lost);
+                                           const Index::Stream& saved, const Verdicts& verdicts,
+                                           std::optional<Step> lost);
 
 }  // namespace sluice::archive

@@ -43,9 +43,15 @@ void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record)
 // stream's last step tells.
 bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
                 const wire::StreamImage& image, const core::Stream& record) {
-  if (image.end <= core::FirstDiscardedSince(record, old.entry.attempt.value_or(0))) return false;
+  core::StepSet used = record.history.freed;
+  for (const Step step : record.history.aborted) {
+    if (OutlastedRestore(record, step)) used.Erase(step);
+  }
+  if (!image.steps.empty()) used.Add(image.steps.back().step);
+  const Step end = std::min(image.end, used.End());
+  if (end <= core::FirstDiscardedSince(record, old.entry.attempt.value_or(0))) return false;
   return std::ranges::none_of(saved.rewound, [&](const Index::Rewound& other) {
-    return other.fate == Fate::kRestored && other.step + 1 == image.end;
+    return other.fate == Fate::kRestored && other.step + 1 == end;
   });
 }
 
@@ -54,6 +60,14 @@ bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
 bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
   const core::Attempt attempt = entry.attempt.value_or(0);
   return attempt < record.epochs.attempt && core::FirstDiscardedSince(record, attempt) <= step;
+}
+
+bool OutlastedRestore(const core::Stream& record, Step step) {
+  const auto rewinds = std::views::reverse(record.epochs.rewinds);
+  const auto last = std::ranges::find_if(
+      rewinds, [&](const core::PastRewind& rewind) { return rewind.first <= step; });
+  return last != rewinds.end() && last->kind == core::RewindKind::kRestore &&
+         record.history.aborted.contains(step);
 }
 
 std::optional<core::Attempt> ImportedAgainIn(const std::filesystem::path& folder,
@@ -128,6 +142,9 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
                        .attempt = saved.record.epochs.attempt};
   }
   if (taken.empty() && attempt) {
+    // The folder may not have learnt of their rewind.
+    const auto entries = std::views::values(saved.steps);
+    if (std::ranges::count(entries, attempt, &Index::Entry::attempt) > 0) return {};
     return Fail(Code::kInvalidArgument, "it has no rewound step of attempt {}{}", *attempt,
                 attempts.empty() ? "" : fmt::format(", only of {}", fmt::join(attempts, ", ")));
   }

@@ -14,6 +14,9 @@ namespace sluice::archive {
 // Whether a rewind that `record` has, and `entry` came before, reaches the step.
 [[nodiscard]] bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record);
 
+// A restore's rewind keeps aborts, so such a number is in use although no writer has gone on.
+[[nodiscard]] bool OutlastedRestore(const core::Stream& record, Step step);
+
 // The attempt in which an import has put the step again, if no rewind has reached it since.
 [[nodiscard]] std::optional<core::Attempt> ImportedAgainIn(const std::filesystem::path& folder,
                                                            const std::string& name,

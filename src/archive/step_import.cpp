@@ -92,7 +92,8 @@ Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
   written_bytes_ = step.written_bytes;
   if (step.complete) return (has_put_ ? Status() : CheckReadable()).map([&] { return Imported(); });
   if (core::AttemptOf(step.put_in) != core::AttemptOf(epoch_)) {
-    return Fail(Code::kConflict, "a rewind came before it was whole: rewind the stream to it");
+    return Fail(Code::kConflict,
+                "a rewind came before it was whole: rewind the stream to it, and give --restore");
   }
   if (has_put_) {
     return Fail(Code::kNotYet, "{} is unfinished: another part of the import has stopped",
@@ -178,8 +179,8 @@ Status StepImport::CheckReadable() {
   if (readable.error().code == Code::kCancelled) return readable;
   unreadable_ = true;
   readable.error().message +=
-      ". The cluster cannot give its own copy: to put it anew, rewind the stream to it, or give "
-      "--restore";
+      ". The cluster cannot give its own copy: to put it anew, give --restore, which will rewind "
+      "the stream to it";
   return readable;
 }
 
@@ -198,9 +199,10 @@ Result<bool> StepImport::Skip() const {
   Result<bool> has_receipt = HasReceipt();
   if (!has_receipt) return has_receipt;
   if (!*has_receipt) {
-    return Fail(Code::kConflict,
-                "the cluster has freed a step of that number, and the folder has no receipt to "
-                "show that it was this one; to put it anyway, rewind the stream");
+    return Fail(
+        Code::kConflict,
+        "the cluster has freed a step of that number, and the folder has no receipt to "
+        "show that it was this one; to put it anyway, rewind the stream and give --restore");
   }
   return Finish(fmt::format("Skipped {}: it was imported before, and has been freed",
                             core::NameOf(stream_, step_)));

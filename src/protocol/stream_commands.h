@@ -38,6 +38,7 @@ struct Rewind {
   bool spares_steps = false;  // It is refused if it would discard one.
   bool keeps_mark = false;    // The run that marked the stream goes on.
   RewindKind kind = RewindKind::kRequested;
+  LogIndex looked_at = kWhenApplied;  // It is refused if the stream has been written since.
 };
 // Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
 struct Mark {

@@ -140,6 +140,8 @@ struct Rewind {
   LogIndex as_of = core::kWhenApplied;
   bool spares_steps = false;
   bool keeps_mark = false;
+  core::RewindKind kind = core::RewindKind::kRequested;
+  LogIndex looked_at = core::kWhenApplied;
 };
 struct Mark {
   Bytes note;

@@ -58,6 +58,9 @@ struct StreamImage {
   std::uint64_t origin_source = 0;
   std::optional<Step> written_from{};  // As in core::Beginning.
   std::vector<ClaimImage> claims{};
+  LogIndex index = 0;
+  core::Attempt attempt_at_salvage = 0;
+  bool awaits_writer = false;  // None has gone on since a salvage put the stream in doubt.
 };
 
 }  // namespace sluice::wire

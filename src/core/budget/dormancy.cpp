@@ -99,7 +99,7 @@ void MakeDormant(State& state, const std::string& name) {
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
   KeepOneMissed(stream);
   if (stream.Finished()) stream.early_pins.waiting.clear();
-  if (state.may_lack_streams && stream.closed()) NoteBeginning(state, stream, std::nullopt);
+  if (stream.closed()) NoteBeginning(state, stream, std::nullopt);
   const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name));
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;

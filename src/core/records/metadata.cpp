@@ -211,6 +211,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += clash->ranks.notes() * kNote + NameCost(clash->first_run) + NameCost(clash->evidence);
   }
   bytes += stream.readers.withdrawn.last.size() * kNote;
+  if (stream.loss) bytes += stream.loss->dropped.notes() * kNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   for (const auto& [named, group] : stream.news.groups) {

@@ -29,6 +29,8 @@ struct Loss {
   std::optional<Step> resumed_at{};       // The lowest step that it has been rewound to since.
   Era era = 0;                            // In which it was noted.
   std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
+  StepSet dropped{};  // The newest that are known to have had puts, and that nobody has rewound.
+  bool was_closed = false;  // So no later step can have been put.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
   // An old handle, or another salvage, may show that more is lost than a consumer has been told.
@@ -153,6 +155,7 @@ struct StreamNews {
   Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
   std::optional<Attempt> groups_lost_in{};  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed{};
+  std::optional<std::uint64_t> learnt_from{};  // The source of the last record that was imported.
 };
 
 // rules/read_rules.cpp has its rules.
@@ -177,6 +180,7 @@ struct Beginning {
   // The lowest step that a writer has declared here and no rewind has discarded, since the last
   // salvage, restore or implied rewind. What an archive has from before then is of another history.
   std::optional<Step> written_from{};
+  bool is_resumed = false;  // It was rewound after a salvage, and no writer has gone on yet.
 };
 
 // Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.

@@ -171,6 +171,8 @@ struct Tags<core::Stream> {
     field(560, stream.subscriptions.sizes);
     field(620, stream.claims);
     field(621, stream.beginning.written_from);
+    field(690, stream.news.learnt_from);
+    field(691, stream.beginning.is_resumed);
   }
 };
 

@@ -7,6 +7,7 @@
 #include "core/budget/reckoning.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
+#include "core/rules/import_guards.h"
 #include "core/rules/subscriptions.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
@@ -14,6 +15,7 @@
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
@@ -29,6 +31,10 @@ bool MayTake(const Stream& stream, const Stream& record) {
          (stream.writers.attached == 0 || record.epochs.attempt == 0);
 }
 
+Step EndOf(const ImportStream& import) {
+  return import.steps.empty() ? 0 : std::min(std::ranges::max(import.steps), kMaxStep) + 1;
+}
+
 void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {
   CopyPortable(record, stream);
   if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
@@ -41,11 +47,7 @@ void Take(const State& state, Stream& stream, const Stream& record, const Import
   // Consumers may have read on since the export.
   NoteUnknownProgress(stream);
   NoteUnknownGroups(stream);
-  stream.beginning.restored_to = stream.End();
-  for (const Step step : import.steps) {
-    stream.beginning.restored_to =
-        std::max(stream.beginning.restored_to, std::optional(std::min(step, kMaxStep) + 1));
-  }
+  NoteRestoredTo(stream, std::max(stream.End(), EndOf(import)));
 }
 
 void NoteProgress(Stream& stream, const std::string& name, Step reached) {
@@ -67,13 +69,8 @@ Status Apply(StreamContext& context, const ImportStream& import) {
   const Result<Stream> record = OpenRecord(import.record);
   if (!record) return Fail(record.error());
   const bool takes = MayTake(stream, *record);
-  const bool has_news = takes || (stream.origin && stream.origin->source == import.source);
-  if (!has_news && !import.may_drop_news && OwesNews(*record)) {
-    return Fail(Code::kConflict,
-                "stream {} has been used in this cluster, so its consumers could not be told of a "
-                "rewind, a loss or a give-up in the export; import it where it is new, or give "
-                "--skip-gaps",
-                Quoted(context.name));
+  if (!takes && !import.may_drop_news) {
+    if (Status kept = CheckPromisesKept(context, import, *record); !kept) return kept;
   }
   const State& state = context.state;
   const bool grows = takes || !std::ranges::includes(std::views::keys(stream.news.groups),
@@ -85,6 +82,11 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
+  if (!takes) stream.news.learnt_from = import.source;
+  if (!takes && AwaitsWriter(stream) &&
+      stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
+    NoteRestoredTo(stream, EndOf(import));
+  }
   ImportSubscriptions(context.state, stream, *record, takes);
   context.Changed();
   return {};
@@ -222,9 +224,9 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
   if (found && (*found)->fingerprint != import.fingerprint &&
       (*found)->generation != import.known_as) {
-    return Fail(
-        Code::kConflict,
-        "the cluster has another step of that number; to replace it, rewind the stream to it");
+    return Fail(Code::kConflict,
+                "the cluster has another step of that number; to replace it, rewind the stream to "
+                "it, and give --restore");
   }
   Status there = found ? CheckReleases(context, import, (*found)->declaration())
                        : DeclareImported(context, import);
@@ -232,7 +234,8 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   if (!there || live == nullptr) return there;
   if (live->storage.lost) {
     return Fail(Code::kDataLost,
-                "the cluster has lost its own copy of {}; to put it anew, rewind the stream to it",
+                "the cluster has lost its own copy of {}; to put it anew, give --restore, which "
+                "will rewind the stream to it",
                 live->Name());
   }
   if (live->origin && import.export_may_fit && !live->origin->export_may_fit) {
@@ -249,7 +252,9 @@ Status Apply(StreamContext& context, const AbortImport& abort) {
 }
 
 Status Apply(StreamContext& context, const CloseImported& close) {
-  if (context.stream.HasLiveWriter() || context.stream.End() > close.end) return {};
+  Stream& stream = context.stream;
+  if (stream.HasLiveWriter() || stream.End() > close.end) return {};
+  NoteRestoredWhole(stream, close.end);
   return Apply(context, CloseStream{});
 }
 

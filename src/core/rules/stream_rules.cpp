@@ -45,6 +45,10 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
                 stream.epochs.attempt);
   }
+  if (rewind.looked_at < stream.late.written_at) {
+    stream.late.held_at = 0;
+    return Fail(Code::kConflict, "it has been written meanwhile: stop the model");
+  }
   if (rewind.spares_steps &&
       stream.steps.live.lower_bound(rewind.first) != stream.steps.live.end()) {
     stream.late.held_at = 0;  // It will not come again.
@@ -67,16 +71,21 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   for (const auto& [step, generation] : std::map(stream.steps.remembered)) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }
-  ForgetEndingsFrom(stream, rewind.first);
+  // A restore undoes nothing but the loss.
+  const bool restores = rewind.kind == RewindKind::kRestore;
+  restores ? ForgetAllButAbortsFrom(stream, rewind.first) : ForgetEndingsFrom(stream, rewind.first);
   ForgetGiveUpsFrom(stream, rewind.first);
   RewindSubscriptions(stream, rewind.first);
   stream.late.held_at = 0;
   stream.ForgetWriters();
-  stream.readers.retired.clear();
+  if (!restores) stream.readers.retired.clear();
   if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.ending.Open();
-  if (stream.loss && stream.loss->Covers(rewind.first)) {
-    stream.loss->resumed_at = rewind.first;
+  if (std::optional<Loss>& loss = stream.loss) {
+    stream.beginning.is_resumed = AwaitsWriter(stream);
+    if (loss->Covers(rewind.first)) loss->resumed_at = rewind.first;
+    if (!restores) loss->dropped.EraseFrom(rewind.first);
+    loss->was_closed &= restores;
   }
   NoteRewind(stream, rewind);
   if (stream.epochs.rewinds.back().kind != RewindKind::kRequested ||

@@ -13,6 +13,7 @@
 #include "core/steps/skips.h"
 #include "core/steps/workers.h"
 #include "core/streams/give_ups.h"
+#include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
 
@@ -32,16 +33,6 @@ const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
     }
   }
   return nullptr;
-}
-
-// The first from `step` on that a consumer could have read.
-std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step) {
-  std::optional<Step> freed = stream.history.freed.FirstFrom(step);
-  while (freed &&
-         (stream.history.aborted.contains(*freed) || stream.history.given_up.contains(*freed))) {
-    freed = stream.history.freed.FirstFrom(*freed + 1);
-  }
-  return freed;
 }
 
 // The stream's end, if no live step is of that kind.

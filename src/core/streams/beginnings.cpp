@@ -12,10 +12,13 @@ namespace {
 constexpr Step kNotBegun = kMaxStep + 1;
 
 // For the first step after those that an import brought.
-void NoteStepAfterRestore(const State& state, Stream& stream, Step end, Step next) {
-  if (next < end) return;
+void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, Step next) {
+  if (next < restored_to) return;
   stream.beginning.restored_to.reset();
-  if (next == end || !state.may_lack_streams) return;
+  const bool in_doubt = std::exchange(stream.beginning.is_resumed, false) || state.may_lack_streams;
+  // The import may have been cut short, and the last steps may have been aborted.
+  const Step end = stream.history.freed.FirstAbsentFrom(std::min(restored_to, stream.End()));
+  if (std::min(next, stream.beginning.written_from.value_or(next)) <= end || !in_doubt) return;
   const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
   const Step first = untold ? std::min(end, stream.loss->first) : end;
   NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
@@ -36,6 +39,7 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
     return NoteStepAfterRestore(state, stream, *stream.beginning.restored_to,
                                 step.value_or(kNotBegun));
   }
+  if (step) stream.beginning.is_resumed = false;
   if (!state.may_lack_streams || stream.loss) return;
   const Step began = stream.beginning.first_step.value_or(0);
   if (stream.epochs.attempt > 0 && FirstDiscardedSince(stream, 0) <= began)
@@ -46,6 +50,20 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
   if (first <= began) return;
   NoteLoss(stream, {.first = began, .last_epoch = stream.epoch(), .resumed_at = first});
   NoteUnknownGroups(stream);
+}
+
+bool AwaitsWriter(const Stream& stream) {
+  return stream.loss && (!stream.loss->resumed_at || stream.beginning.is_resumed);
+}
+
+void NoteRestoredTo(Stream& stream, Step end) {
+  stream.beginning.restored_to = std::max(stream.beginning.restored_to.value_or(0), end);
+}
+
+void NoteRestoredWhole(Stream& stream, Step end) {
+  if (!AwaitsWriter(stream) || stream.loss.value().dropped.End() > end) return;
+  stream.beginning.restored_to.reset();
+  stream.beginning.is_resumed = false;
 }
 
 }  // namespace sluice::core

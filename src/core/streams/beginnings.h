@@ -14,4 +14,12 @@ void NoteFirstStep(Stream& stream, std::optional<Step> first);
 // For a step that is about to be declared, or with none, a stream that is closed.
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step);
 
+// A salvage has put it in doubt, and no writer has gone on since.
+[[nodiscard]] bool AwaitsWriter(const Stream& stream);
+// An import brings its steps before `end`. If it may have had later ones, those are reported as
+// lost, unless a writer goes on with the very next step.
+void NoteRestoredTo(Stream& stream, Step end);
+// It is known to have had no step from `end` on.
+void NoteRestoredWhole(Stream& stream, Step end);
+
 }  // namespace sluice::core

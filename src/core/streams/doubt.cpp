@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cluster/disk_copies.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -38,6 +39,17 @@ Step FirstInDoubt(const State& state, const Stream& stream) {
   return news ? std::min(first, earlier->first) : first;
 }
 
+StepSet DroppedWithPuts(const State& state, const Stream& stream) {
+  constexpr std::size_t kMostNotes = 16;
+  StepSet dropped = AwaitsWriter(stream) ? stream.loss.value().dropped : StepSet();
+  for (const Step step : StepsToDrop(state, stream)) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    if (staged.contents.written_bytes > 0 || staged.sealed.count > 0) dropped.Add(step);
+  }
+  dropped.EraseOldest(kMostNotes);
+  return dropped;
+}
+
 }  // namespace
 
 std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
@@ -51,7 +63,11 @@ std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
 void SalvageRecord(const State& state, Stream& stream) {
   const bool drops = !StepsToDrop(state, stream).empty();
   const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
-  const Loss loss{.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()};
+  const bool closed = stream.closed() || (AwaitsWriter(stream) && stream.loss.value().was_closed);
+  const Loss loss{.first = FirstInDoubt(state, stream),
+                  .last_epoch = stream.epoch(),
+                  .dropped = DroppedWithPuts(state, stream),
+                  .was_closed = closed && Vouched(state, stream)};
   if (!Vouched(state, stream)) NoteUnknownGroups(stream);
   stream.epochs.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);

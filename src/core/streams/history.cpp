@@ -31,4 +31,20 @@ void ForgetEndingsFrom(Stream& stream, Step first) {
   stream.history.known_from = std::min(stream.history.known_from, first);
 }
 
+void ForgetAllButAbortsFrom(Stream& stream, Step first) {
+  std::set<Step> aborted = stream.history.aborted;
+  ForgetEndingsFrom(stream, first);
+  for (const Step step : aborted) stream.history.freed.Add(step);
+  stream.history.aborted = std::move(aborted);
+}
+
+std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step) {
+  std::optional<Step> freed = stream.history.freed.FirstFrom(step);
+  while (freed &&
+         (stream.history.aborted.contains(*freed) || stream.history.given_up.contains(*freed))) {
+    freed = stream.history.freed.FirstFrom(*freed + 1);
+  }
+  return freed;
+}
+
 }  // namespace sluice::core

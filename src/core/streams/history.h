@@ -19,5 +19,9 @@ void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most);
 
 // For a rewind.
 void ForgetEndingsFrom(Stream& stream, Step first);
+void ForgetAllButAbortsFrom(Stream& stream, Step first);
+
+// The first from `step` on that was freed whole.
+[[nodiscard]] std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step);
 
 }  // namespace sluice::core

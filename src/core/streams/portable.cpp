@@ -43,7 +43,8 @@ bool IsSound(const Stream& stream) {
          stream.epochs.rewinds.size() <= stream.epochs.attempt &&
          stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
          stream.history.freed.Sound() && std::ranges::all_of(stream.give_ups.older, sound_untold) &&
-         sound_ranks(stream.give_ups.newest) && (!stream.loss || sound_ranks(stream.loss->told)) &&
+         sound_ranks(stream.give_ups.newest) &&
+         (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
          std::ranges::all_of(stream.news.groups, sound_group) && CheckDeclaration(settings) &&
          core::IsSound(stream.subscriptions);
 }

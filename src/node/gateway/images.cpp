@@ -5,6 +5,7 @@
 #include "core/budget/dormancy.h"
 #include "core/recovery/lineage.h"
 #include "core/steps/workers.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/origin.h"
 #include "core/streams/portable.h"
 
@@ -34,6 +35,9 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   image.end = stream.End();
   image.mark = stream.mark;
+  image.index = state.index;
+  image.attempt_at_salvage = stream.epochs.attempt_at_era;
+  image.awaits_writer = core::AwaitsWriter(stream);
   if (core::TookRecordInThisEra(stream)) {
     image.origin_epoch = stream.origin.value().epoch;
     image.origin_source = stream.origin.value().source;

@@ -105,7 +105,7 @@ def test_export_drops_restored_steps(lab: Lab) -> None:
     await_disks(cluster)
     cluster.reboot()
     cluster.sluice("rewind", "s", 0).must()
-    load(cluster).must()
+    load(cluster, "--restore").must()
     cluster.put(3, b"later", "--attempt", 1)
     await_disks(cluster)
     cluster.reboot()
@@ -134,7 +134,7 @@ def test_export_drops_half_restored_step(lab: Lab) -> None:
     cluster.start(4)
     cluster.await_status(lambda status: status["buffers"][0]["state"] == "lost")
     cluster.sluice("rewind", "s", 0).must()
-    assert load(cluster, "--part", "0/2", "--wait", 3).code == TRY_AGAIN
+    assert load(cluster, "--restore", "--part", "0/2", "--wait", 3).code == TRY_AGAIN
     save(cluster)
     imported = load(cluster)
     expect(imported.code == 0 and cluster.gives(0, data), imported)
@@ -157,7 +157,7 @@ def test_export_drops_restored_steps_again(lab: Lab) -> None:
     back_up(cluster)
     cluster.sluice("rewind", "s", 0).must()
     shell("mkdir view; mount --bind saved view; mount -o remount,ro,bind view")
-    cluster.sluice("import", "--from", "view").must()
+    cluster.sluice("import", "--from", "view", "--restore").must()
     shell("umount view")
     cluster.put(3, b"later", "--attempt", 1)
     await_disks(cluster)

@@ -25,7 +25,7 @@ def test_restore_skips_discarded_steps(lab: Lab) -> None:
     assert "rewind the stream" in refused.err
     cluster.sluice("rewind", "s", 0).must()
     for _ in range(2):
-        load(cluster).must()
+        load(cluster, "--restore").must()
 
     fast = cluster.connect().reader("s", "fast", timeout=PATIENCE)
     try:
@@ -47,7 +47,7 @@ def test_import_calls_lost_step_imported(lab: Lab) -> None:
     expect(imported.code != 0 or cluster.gives(0, data), imported)
     assert "rewind the stream" in imported.err
     cluster.sluice("rewind", "s", 0).must()
-    load(cluster).must()
+    load(cluster, "--restore").must()
     assert cluster.gives(0, data)
 
 

@@ -37,7 +37,7 @@ def test_import_mixes_attempts(lab: Lab, export_saw_rewind: bool, options: list[
     refused = load(cluster, *options)
     expect(cluster.steps() == [0], "the discarded attempt's steps follow the new one's")
     expect(refused.code == 1 and "step 0" in refused.err, refused)
-    load(cluster, *options, "--skip-gaps").must()
+    load(cluster, "--restore", "--skip-gaps").must()
     assert cluster.steps() == [0, 1, 2]
 
 
@@ -48,7 +48,7 @@ def test_an_old_receipt_hides_no_writers_step(lab: Lab, moves: bool) -> None:
     if moves:
         cluster = lab.up(name="second")
     cluster.sluice("rewind", "s", 0).must()
-    load(cluster).must()
+    load(cluster, "--restore").must()
     cluster.sluice("rewind", "s", 0).must()
     cluster.put(0, b"again", "--attempt", 2)
     consume(cluster, 0)

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import xarray
 from busy_store import (
     ARCHIVED_HOURS,
     ARCHIVES,
@@ -25,6 +24,7 @@ from stored_clusters import unpack
 
 import sluice
 from lab import Cluster, Lab, filled, run
+from lab.archives import opened
 from sluice import errors
 
 BUSY = ["0.4.0-busy-stopped", "0.4.0-busy-killed"]
@@ -75,8 +75,7 @@ def finish_archives(cluster: Cluster) -> None:
     put_weather(cluster.connect(), "weather", hours[ARCHIVED_HOURS + 1 :]).close()
     for words in ARCHIVES:
         cluster.sluice(*words).must()
-    # Dask's threads would stay in the mounts of the test that first used them.
-    hourly, daily = (xarray.open_zarr(folder, chunks=None) for folder in (HOURS, DAYS))
+    hourly, daily = opened(HOURS), opened(DAYS)
     assert daily["step"].values.tolist() == list(hours[::HOURS_A_DAY])
     assert daily["step_count"].values.tolist() == [HOURS_A_DAY] * 3
     assert hourly["rain"].dtype == np.int32

@@ -1,0 +1,90 @@
+#include "archive/verdicts.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace sluice::archive {
+namespace {
+
+bool IsUsed(const StreamNow& now, Step step) {
+  return now.record.history.freed.Has(step) ||
+         std::ranges::binary_search(now.image.steps, step, {}, &wire::StepImage::step);
+}
+
+// Of the last saved step, as --of-attempt counts.
+core::Attempt LastAttemptOf(const Index::Stream& saved) {
+  core::Attempt last = 0;
+  for (const auto& [step, entry] : saved.steps) {
+    if (!entry.fingerprint) continue;
+    const Index::Rewound* const old = FindRewound(saved, step);
+    last = old != nullptr ? old->put_in : entry.attempt.value_or(0);
+  }
+  return last;
+}
+
+// Why the import may not put back a step that the rewind which began `attempt` has discarded.
+std::optional<Error> Objection(const Lineage& lineage, const ImportChoices& choices,
+                               core::Attempt attempt) {
+  // A writer's steps would show, had the salvage not dropped them.
+  const bool may_be_replaced =
+      lineage.now.record.loss && attempt <= lineage.now.image.attempt_at_salvage;
+  if (may_be_replaced && !choices.attempt) {
+    return Error{Code::kDataLost,
+                 fmt::format("a writer may have replaced them before the cluster lost its steps. "
+                             "If you do want the old ones, give --restore --of-attempt {}",
+                             LastAttemptOf(lineage.saved))};
+  }
+  if (choices.restore) return std::nullopt;
+  return Error{Code::kConflict, "give --restore to put them"};
+}
+
+std::optional<Verdicts::Discarded> FirstDiscarded(const Lineage& lineage,
+                                                  const ImportChoices& choices) {
+  for (const auto& [step, entry] : lineage.saved.steps) {
+    if (!entry.fingerprint || IsUsed(lineage.now, step)) continue;
+    const std::optional<core::Attempt> attempt = lineage.DiscardedAt(step);
+    std::optional<Error> objection = attempt ? Objection(lineage, choices, *attempt) : std::nullopt;
+    if (objection) return Verdicts::Discarded{step, std::move(*objection)};
+  }
+  return std::nullopt;
+}
+
+// A plain import asks a freed step for its receipt.
+std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportChoices& choices) {
+  const core::EndedSteps& history = lineage.now.record.history;
+  std::map<Step, Verdicts::End> ended;
+  for (const Step step : std::views::keys(lineage.saved.steps)) {
+    const bool is_aborted = history.aborted.contains(step);
+    if (!is_aborted && (!choices.restore || !history.freed.Has(step))) continue;
+    if (!lineage.HadIn(step) || lineage.DiscardedAt(step)) continue;
+    ended[step] = is_aborted ? Verdicts::End::kAborted : Verdicts::End::kFreed;
+  }
+  return ended;
+}
+
+core::StepSet UnsavedSteps(const Lineage& lineage, const core::Loss& loss) {
+  core::StepSet unsaved;
+  for (auto step = loss.dropped.FirstFrom(0); step; step = loss.dropped.FirstFrom(*step + 1)) {
+    if (!lineage.saved.steps.contains(*step) && !IsUsed(lineage.now, *step)) unsaved.Add(*step);
+  }
+  return unsaved;
+}
+
+}  // namespace
+
+Verdicts Judge(const Lineage& lineage, const ImportChoices& choices) {
+  Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
+  if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
+  // It says more, and the import stops there.
+  if (verdicts.mixture && verdicts.discarded &&
+      verdicts.mixture->saved <= verdicts.discarded->first) {
+    verdicts.discarded.reset();
+  }
+  const std::optional<core::Loss>& loss = lineage.now.record.loss;
+  if (!choices.restore || !loss || !lineage.now.image.awaits_writer) return verdicts;
+  verdicts.unsaved = UnsavedSteps(lineage, *loss);
+  verdicts.was_closed = loss->was_closed && verdicts.unsaved.empty();
+  return verdicts;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,30 @@
+// What an import does with each saved step. That is judged from the stream's record in the cluster,
+// before anything changes there.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "archive/archive.h"
+#include "archive/lineage.h"
+
+namespace sluice::archive {
+
+struct Verdicts {
+  // A rewind has discarded the saved steps from `first` on, and the import may not undo it.
+  struct Discarded {
+    Step first = 0;
+    Error advice;
+  };
+  enum class End : std::uint8_t { kFreed, kAborted };
+
+  std::optional<Discarded> discarded{};
+  std::map<Step, End> ended{};  // The cluster had these very steps, and is done with them.
+  std::optional<Lineage::Mixture> mixture{};
+  core::StepSet unsaved{};  // A salvage dropped these, and the folder does not have them either.
+  bool was_closed = false;  // When a salvage dropped steps, all of which the folder brings back.
+};
+
+[[nodiscard]] Verdicts Judge(const Lineage& lineage, const ImportChoices& choices);
+
+}  // namespace sluice::archive
