@@ -98,9 +98,11 @@ class StreamImport {
 
   Status Begin() {
     Result<core::Epoch> epoch = LookAtStream(context_, name_).and_then([&](const StreamNow& now) {
-      verdicts_ = Judge({context_, name_, saved_, now}, choices_);
-      return context_.calls.Import(name_, now.image.epoch, RecordToImport(),
-                                   context_.options.patience);
+      return Judge({context_, name_, saved_, now}, choices_).and_then([&](Verdicts verdicts) {
+        verdicts_ = std::move(verdicts);
+        return context_.calls.Import(name_, now.image.epoch, RecordToImport(),
+                                     context_.options.patience);
+      });
     });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
     if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};

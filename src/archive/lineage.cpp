@@ -10,12 +10,17 @@
 namespace sluice::archive {
 namespace {
 
-std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
-  const std::optional<std::uint64_t>& fingerprint = lineage.saved.steps.at(step).fingerprint;
-  if (!fingerprint) return std::nullopt;
+std::optional<ImportReceipt> ReceiptOf(const Lineage& lineage, Step step) {
   const auto& [context, name, saved, now] = lineage;
-  const auto receipt = ReadReceipt(context.folder, {name, step, *fingerprint}, context.cluster);
-  if (receipt) return receipt->attempt;
+  const std::optional<std::uint64_t>& fingerprint = saved.steps.at(step).fingerprint;
+  if (!fingerprint) return std::nullopt;
+  return ReadReceipt(context.folder, {name, step, *fingerprint}, context.cluster);
+}
+
+std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
+  const auto& [context, name, saved, now] = lineage;
+  if (!saved.steps.at(step).fingerprint) return std::nullopt;
+  if (const auto receipt = ReceiptOf(lineage, step)) return receipt->attempt;
   // The folder may be read-only, or the import may have been cut short.
   const bool began_stream = now.image.origin_epoch && now.image.origin_source == SourceOf(saved) &&
                             now.image.origin_source != 0 && FindRewound(saved, step) == nullptr;
@@ -102,6 +107,12 @@ std::optional<Step> Lineage::DiscardedFrom(Step step) const {
     note(old->entry.attempt, saved.record);
   }
   return from;
+}
+
+bool Lineage::WasImportedAndForgotten() const {
+  return now.image.end == 0 && now.record.epochs.attempt == 0 && !now.record.loss &&
+         std::ranges::any_of(std::views::keys(saved.steps),
+                             [&](Step step) { return ReceiptOf(*this, step).has_value(); });
 }
 
 std::optional<Lineage::Mixture> Lineage::FirstMixture() const {

@@ -37,6 +37,8 @@ struct Lineage {
   // If any rewind has discarded it since, here or before the export: from which number on.
   [[nodiscard]] std::optional<Step> DiscardedFrom(Step step) const;
 
+  [[nodiscard]] bool WasImportedAndForgotten() const;
+
   struct Mixture {
     Step saved = 0;    // Would be put,
     Step follows = 0;  // after this one of a later attempt.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "archive/lineage.h"
+#include "archive/rewound_steps.h"
 #include "base/text.h"
 
 namespace sluice::archive {
@@ -17,6 +18,13 @@ std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& no
     if (entry.fingerprint && !has) return step;
   }
   return std::nullopt;
+}
+
+// As one is that no subscriber takes. Nobody has a result of it.
+bool WasFreedUnread(const core::Stream& record, Step step) {
+  return record.history.freed.Has(step) && record.news.dropped_groups_reached <= step &&
+         std::ranges::all_of(std::views::values(record.news.groups),
+                             [&](const core::Group& group) { return group.reached <= step; });
 }
 
 // The saved steps that a rewind to `first` would discard, if it would discard no other.
@@ -37,6 +45,7 @@ Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
   for (auto step = freed.FirstFrom(first); step; step = freed.FirstFrom(*step + 1)) {
     if (now.record.history.aborted.contains(*step) || now.record.history.given_up.contains(*step))
       continue;
+    if (WasFreedUnread(saved.record, *step) && !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record)) continue;
     const auto entry = saved.steps.find(*step);
     const auto fingerprint = entry != saved.steps.end() ? entry->second.fingerprint : std::nullopt;
     if (!fingerprint || lineage.DiscardedFrom(*step)) {

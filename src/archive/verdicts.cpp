@@ -72,7 +72,12 @@ core::StepSet UnsavedSteps(const Lineage& lineage, const core::Loss& loss) {
 
 }  // namespace
 
-Verdicts Judge(const Lineage& lineage, const ImportChoices& choices) {
+Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
+  if (!choices.restore && lineage.WasImportedAndForgotten()) {
+    return Fail(Code::kConflict,
+                "this cluster has been given it before, and has since forgotten the stream, so its "
+                "consumers may have had these steps; give --restore to put them again");
+  }
   Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
   if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
   // It says more, and the import stops there.

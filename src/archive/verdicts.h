@@ -25,6 +25,7 @@ struct Verdicts {
   bool was_closed = false;  // When a salvage dropped steps, all of which the folder brings back.
 };
 
-[[nodiscard]] Verdicts Judge(const Lineage& lineage, const ImportChoices& choices);
+// Fails with kConflict if nothing of the stream may be imported.
+[[nodiscard]] Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices);
 
 }  // namespace sluice::archive

@@ -1,16 +1,8 @@
-"""After `sluice forget`, a repeated import delivers steps again that their consumers have released.
+"""After `sluice forget`, a repeated import delivers no released step again."""
 
-Trigger: an imported stream is read to its end and goes dormant, the operator runs `forget`, and the
-import is run again, as a restarted job script does. It exits with 0, though the folder has this
-cluster's receipts.
-Cause: src/archive/step_import.cpp (Advance) looks at a receipt only once the cluster has answered
-`already_freed`.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("import_after_forget_repeats_released_steps")
 def test_import_after_forget_repeats_released_steps(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="first")
     first.put(0, b"once")

@@ -1,15 +1,6 @@
-"""An import that comes a little after the model's start succeeds, but its subscribers silently miss
-the steps that were freed meanwhile.
+"""A late import is refused if one of its subscribers would miss a step."""
 
-Trigger: the next job starts its import in the background, or one line too late. docs/export.md says
-to import first, but nothing checks it. The subscription arrives saying that it begins at step 0, so
-the group reads the imported steps and then the later ones, with a hole between them, no `skipped`,
-and a clean end. An archive has the same hole, and exits with 0.
-Cause: src/core/rules/subscriptions.cpp (ImportSubscriptions) adds the exported subscription without
-the test that Joining makes, of whether a step from its first on is already freed.
-"""
-
-from lab import Lab, LocalCluster, error_of, expect, open_bug
+from lab import Lab, LocalCluster, expect
 from lab.models import hours
 
 GROUP = {"consumers": {"analysis": 1}}
@@ -22,7 +13,6 @@ def run(cluster: LocalCluster, steps: range) -> None:
         cluster.connect().reader("ocean", "analysis").open(step).release()
 
 
-@open_bug("import_after_model_start_skips_subscriber")
 def test_import_after_model_start_skips_subscriber(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="job-1")
     first.sluice("subscribe", "ocean", "maps").must()
@@ -33,18 +23,16 @@ def test_import_after_model_start_skips_subscriber(lab: Lab, trigger: bool) -> N
     if trigger:
         run(second, range(4, 6))
     imported = second.sluice("import", "--from", "saved", "--keep-open")
-    run(second, range(6 if trigger else 4, 8))
+    if trigger:
+        expect(imported.code == 1 and "has freed step 4" in imported.err, imported)
+        expect(second.steps("ocean") == [], "the refused import has put steps")
+        return
+    imported.must()
+    run(second, range(4, 8))
     second.sluice("close", "ocean").must()
 
-    read: list[int] = []
-
-    def maps() -> None:
-        for step in second.connect().reader("ocean", "maps"):
-            read.extend([*(number for each in step.skipped for number in each), step.number])
-            step.release()
-
-    told = imported.code != 0 or error_of(maps) is not None
-    expect(
-        told or read == list(range(8)),
-        f"the import exited with 0, and the subscriber got only {read}",
-    )
+    read = []
+    for step in second.connect().reader("ocean", "maps"):
+        read.append(step.number)
+        step.release()
+    expect(read == list(range(8)), f"the subscriber got only {read}")

@@ -1,26 +1,22 @@
-"""A plain `sluice import` puts back steps that a rewind in this very cluster has discarded, and
-exits with 0.
+"""Only --restore puts back the steps that a rewind in this cluster has discarded."""
 
-Trigger: a job imports, rewinds to its checkpoint, and repeats the import, as a restarted script
-does. No export lies between. Readers get the discarded steps as the new attempt's, and the
-restarted model gets `conflict` for them. The same happens in the cluster that the export came from.
-For --restore, see restore_serves_replaced_attempt.
-Cause: src/archive/lineage.cpp (FirstMixture) knows that the step was discarded (DiscardedFrom), but
-refuses only if a writer's step lies between.
-"""
+import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.scripted import put_steps
 
 
-@open_bug("import_revives_rewound_steps")
-def test_import_revives_rewound_steps(lab: Lab, trigger: bool) -> None:
-    old, new = lab.up(name="old"), lab.up(name="new")
-    put_steps(old, range(4))
-    old.sluice("export", "--to", "saved").must()
-    new.sluice("import", "--from", "saved").must()
-    new.sluice("rewind", "s", 2).must()
+@pytest.mark.parametrize("moves", [True, False])
+def test_import_revives_rewound_steps(lab: Lab, trigger: bool, moves: bool) -> None:
+    cluster = lab.up()
+    put_steps(cluster, range(4))
+    cluster.sluice("export", "--to", "saved").must()
+    if moves:
+        cluster = lab.up(name="new")
+        cluster.sluice("import", "--from", "saved").must()
+    cluster.sluice("rewind", "s", 2).must()
     if trigger:
-        new.sluice("import", "--from", "saved")
+        again = cluster.sluice("import", "--from", "saved")
+        expect(again.code == 1 and "give --restore" in again.err, again)
 
-    expect(new.steps() == [0, 1], f"after a rewind to step 2, the cluster has steps {new.steps()}")
+    expect(cluster.steps() == [0, 1], f"after a rewind to 2, it has steps {cluster.steps()}")

@@ -1,25 +1,14 @@
-"""After a reboot, `import --restore` ends the report of a loss that it has not made good, so the
-steps put since the backup vanish unannounced.
+"""After a restore of an older backup, both operator and consumers hear of the steps that it lacks."""
 
-Trigger: the manual's own recovery, with a backup that is not the very latest. Steps 0 to 3 are
-exported, the model puts 4 and 5, and the hosts reboot. The restore exits with 0 and names nothing.
-The model goes on from its checkpoint at step 6, and its reader gets 0, 1, 2, 3, 6 and a clean end,
-with `rewound` but never `data_lost`. With no restore the reader is told of the loss, and the model
-is refused. The ledger on disk had listed steps 4 and 5.
-Cause: the salvage keeps no record of the steps that it drops, so src/archive/restore.cpp
-(Discarded) checks only live and freed ones. Its rewind then sets `loss->resumed_at` (`Apply` in
-src/core/rules/stream_rules.cpp), which says that a model will put all of them again. The guard
-`restored_to` (`Take` in src/core/rules/imports.cpp) is set only where the import brings the record,
-after all disks were lost.
-"""
+import pytest
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from lab.scripted import reboot
 from sluice import errors
 
 
-@open_bug("restore_hides_loss_of_later_steps")
-def test_restore_hides_loss_of_later_steps(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("how", ["model goes on", "stream is closed", "rewound by hand"])
+def test_restore_hides_loss_of_later_steps(lab: Lab, trigger: bool, how: str) -> None:
     cluster = lab.up()
 
     def put(step: int) -> None:
@@ -30,14 +19,22 @@ def test_restore_hides_loss_of_later_steps(lab: Lab, trigger: bool) -> None:
 
     for step in range(6):
         put(step)
+        if step == 5 and how == "stream is closed" and not trigger:
+            cluster.connect().close_stream("s")
         if step == (3 if trigger else 5):
             cluster.sluice("export", "--to", "saved").must()
     reboot(cluster)
 
+    if how == "rewound by hand":
+        cluster.sluice("rewind", "s", 0).must()
     restore = cluster.sluice("import", "--from", "saved", "--restore")
-    if restore.code != 0 or error_of(lambda: put(6)):
-        assert trigger
-        return  # The operator or the model was told.
+    if trigger and how != "rewound by hand":
+        expect(restore.code == 6 and "2 of the lost steps, from step 4" in restore.err, restore)
+    else:
+        restore.must()
+    later = [] if how == "stream is closed" else [6]
+    for step in later:
+        put(step)
     cluster.connect().close_stream("s")
     reader, steps, told = cluster.connect().reader("s", "g", timeout=20), [], []
 
@@ -49,7 +46,5 @@ def test_restore_hides_loss_of_later_steps(lab: Lab, trigger: bool) -> None:
     while isinstance(error := error_of(read), errors.RewoundError | errors.DataLostError):
         told.append(type(error))
     assert error is None
-    expect(
-        steps == list(range(7)) or errors.DataLostError in told,
-        f"the reader got steps {steps} and a clean end, and nobody was told of steps 4 and 5",
-    )
+    expect(steps == [*range(4 if trigger else 6), *later], f"the reader got steps {steps}")
+    expect((errors.DataLostError in told) == trigger, f"it got steps {steps}, and was told {told}")

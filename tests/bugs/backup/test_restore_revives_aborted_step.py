@@ -1,18 +1,9 @@
-"""`import --restore` brings back a step that was aborted after the backup, although the cluster
-knows of the abort, and exits with 0.
+"""A step that was aborted after the backup stays aborted."""
 
-Trigger: steps are exported, the operator aborts one whose values are bad, the hosts reboot, and the
-backup is restored. Readers get the bad step like any other, and nothing names it.
-Cause: src/archive/restore.cpp (Discarded) sees that the step was aborted, and only excuses it. The
-rewind then forgets the abort (`Apply` in src/core/rules/stream_rules.cpp, ForgetEndingsFrom), and
-the import puts all that the folder lists.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.scripted import put_steps, read_all, reboot
 
 
-@open_bug("restore_revives_aborted_step")
 def test_restore_revives_aborted_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     put_steps(cluster, range(4))
@@ -22,7 +13,7 @@ def test_restore_revives_aborted_step(lab: Lab, trigger: bool) -> None:
         cluster.sluice("export", "--to", "saved").must()
     reboot(cluster)
 
-    restore = cluster.sluice("import", "--from", "saved", "--restore")
+    restore = cluster.sluice("import", "--from", "saved", "--restore").must()
+    cluster.sluice("import", "--from", "saved", "--restore").must()
     steps, _ = read_all(cluster)
-    expect(2 not in steps, f"the reader got steps {steps} after {restore}")
-    expect(restore.code != 0 or steps == [0, 1, 3], f"the reader got steps {steps}")
+    expect(steps == [0, 1, 3], f"the reader got steps {steps} after {restore}")

@@ -1,22 +1,13 @@
-"""A put that is acknowledged between the last look of `import --restore` and its rewind is
-discarded, and the import exits with 0.
-
-Trigger: a model starts, or a script runs `sluice put`, just as a restore is about to rewind. The
-gap is two round trips. Here strace delays each message of the import, as a slow link would. A
-script that has ended is never told, and its step is in no folder.
-Cause: `RewindToRestore` in src/archive/restore.cpp sends a plain rewind, which does not depend on
-what was seen.
-"""
+"""A put between a restore's last look and its rewind stays. strace makes that gap long."""
 
 import time
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, wait_until
+from lab import MIB, SLUICE, Lab, expect, noise, wait_until
 
 DELAY_MS = 400
 
 
-@open_bug("restore_rewinds_over_fresh_put")
 def test_restore_rewinds_over_fresh_put(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5)
     cluster.start_all()

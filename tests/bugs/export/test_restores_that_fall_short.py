@@ -21,7 +21,7 @@ def test_export_during_restore_empties_backup(lab: Lab, again: bool) -> None:
     cluster.sluice("rewind", "s", 0).must()
     if again:
         save(cluster)
-    imported = load(cluster, *["--restore"] * again)
+    imported = load(cluster, "--restore")
     expect(cluster.steps() == list(range(5)), f"the saved steps are gone: {imported}")
     save(cluster, "s").must()
 
