@@ -45,7 +45,9 @@ Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
   for (auto step = freed.FirstFrom(first); step; step = freed.FirstFrom(*step + 1)) {
     if (now.record.history.aborted.contains(*step) || now.record.history.given_up.contains(*step))
       continue;
-    if (WasFreedUnread(saved.record, *step) && !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record)) continue;
+    if (WasFreedUnread(saved.record, *step) &&
+        !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record))
+      continue;
     const auto entry = saved.steps.find(*step);
     const auto fingerprint = entry != saved.steps.end() ? entry->second.fingerprint : std::nullopt;
     if (!fingerprint || lineage.DiscardedFrom(*step)) {

@@ -44,6 +44,15 @@ std::byte FormatOf(ByteView entry) {
   return first.size() == 1 ? first[0] : std::byte{1};
 }
 
+// The format, the index, and what the state has borrowed. Earlier formats may lack the last.
+using SnapshotHead = std::pair<std::byte, std::pair<LogIndex, std::uint64_t>>;
+
+std::optional<std::uint64_t> LoanOf(ByteView snapshot) {
+  codec::Reader reader(snapshot);
+  const auto [format, rest] = reader.Next<SnapshotHead>();
+  return reader.ok() && format >= std::byte{4} ? std::optional(rest.second) : std::nullopt;
+}
+
 // To go on without it would lose calls that were acknowledged. Part of it may have been applied, so
 // nothing more may be answered or saved either.
 [[noreturn]] void StopAt(LogIndex index, ByteView entry) {
@@ -159,6 +168,7 @@ Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView /*snapshot*/) {
 
 void Ledger::EndMigration() {
   if (!earlier_) return;
+  state_ = {};  // There is no room for a third state.
   state_ = std::exchange(earlier_, nullptr)->Converted();
   state_.changes->nodes = true;
   state_.changes->room = true;
@@ -360,18 +370,20 @@ Result<bool> Ledger::Restore(ByteView snapshot) {
 }
 
 Status Ledger::Replace(ByteView snapshot) {
+  const std::optional<std::uint64_t> lent = on_loan_ ? LoanOf(snapshot) : std::nullopt;
   if (snapshot.empty() || snapshot[0] != kLedgerFormat) {
+    if (lent) on_loan_(2 * *lent);  // The earlier ledger has a state of its own.
     return migration_(snapshot).map([this](std::unique_ptr<EarlierLedger> earlier) {
       earlier_ = std::move(earlier);
+      state_ = {};
       state_ = earlier_->Converted();
     });
   }
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
   const Bytes old = Encode(std::exchange(state_, {}));
+  if (lent) on_loan_(*lent);
   codec::Reader head(snapshot);
-  std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
-  const auto lent = head.Next<std::uint64_t>();
-  if (on_loan_ && head.ok()) on_loan_(lent);
+  std::ignore = head.Next<SnapshotHead>();
   Result<State> state = Decode<State>(head.rest());
   state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);
