@@ -1,4 +1,4 @@
-"""After a restore of an older backup, both operator and consumers hear of the steps that it lacks."""
+"""After a restore of an older backup, operator and consumers hear of the steps that it lacks."""
 
 import pytest
 
