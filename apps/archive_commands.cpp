@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
 
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -36,6 +37,16 @@ archive::Part ParsePart(const std::string& typed) {
   throw CLI::ValidationError(
       fmt::format("--part: {} is neither slurm nor I/N, with I from 0 to N - 1 and N at most {}",
                   Quoted(typed), kMaxRanks));
+}
+
+// Loading the program takes longer than a quick model's first puts. The kernel's times include
+// those of a script that became this program by `exec`, and so are capped.
+Instant WhenStarted() {
+  std::int64_t running_ns = 0;
+  std::int64_t runnable_ns = 0;
+  std::ifstream("/proc/self/schedstat") >> running_ns >> runnable_ns;
+  const std::chrono::nanoseconds loading(running_ns + runnable_ns);
+  return std::chrono::steady_clock::now() - std::min<Duration>(loading, 250ms);
 }
 
 void Tell(const std::string& line) {
@@ -134,6 +145,7 @@ class Archive {
       recipe_.statistics.push_back(statistic);
       recipe_.period = period;
     }
+    choices_.given_at = WhenStarted();
     return archive::Follow(folder_, recipe_, choices_, movers_.Start());
   }
 

@@ -98,11 +98,14 @@ Status EnsureChunk(const std::filesystem::path& path, ChunkForm form) {
 
 Status ChunkTail::Add(ByteView row) {
   Check(!IsFull() && (row.empty() || row.size() == form_->row_bytes), "a row fits its chunk");
-  for (std::size_t block = 0; row.empty() && block < form_->row_blocks; ++block) {
-    std::optional<std::uint32_t>& start = starts_.emplace_back();
-    if (form_->shares_filler) continue;
-    start = written_ + blocks_.size();
-    blocks_.insert(blocks_.end(), form_->filler.begin(), form_->filler.end());
+  if (row.empty()) {
+    for (std::size_t block = 0; block < form_->row_blocks; ++block) {
+      std::optional<std::uint32_t>& start = starts_.emplace_back();
+      if (form_->shares_filler) continue;
+      start = written_ + blocks_.size();
+      blocks_.insert(blocks_.end(), form_->filler.begin(), form_->filler.end());
+    }
+    return {};
   }
   const std::size_t block_bytes = row.size() / form_->row_blocks;
   for (std::size_t at = 0; at < row.size(); at += block_bytes) {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "archive/live_step.h"
-#include "archive/series/follow.h"
 #include "base/text.h"
+#include "client/archive_calls.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -35,6 +35,23 @@ std::string SignOfOtherProgram(const Catalog& catalog, const std::string& group,
                                                         : "";
 }
 
+// It compares ages, so the hosts' clocks need not agree.
+Result<std::set<Generation>> DeclaredSince(Instant then, const std::string& stream,
+                                           const Client& client, Timeout patience) {
+  const Duration age = std::chrono::steady_clock::now() - then;
+  return client::ArchiveCalls(client)
+      .History({stream}, patience)
+      .map([&](const wire::StreamHistory& history) {
+        std::set<Generation> recent;
+        for (const wire::StepRecord& step : history.steps) {
+          const bool is_dated = step.declared_us != 0 && step.declared_us <= history.now_us;
+          if (is_dated && std::chrono::microseconds(history.now_us - step.declared_us) < age)
+            recent.insert(step.generation);
+        }
+        return recent;
+      });
+}
+
 }  // namespace
 
 Status CheckGroupIsFree(const Catalog& catalog, const std::string& group, const StreamView& view) {
@@ -48,11 +65,17 @@ Status CheckGroupIsFree(const Catalog& catalog, const std::string& group, const 
               Quoted(group), Quoted(catalog.recipe.stream), sign);
 }
 
-Status CheckTakesBacklog(const Recipe& recipe, const std::string& group, const StreamView& view,
+Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices, const StreamView& view,
                          const Client& client, Timeout patience) {
-  if (view.record.subscriptions.groups.contains(group)) return {};
+  const std::string& group = choices.group;
+  if (view.record.subscriptions.groups.contains(group) ||
+      std::ranges::none_of(view.image.steps, &wire::StepImage::awaits_subscriber))
+    return {};
+  const Result<std::set<Generation>> recent =
+      DeclaredSince(choices.given_at, recipe.stream, client, patience);
+  if (!recent) return Fail(recent.error());
   for (const wire::StepImage& step : view.image.steps) {
-    if (!step.awaits_subscriber) continue;
+    if (!step.awaits_subscriber || recent->contains(step.generation)) continue;
     Result<bool> takes = recipe.Takes(step.step);
     if (*takes && step.complete && !recipe.arrays.empty()) {
       takes = Observe(client, {recipe.stream, step.step, step.fingerprint}, patience)

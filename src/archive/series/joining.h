@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/series/catalog.h"
+#include "archive/series/follow.h"
 #include "archive/series/stream_view.h"
 
 namespace sluice::archive {
@@ -10,8 +11,9 @@ namespace sluice::archive {
 // Fails if the group has a subscription that is not an archive's.
 [[nodiscard]] Status CheckGroupIsFree(const Catalog& catalog, const std::string& group,
                                       const StreamView& view);
-// Fails if the group is new, and would free unsaved a step that waits for its first subscriber.
-[[nodiscard]] Status CheckTakesBacklog(const Recipe& recipe, const std::string& group,
+// Fails if the group is new, and would free unsaved a step that was waiting for its first
+// subscriber when the command was given.
+[[nodiscard]] Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices,
                                        const StreamView& view, const Client& client,
                                        Timeout patience);
 

@@ -68,8 +68,7 @@ class LeadingPart {
                                     : CheckGroupIsFree(store_.catalog(), choices_.group, view);
         })
         .and_then([&] {
-          return CheckTakesBacklog(recipe_, choices_.group, view, connected_.client,
-                                   options_.patience);
+          return CheckTakesBacklog(recipe_, choices_, view, connected_.client, options_.patience);
         });
   }
 

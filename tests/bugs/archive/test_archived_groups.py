@@ -1,5 +1,6 @@
 """An archive frees no step that another folder or program is due, or that a mistake leaves out."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -52,6 +53,17 @@ def test_archive_refuses_group_of_one_rank_that_has_read(lab: Lab) -> None:
     model.client.reader("s", "maps").next().release()
     Archiver(lab, "--group", "maps").finish(1)
     assert model.cluster.steps() == [1]
+
+
+def test_thin_archive_spares_the_backlog_of_an_idle_cluster(lab: Lab) -> None:
+    model = Model(lab.up("--nodes", 3), consumers={})
+    closed_after(model, 0, 1)
+    time.sleep(1)  # The backlog's age must not be that of the ledger's last entry.
+    Archiver(lab, "--every", 2).finish(1)
+    assert model.cluster.steps() == [0, 1]
+    model.cluster.sluice("subscribe", "s", "archive", "--from-oldest").must()
+    Archiver(lab, "--every", 2).finish()
+    assert (list(opened().step), model.cluster.steps()) == ([0], [])
 
 
 def test_archive_names_steps_that_others_have_released(lab: Lab) -> None:
