@@ -1,13 +1,12 @@
 """Restoring an older backup removes no archived step."""
 
-from lab import Lab, expect, open_bug, wait_until
+from lab import Lab, expect, wait_until
 from lab.archives import archive, start_archive, steps_in
 from lab.models import put
 
 GROUPS = {"archive": 1, "analysis": 1}
 
 
-@open_bug("restore_deletes_archived_steps")
 def test_restore_deletes_archived_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     archiver = start_archive(lab)
