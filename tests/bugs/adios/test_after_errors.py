@@ -112,7 +112,7 @@ def test_adios_failed_begin_step_stays_open(lab: Lab) -> None:
     # Only some steps lose the fragment that `BeginStep` reads, so there are many.
     steps = "begin; fill x 100000 0 100000 7; end; " * 30
     assert adios(f"write s; {steps} close") == []
-    cluster.reboot(3, 4)
+    cluster.reboot(*cluster.two_holders())
     cluster.await_status(lambda now: any(each["state"] == "lost" for each in now["buffers"]))
     client = cluster.connect()
     for step in range(30):

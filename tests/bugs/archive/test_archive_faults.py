@@ -218,9 +218,7 @@ def test_lost_step_stops_the_archive(lab: Lab) -> None:
     Archiver(lab).finish()
     model.restart(1)
     model.put(1)
-    # A node that was shunned during the put has no part of the step.
-    fullest = sorted(cluster.nodes(), key=lambda node: int(node["memory_used"]))[-2:]
-    cluster.reboot(*(node["id"] for node in fullest))
+    cluster.reboot(*cluster.two_holders())
     Archiver(lab).finish(6)
     assert list(opened().step) == [0]
     model.restart(1)

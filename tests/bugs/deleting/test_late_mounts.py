@@ -41,7 +41,12 @@ def test_late_mount_loses_unevicted_steps(lab: Lab) -> None:
     for step, data in steps.items():
         cluster.put(step, data)
     status = cluster.await_status(lambda now: now["protected"] and len(on_flash(now)) >= 2)
-    assert all(step["memory_bytes"] > 0 for step in status["buffers"])
+    # A step takes more room if a node is shunned during its put, and then evicts another.
+    evicted = {step["step"] for step in status["buffers"] if step["memory_bytes"] == 0}
+    for step in evicted:
+        cluster.release(step).must()
+    kept = {step: steps[step] for step in set(on_flash(status)) - evicted}
+    assert kept
     cluster.sluice("rewind", "other", 0).must()  # Returns once the ledger is on disk.
     cluster.power_off()
 
@@ -53,7 +58,6 @@ def test_late_mount_loses_unevicted_steps(lab: Lab) -> None:
     device.rename(lab.folder / "covered")
     unmounted.rename(device)
     cluster.up()
-    kept = {step: steps[step] for step in on_flash(status)}
     expect(gives_all(cluster, kept), "the nodes gave up their flash while steps needed it")
 
 

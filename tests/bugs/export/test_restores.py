@@ -20,7 +20,7 @@ def lose_two_hosts(lab: Lab) -> Nodes:
     cluster = lab.nodes(5)
     cluster.start_all()
     back_up(cluster, noise(2 * MIB))
-    cluster.wipe(3, 4)
+    cluster.wipe(*cluster.two_holders())
     cluster.await_status(lambda status: [n["state"] for n in status["nodes"]].count("dead") == 2)
     return cluster
 
@@ -129,9 +129,10 @@ def test_export_drops_half_restored_step(lab: Lab) -> None:
     data = noise(70 * MIB)  # Of several batches.
     cluster.put(0, data)
     save(cluster).must()
-    cluster.power_off(3, 4)
-    cluster.start(3)
-    cluster.start(4)
+    holders = cluster.two_holders()
+    cluster.power_off(*holders)
+    for node in holders:
+        cluster.start(node)
     cluster.await_status(lambda status: status["buffers"][0]["state"] == "lost")
     cluster.sluice("rewind", "s", 0).must()
     assert load(cluster, "--restore", "--part", "0/2", "--wait", 3).code == TRY_AGAIN

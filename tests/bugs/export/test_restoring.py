@@ -41,7 +41,7 @@ def test_import_calls_lost_step_imported(lab: Lab) -> None:
     data = noise(20 * MIB)
     cluster.put(0, data)
     save(cluster).must()
-    cluster.reboot(*[node["id"] for node in cluster.nodes() if not node["voter"]][:2])
+    cluster.reboot(*cluster.two_holders(voters=False))
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "lost")
     imported = load(cluster)
     expect(imported.code != 0 or cluster.gives(0, data), imported)

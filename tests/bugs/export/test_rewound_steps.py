@@ -135,7 +135,7 @@ def with_a_lost_step(lab: Lab) -> tuple[LocalCluster, bytes]:
     data = noise(20 * MIB)
     cluster.put(0, data)
     save(cluster).must()
-    cluster.reboot(*[node["id"] for node in cluster.nodes() if not node["voter"]][:2])
+    cluster.reboot(*cluster.two_holders(voters=False))
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "lost")
     return cluster, data
 

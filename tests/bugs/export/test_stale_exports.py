@@ -99,7 +99,7 @@ def test_restore_discards_freed_step(lab: Lab, copy: str) -> None:
         cluster.sluice("rewind", "s", 1).must()
         cluster.put(1, b"again", "--attempt", 1)
     consume(cluster, 2 if copy == "none" else 1)
-    cluster.reboot(*[node["id"] for node in cluster.nodes() if not node["voter"]][:2])
+    cluster.reboot(*cluster.two_holders(voters=False))
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "lost")
     refused = load(cluster, "--restore")
     expect(refused.code == DATA_LOST and b"Rewound" not in refused.out, refused)

@@ -70,6 +70,12 @@ class Cluster:
         self.await_refusal(*nodes)
         self.sluice("recover", "--accept-loss").must()
 
+    def two_holders(self, *, voters: bool = True) -> list[int]:
+        """The two fullest nodes. Any two will not do, since puts leave out one that is shunned."""
+        nodes = [node for node in self.status()["nodes"] if voters or not node["voter"]]
+        nodes.sort(key=lambda node: int(node["memory_used"]))
+        return [node["id"] for node in nodes[-2:]]
+
     def steps(self, stream: str = "s") -> list[int]:
         return [step["step"] for step in self.status()["buffers"] if step["stream"] == stream]
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import sluice
-from lab.waiting import wait_until
+from lab.verdicts import expect
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -40,13 +40,7 @@ def error_of(call: Callable[[], object]) -> sluice.SluiceError | None:
 
 
 def refusal_of(call: Callable[[], object]) -> sluice.SluiceError | None:
-    """What the cluster says to a call with a short timeout. On a busy machine that can run out
-    before any answer has come, so this waits for one."""
-    errors: list[sluice.SluiceError | None] = []
-
-    def is_answered() -> bool:
-        errors.append(error_of(call))
-        return not isinstance(errors[-1], sluice.errors.UnavailableError)
-
-    wait_until(is_answered, "an answer")
-    return errors[-1]
+    """What a healthy cluster says to a call with a short timeout. It is never `unavailable`."""
+    error = error_of(call)
+    expect(not isinstance(error, sluice.errors.UnavailableError), error)
+    return error

@@ -46,6 +46,11 @@ def test_live_rank_blamed_among_paused_nodes(lab: Lab) -> None:
     expect(isinstance(error, RetryableError), error)
 
 
+def trusted(status: Status) -> list[Status]:
+    """The nodes that gets do not go around, apart from the leader."""
+    return [node for node in status["nodes"] if node["ailment"] == "none" and not node["leader"]]
+
+
 def test_freed_step_holds_observer(lab: Lab) -> None:
     """With a node silent, a get of a step that is freed meanwhile has its bytes or says so."""
     size = 24 << 20
@@ -55,10 +60,8 @@ def test_freed_step_holds_observer(lab: Lab) -> None:
     observer = cluster.connect().observer("s", timeout=6)
     for number in range(30):  # The release must land during the get.
         writer.put(number, filled(size), declaration(size))
-        status = cluster.await_status(
-            lambda now: now["protected"] and all(n["ailment"] == "none" for n in now["nodes"])
-        )
-        with paused([[node for node in status["nodes"] if not node["leader"]][number % 4]]):
+        victims = trusted(cluster.await_status(lambda now: now["protected"] and trusted(now)))
+        with paused([victims[number % len(victims)]]):
             consumed, step = reader.open(number), observer.open(number)
             release = threading.Timer(0.001 * (number % 3), consumed.release)
             release.start()
