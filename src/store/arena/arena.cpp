@@ -129,10 +129,14 @@ Generation Arena::NewestGeneration() const {
 std::optional<Slot> Arena::Allocate(std::uint32_t length) {
   const std::uint32_t count = GranulesFor(length);
   if (count > allocator_.free_granules()) return std::nullopt;
-  if (const std::optional<Extent> whole = allocator_.Take(count)) return Slot{whole->first, length};
+  if (const std::optional<Extent> whole = allocator_.Take(count)) {
+    WipeHeader(whole->first);
+    return Slot{whole->first, length};
+  }
 
   std::vector<Extent> extents = allocator_.TakeScattered(count);
   const Slot slot{extents.front().first, length};
+  WipeHeader(slot.granule);
   WriteLinks(extents);
   scattered_.emplace(slot.granule, std::move(extents));
   return slot;
@@ -144,6 +148,18 @@ Spans Arena::Record(Slot slot) const {
   Spans spans;
   for (const Extent extent : scattered->second) spans.push_back(BytesOf(extent));
   return spans;
+}
+
+void Arena::Withdraw(Slot slot) {
+  marks_.Clear(slot.granule);
+  WipeHeader(slot.granule);
+}
+
+// Marks have no checksum, and a body's checksums do not name its fragment. So a header that
+// outlived its record would, with one wrong mark, give its name to the next body there. A slot may
+// still have one of a record that was never published, or that an earlier release withdrew.
+void Arena::WipeHeader(std::uint32_t granule) {
+  std::ranges::fill(BytesOf({granule, 1}).first(kRecordHeaderBytes), std::byte{0});
 }
 
 void Arena::Free(Slot slot) {

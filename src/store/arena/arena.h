@@ -64,7 +64,8 @@ class Arena {
   // All of the record, header first.
   [[nodiscard]] Spans Record(Slot slot) const;
   void Publish(Slot slot) { marks_.Set(slot.granule); }
-  void Withdraw(Slot slot) { marks_.Clear(slot.granule); }
+  // Its body stays readable until it is freed.
+  void Withdraw(Slot slot);
   // Touches only the heap, so it is safe after the memory is unmapped.
   void Free(Slot slot);
   // Neighbours that come in the order of their addresses are freed as one.
@@ -78,6 +79,7 @@ class Arena {
  private:
   [[nodiscard]] Extent ExtentOf(ByteSpan part) const;
   [[nodiscard]] ByteSpan BytesOf(Extent extent) const;
+  void WipeHeader(std::uint32_t granule);
   void WriteLinks(const std::vector<Extent>& extents);
   [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;
   [[nodiscard]] bool Claim(const std::vector<Extent>& extents);

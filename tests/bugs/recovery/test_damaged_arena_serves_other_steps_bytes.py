@@ -1,26 +1,14 @@
-"""A node restarts with damage at the start of its arena, and gets return another step's bytes with
-no error.
-
-Trigger: steps have been evicted, and others read back from flash. Then one node restarts with
-damage in the bits that mark its arena's records. By the code, one flipped bit can be enough. It was
-first seen with random damage under load. The wrong copy is served until the node has read the true
-one from its flash, which for a large device takes minutes.
-Cause: a slot that is freed keeps its header (`Withdraw` in src/store/fragment_index.cpp), and the
-read cache puts another fragment's body and checksums behind it. Only a mark, which has no checksum,
-says that this is no record (`Recover` in src/store/arena/arena.cpp). Block checksums do not name
-their fragment, so the node's check at the start passes, and so does the reader's.
-"""
+"""Damage to an arena's marks never gives a get another step's bytes."""
 
 import numpy as np
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 from lab.flash import device, pile_up, start_with_devices
 
 STEPS, SIZE = 44, 8 * MIB
 LABEL_BYTES = 64
 
 
-@open_bug("damaged_arena_serves_other_steps_bytes")
 def test_damaged_arena_serves_other_steps_bytes(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, 4, "--memory", "128MiB")
     evicted = pile_up(cluster, STEPS, SIZE)
