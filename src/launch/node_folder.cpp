@@ -29,11 +29,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, st
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
-    cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
-    logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
-    succeeded, ended_empty, flash_mount, missing_flash, left_nothing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
+                                                cards, run, founders, cluster_id, cluster_file,
+                                                memory, memory_folder, flash_folder, removed,
+                                                has_left, stopped, discarded, logs_to_file,
+                                                holdings, founding, founded_file, has_moved,
+                                                signed_on, home_mount, folder_id, succeeded,
+                                                unrelated, flash_mount, missing_flash, left_nothing)
 
 namespace {
 
@@ -94,6 +96,8 @@ Result<NodeRecord> ReadRecordFile(const fs::path& path) {
     auto record = document.get<NodeRecord>();
     // Without either, the file is somebody else's.
     document.at(document.contains("ran_on") ? "ran_on" : "machine").get_to(record.machine);
+    // Release 0.4.0 named only one.
+    if (const auto ended = document.value("ended_empty", FoundingId{0})) record.unrelated = {ended};
     return Result<NodeRecord>(std::move(record));
   };
   return wire::ReadJson(path, interpret, wire::Trust::kOwn);
@@ -132,8 +136,11 @@ std::vector<DataFolder> NodeRecord::FindFlash(const fs::path& place) const {
       if (data.kind != DataKind::kFlash || data.cluster_id != cluster_id || data.node != id) {
         continue;
       }
-      const FoundingId of = data.path == flash_folder ? 0 : data.Founding();
-      const bool own = of == 0 || founding == 0 || of == founding || succeeded.contains(of);
+      const FoundingId of = data.Founding();
+      const bool own = unrelated.contains(of)
+                           ? data.IsEmpty()
+                           : data.path == flash_folder || of == 0 || founding == 0 ||
+                                 of == founding || succeeded.contains(of);
       // A place may have several paths.
       const bool seen = std::ranges::any_of(found, [&](const DataFolder& other) {
         std::error_code gone;
@@ -316,8 +323,9 @@ bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
 Status NodeFolder::CheckFounding(const NodeRecord& own, const NodeRecord& last) const {
   std::error_code absent;
   const bool differ = own.founding != 0 && last.founding != 0 && own.founding != last.founding;
-  if (!differ || own.succeeded.contains(last.founding) || last.succeeded.contains(own.founding) ||
-      !fs::exists(ledger_folder() / node::DiskCopy::kName, absent)) {
+  if (!differ || own.succeeded.contains(last.founding) || last.DescendsFrom(own.founding) ||
+      !fs::exists(ledger_folder() / node::DiskCopy::kName, absent) ||
+      (last.succeeded.contains(own.founding) && node::DiskCopyHoldsNothing(ledger_folder()))) {
     return {};
   }
   return Fail(Code::kConflict,
@@ -328,10 +336,21 @@ Status NodeFolder::CheckFounding(const NodeRecord& own, const NodeRecord& last) 
 }
 
 void NodeFolder::CatchUp(NodeRecord& own, const NodeRecord& last) const {
-  if (own.founding == last.founding || !last.succeeded.contains(own.founding)) return;
-  if (own.founding == last.ended_empty) RemoveLedger();
+  if (last.founding == 0 || own.founding == last.founding || !last.succeeded.contains(own.founding))
+    return;
+  if (!last.DescendsFrom(own.founding)) SetLedgerAside(own.founding);
   own.founding = last.founding;
   own.succeeded.insert(last.succeeded.begin(), last.succeeded.end());
+  own.unrelated.insert(last.unrelated.begin(), last.unrelated.end());
+}
+
+void NodeFolder::SetLedgerAside(FoundingId founding) const {
+  const fs::path folder = ledger_folder();
+  const std::string aside =
+      folder / fmt::format("{}end-of-{:016x}", node::DiskCopy::kAsidePrefix, founding);
+  ::rename((folder / node::DiskCopy::kName).c_str(), aside.c_str());
+  ::rename((folder / node::DiskCopy::kNoteName).c_str(), (aside + ".note").c_str());
+  ::unlink((folder / node::StandingNote::kName).c_str());
 }
 
 bool NodeFolder::MayBeCopy() const {

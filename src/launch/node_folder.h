@@ -36,7 +36,7 @@ struct NodeRecord {
   std::string cluster_file;        // As the node was given it.
   FoundingId founding = 0;         // Of the last ledger that it had.
   std::set<FoundingId> succeeded;  // The foundings that it knew of when it went on to a later one,
-  FoundingId ended_empty = 0;      // and the last of those that had held no step.
+  std::set<FoundingId> unrelated;  // and those of them that its ledger does not descend from.
   // The note beside a cluster file that `sluice down` leaves, which goes with this folder.
   std::string founded_file;
   std::uint64_t memory = 0;
@@ -50,11 +50,16 @@ struct NodeRecord {
   bool has_moved = false;  // Since its run was founded, to another machine.
   bool stopped = false;    // It ended in good order, and `holdings` has all that it held.
   bool discarded = false;  // Its data folders were given up on purpose, so nobody need miss them.
-  // At its last stop no step was unreleased or kept on flash, and it has had no ledger since.
+  // At its last stop no step was unreleased, nothing needed the disks, and it has had no ledger
+  // since.
   bool left_nothing = false;
   bool logs_to_file = false;
   node::Holdings holdings;
 
+  // Whether its ledger has given that founding up, and so knows what becomes of its files.
+  [[nodiscard]] bool DescendsFrom(FoundingId earlier) const {
+    return succeeded.contains(earlier) && !unrelated.contains(earlier);
+  }
   [[nodiscard]] bool LacksFlashDevice() const;
   // Those that are recorded, whether they exist or not, and the node's flash beside them.
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
@@ -130,9 +135,10 @@ class NodeFolder {
   // Whether the folder that `last` was written in has this path, on a device that is not mounted.
   [[nodiscard]] bool IsUnmounted(const NodeRecord& last) const;
   // `own` is this folder's record, and `last` what the node last knew, perhaps in another folder.
-  // Fails if their foundings differ, and the node never went on from one to the other.
+  // Fails if their foundings differ, and the node never went on from one to the other. If it went
+  // on to a founding anew, this folder's ledger must hold nothing.
   [[nodiscard]] Status CheckFounding(const NodeRecord& own, const NodeRecord& last) const;
-  // If it went on from that of `own`, has `own` say so, and removes a ledger that held no step.
+  // If it went on from that of `own`, has `own` say so, and sets an unrelated ledger aside.
   void CatchUp(NodeRecord& own, const NodeRecord& last) const;
   // Release 0.1.0 recorded no path, so a copy of its folder looks the same as one that was moved.
   [[nodiscard]] bool MayBeCopy() const;
@@ -156,6 +162,7 @@ class NodeFolder {
   [[nodiscard]] Status Remove() const;
 
  private:
+  void SetLedgerAside(FoundingId founding) const;
   void RemoveLedgerFiles(std::string_view prefix) const;
   [[nodiscard]] Result<NodeRecord> ReadRecord(const char* name) const;
   [[nodiscard]] node::Holdings LastWord(const NodeRecord& record) const;

@@ -393,6 +393,7 @@ class NodeProcess {
     return (tenancy_ ? GatherFlash(record_, flash_place_, options_.unreleased) : Status())
         .and_then([&] { return OpenFlashFolder(record_); })
         .map([&](std::unique_ptr<GuardedDirectory> flash) {
+          has_flash_folder_ = DataFolder{record_.flash_folder}.Exists();
           SignFlash();
           flash_ = flash.get();
           daemon_->UseFlash(std::move(flash));
@@ -489,13 +490,16 @@ class NodeProcess {
     return {ClusterFilePath(), OwnsClusterFile(), record_};
   }
 
-  void NoteFounding(FoundingId founding) {
+  void NoteFounding(FoundingId founding, const GivenUpFoundings& given_up) {
     const std::scoped_lock lock(record_mutex_);
     const FoundingNotes notes = Notes();
     const node::Past past = notes.Recall(record_);
     record_.succeeded.insert(past.foundings.begin(), past.foundings.end());
     record_.succeeded.erase(founding);
-    if (record_.succeeded.contains(past.ended.founding)) record_.ended_empty = past.ended.founding;
+    record_.unrelated = record_.succeeded;
+    for (const auto& [earlier, at] : given_up) record_.unrelated.erase(earlier);
+    if (has_flash_folder_) DataFolder{record_.flash_folder}.NoteFounding(founding);
+    if (record_.unrelated.contains(record_.founding)) DisownAbsentFlash();
     // The cluster has gone on without this node's device, so it makes a new folder.
     if (!tenancy_ && record_.succeeded.contains(record_.founding)) {
       if (record_.flash_mount == record_.home_mount) record_.flash_mount.clear();
@@ -509,8 +513,14 @@ class NodeProcess {
     if (!OwnsClusterFile()) record_.founded_file = notes.founded_file();
     SaveOrWarn();
     WriteMemoryNote(record_);
-    DataFolder{record_.flash_folder}.NoteFounding(founding);
     notes.NoteServing(founding);
+  }
+
+  // It is of a founding that this ledger knows nothing of, and keeps its files if it returns.
+  void DisownAbsentFlash() {
+    record_.missing_flash.clear();
+    if (flash_ != nullptr && !has_flash_folder_)
+      record_.flash_folder = record_.NameNewFlash(flash_place_);
   }
 
   // They may have been mounted for the last job only. The watch then makes new folders.
@@ -541,7 +551,7 @@ class NodeProcess {
     if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current) {
       const bool unreleased = ending.holdings.Unreleased();
       if (!unreleased || options_.discard_on_exit) {
-        record_.left_nothing = !ending.needs_flash || options_.discard_on_exit;
+        record_.left_nothing = !ending.needs_disks || options_.discard_on_exit;
         Notes().NoteEnd({record_.founding, unreleased});
         if (!OwnsClusterFile()) WriteRecordNote(record_);
       }
@@ -582,6 +592,7 @@ class NodeProcess {
   bool replaces_run_ = false;
   bool stopped_before_ = false;  // No earlier process has left anything untold.
   bool kept_memory_ = false;
+  bool has_flash_folder_ = false;  // It was there at this start.
   std::optional<Instant> empty_devices_due_;
   fs::path flash_place_;
   GuardedDirectory* flash_ = nullptr;  // The daemon's.

@@ -16,6 +16,7 @@
 
 #include "base/text.h"
 #include "core/ledger.h"
+#include "core/recovery/salvage.h"
 #include "io/descriptor.h"
 #include "io/threads.h"
 #include "node/arena_file.h"
@@ -266,9 +267,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   });
   const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
   const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
-  const bool needs_flash =
-      std::ranges::any_of(state.steps, [](const auto& entry) { return entry.second.flash.sent(); });
-  return Ending{exit.get(), needed, std::move(holdings), uneventful, needs_flash, refusal};
+  return Ending{exit.get(), needed, std::move(holdings), uneventful, core::NeedsItsDisks(state),
+                refusal};
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

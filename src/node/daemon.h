@@ -36,7 +36,7 @@ class Daemon {
     Holdings holdings;
     // That copy has no loss to tell of, and no node that the cluster file does not list.
     bool uneventful = false;
-    bool needs_flash = true;       // It has a step that was sent to flash, if only a kept one.
+    bool needs_disks = true;       // As from core::NeedsItsDisks.
     std::optional<Error> refusal;  // It counts as removed, because it may not join.
   };
 
@@ -50,7 +50,7 @@ class Daemon {
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
     // See NodeIo for these four.
-    std::function<void(FoundingId)> on_founded;
+    std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;
     std::function<void(FoundingId, core::Landmark)> on_disk_counts;
     std::function<void()> on_flash_given_up;
     std::function<FolderTrouble()> folder_trouble;

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "consensus/log_file.h"
+#include "core/recovery/salvage.h"
 #include "core/views.h"
 #include "io/descriptor.h"
 #include "migration/migration.h"
@@ -165,6 +166,12 @@ Holdings Holdings::InDiskCopy(const fs::path& ledger_folder) {
   const Result<core::Ledger> ledger = DiskCopy::Read(directory);
   if (!ledger) return {.doubt = ledger.error().message};
   return ledger->state().index > 0 ? Of(ledger->state()) : Holdings();
+}
+
+bool DiskCopyHoldsNothing(const fs::path& ledger_folder) {
+  ReadOnlyFolder directory(ledger_folder);
+  const Result<core::Ledger> ledger = DiskCopy::Read(directory);
+  return ledger && !core::NeedsItsDisks(ledger->state());
 }
 
 void Holdings::Add(Holdings other) {

@@ -46,4 +46,7 @@ struct Holdings {
   [[nodiscard]] std::string Describe() const;
 };
 
+// Whether the copy of the ledger there can be read, and has nothing that anyone would miss.
+[[nodiscard]] bool DiskCopyHoldsNothing(const std::filesystem::path& ledger_folder);
+
 }  // namespace sluice::node

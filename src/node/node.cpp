@@ -112,6 +112,10 @@ class StagingNode final : public Node {
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
+    flash_shares_disk_ = config.flash_shares_disk;
+    if (config.disk_is_absent && !store_->Generations().empty()) {
+      peers_.SpeakFor(config.past.last_served);
+    }
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
@@ -314,7 +318,8 @@ class StagingNode final : public Node {
     const FoundingId founding = state().founding();
     if (!feed_.Current() || founding == 0 || std::exchange(noted_, founding) == founding) return;
     replica_.NoteServing();
-    if (io_.on_founded) disk_copy_.NoteFounding(std::bind_front(io_.on_founded, founding));
+    if (io_.on_founded)
+      disk_copy_.NoteFounding(std::bind_front(io_.on_founded, founding, state().given_up));
   }
 
   // If more folders than the parity covers were replaced at once, nothing in them says so.
@@ -424,6 +429,7 @@ class StagingNode final : public Node {
   }
 
   void TendFolders(Instant now) {
+    keeper_.NoteFlashCrowdsLedger(flash_shares_disk_ && disk_copy_.lacks_room());
     if (const std::string trouble = io_.folder_trouble().cause; trouble.empty()) {
       folder_warnings_.Reset();
     } else if (folder_warnings_.Due(now, kWarningPeriod)) {
@@ -521,6 +527,7 @@ class StagingNode final : public Node {
   std::optional<Leader> leader_;
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
+  bool flash_shares_disk_ = false;
   FoundingId noted_ = 0;
   std::optional<core::Landmark> noted_on_disk_;  // Until the ledger counts on this node's disk.
   std::uint64_t route_ = 0;

@@ -47,8 +47,9 @@ struct NodeConfig {
   DescriptorShares descriptors{};
   TreeShape tree{};  // The same on every node.
   Past past{};
-  std::string state_dir{};      // The path of NodeIo::disk, for messages.
-  bool disk_is_absent = false;  // That folder is not mounted, so NodeIo::disk keeps nothing.
+  std::string state_dir{};         // The path of NodeIo::disk, for messages.
+  bool disk_is_absent = false;     // That folder is not mounted, so NodeIo::disk keeps nothing.
+  bool flash_shares_disk = false;  // They are on one file system.
   // See StoreOptions for these two.
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;
@@ -83,8 +84,8 @@ struct NodeIo {
   // with the reason why it may not join.
   std::function<void(const std::optional<Error>& refusal)> on_removed;
   // Called on the disk's loop, once the node has caught up with a leader, and again if the founding
-  // changes: to record what Past is to say.
-  std::function<void(FoundingId)> on_founded;
+  // changes: to record what Past is to say, and which foundings the ledger has gone on from.
+  std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;
   // Called on the disk's loop after that, with what Past::on_disk is to say: until the ledger
   // counts on this node's disk, if that has replaced another or the last such entry is of another
   // history.

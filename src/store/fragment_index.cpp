@@ -298,6 +298,12 @@ bool FragmentIndex::Holds(Generation generation) const {
   return tables_.contains(generation);
 }
 
+bool FragmentIndex::AnyOnFlash(Generation generation) const {
+  const std::scoped_lock lock(mutex_);
+  const auto table = tables_.find(generation);
+  return table != tables_.end() && table->second.any_on_flash();
+}
+
 StoreNews FragmentIndex::TakeNews() {
   const std::scoped_lock lock(mutex_);
   const bool refused = std::exchange(reported_refusals_, refusals_) != refusals_;

@@ -110,6 +110,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] std::size_t Count(Generation generation) const;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
   [[nodiscard]] bool Holds(Generation generation) const;
+  [[nodiscard]] bool AnyOnFlash(Generation generation) const;
   StoreNews TakeNews();
   void Drop(Generation generation);
   void Drop(const FragmentId& id);

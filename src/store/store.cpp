@@ -36,6 +36,7 @@ class TieredStore final : public Store {
 
   std::vector<Generation> Generations() const override { return index_->Generations(); }
   std::size_t Count(Generation generation) const override { return index_->Count(generation); }
+  bool AnyOnFlash(Generation generation) const override { return index_->AnyOnFlash(generation); }
   Walked Walk(Generation generation, WalkCursor& cursor, std::size_t most,
               const FragmentVisitor& visit) const override {
     return index_->Walk(generation, cursor, most, visit);

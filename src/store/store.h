@@ -116,6 +116,7 @@ class Store {
   [[nodiscard]] virtual std::optional<HeldFragment> Describe(const FragmentId& id) const = 0;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
   [[nodiscard]] virtual std::size_t Count(Generation generation) const = 0;
+  [[nodiscard]] virtual bool AnyOnFlash(Generation generation) const = 0;
   // Whether flash that may hold more of it is still being taken back, with no error just now.
   [[nodiscard]] virtual bool Scanning(Generation generation) const = 0;
   virtual StoreNews TakeNews() = 0;

@@ -134,7 +134,7 @@ void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {
   machine.folders.clear();
   io.disk = machine.folders.emplace_back(OpenState(machine)).get();
   if (io.flash != nullptr) io.flash = machine.folders.emplace_back(OpenFlash(machine)).get();
-  io.on_founded = [&machine](FoundingId founding) {
+  io.on_founded = [&machine](FoundingId founding, const GivenUpFoundings& /*given_up*/) {
     if (std::exchange(machine.noted, founding) != founding) machine.noted_on_disk = {};
   };
   io.on_flash_given_up = [&machine] { machine.misses_flash = false; };

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "core/budget/dormancy.h"
 #include "core/recovery/salvage.h"
+#include "core/streams/beginnings.h"
 
 namespace sluice::core {
 namespace {
@@ -43,7 +45,15 @@ Status Apply(State& state, const MeetFounding& meeting) {
   if (meeting.other == state.founding() || state.other_foundings.contains(meeting.other)) return {};
   if (state.other_foundings.size() == kKeptFoundings) state.other_foundings.clear();
   state.other_foundings.insert(meeting.other);
-  PutAllInDoubt(state, NextEra(state.era, meeting.other));
+  // Nothing that this founding has acknowledged is in doubt, but the other may have what came
+  // before.
+  state.may_lack_streams = true;
+  state.disk_due = state.index;
+  for (auto& [name, stream] : state.streams) {
+    DoubtBeginning(stream);
+    ReckonStream(state, name, stream);
+    state.changes->streams.insert(name);
+  }
   return {};
 }
 

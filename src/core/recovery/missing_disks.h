@@ -32,7 +32,6 @@ struct AcceptedLoss {
   FoundingId founding = 0;    // The new one.
   DiskIds stand_ins{};        // What the nodes without their disks have instead.
   std::set<NodeId> silent{};  // Those of them that have not answered.
-  bool keeps_files = false;   // Nobody has looked at the loss: it was accepted in advance.
 };
 
 // These two are for a salvage that begins at the state's index.

@@ -21,6 +21,19 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
 
 }  // namespace
 
+bool NeedsItsDisks(const State& state) {
+  const auto on_flash = [](const auto& step) { return step.second.flash.sent(); };
+  const auto subscribed = [](const auto& named) {
+    return !named.second.subscriptions.groups.empty();
+  };
+  const auto was_subscribed = [](const auto& record) {
+    return !Decode<Stream>(record.second.encoded).value().subscriptions.groups.empty();
+  };
+  return !state.quotas.empty() || state.kept_files || std::ranges::any_of(state.steps, on_flash) ||
+         std::ranges::any_of(state.streams, subscribed) ||
+         std::ranges::any_of(state.dormant.records, was_subscribed);
+}
+
 void Salvage(State& state, const NewEra& next) {
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
@@ -40,6 +53,7 @@ void Salvage(State& state, const NewEra& next) {
 void PutAllInDoubt(State& state, Era era) {
   state.era = state.vouched_since = era;
   state.may_lack_streams = true;
+  state.kept_files = {state.index, state.last_generation};
   state.era_began_at = state.disk_due = state.index;
   ++state.map_version;
   state.changes->nodes = true;

@@ -19,9 +19,13 @@ struct NewEra {
   std::optional<AcceptedLoss> accepted{};
 };
 
+// Whether it has more that outlasts a reboot than the records of finished streams: a step on flash,
+// a subscription, a quota, or the files of a loss.
+[[nodiscard]] bool NeedsItsDisks(const State& state);
+
 void Salvage(State& state, const NewEra& next);
 // For a ledger that turns out to lack calls that it had vouched for. It may have been serving other
-// clients meanwhile, so its complete steps stay.
+// clients meanwhile, so its complete steps stay. So do the files of steps that it lacks.
 void PutAllInDoubt(State& state, Era era);
 
 // They stay out of the freed steps, so that they read as lost.

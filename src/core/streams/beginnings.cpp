@@ -24,6 +24,15 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, 
   NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
 }
 
+// The stream's lowest step is `first`.
+void DoubtStepsBefore(Stream& stream, Step first) {
+  const Step began = stream.beginning.first_step.value_or(0);
+  const bool begun_anew = stream.epochs.attempt > 0 && FirstDiscardedSince(stream, 0) <= began;
+  if (stream.loss || begun_anew || first <= began) return;
+  NoteLoss(stream, {.first = began, .last_epoch = stream.epoch(), .resumed_at = first});
+  NoteUnknownGroups(stream);
+}
+
 }  // namespace
 
 void NoteFirstStep(Stream& stream, std::optional<Step> first) {
@@ -40,16 +49,15 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
                                 step.value_or(kNotBegun));
   }
   if (step) stream.beginning.is_resumed = false;
-  if (!state.may_lack_streams || stream.loss) return;
+  if (!state.may_lack_streams) return;
   const Step began = stream.beginning.first_step.value_or(0);
-  if (stream.epochs.attempt > 0 && FirstDiscardedSince(stream, 0) <= began)
-    return;  // It was begun anew.
   // Its second step may only have overtaken the first, so it is judged by what follows it.
   if (stream.End() > began + 2 || step == began + 1) return;
-  const Step first = std::min(step.value_or(kNotBegun), stream.Lowest().value_or(kNotBegun));
-  if (first <= began) return;
-  NoteLoss(stream, {.first = began, .last_epoch = stream.epoch(), .resumed_at = first});
-  NoteUnknownGroups(stream);
+  DoubtStepsBefore(stream, std::min(step.value_or(kNotBegun), stream.Lowest().value_or(kNotBegun)));
+}
+
+void DoubtBeginning(Stream& stream) {
+  if (const std::optional<Step> first = stream.Lowest()) DoubtStepsBefore(stream, *first);
 }
 
 bool AwaitsWriter(const Stream& stream) {

@@ -13,6 +13,8 @@ void NoteFirstStep(Stream& stream, std::optional<Step> first);
 
 // For a step that is about to be declared, or with none, a stream that is closed.
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step);
+// For a stream that began before the ledger knew that it may lack some.
+void DoubtBeginning(Stream& stream);
 
 // A salvage has put it in doubt, and no writer has gone on since.
 [[nodiscard]] bool AwaitsWriter(const Stream& stream);

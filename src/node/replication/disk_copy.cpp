@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/recovery/lineage.h"
 #include "io/record_file.h"
 #include "migration/migration.h"
 
@@ -138,7 +139,11 @@ Status DiskCopy::LoadCopy() {
   const bool own =
       file->payloads.size() >= kFirstEntries && Decode<std::uint64_t>(file->payloads[0]) == owner_;
   has_file_ = own && !file->outdated;
-  return own ? Replay(*file, ledger_).map([this] { file_through_ = state_.index; }) : Status();
+  if (!own) return {};
+  return Replay(*file, ledger_).map([this] {
+    file_through_ = state_.index;
+    loaded_ = core::LandmarkOnDisk(state_);
+  });
 }
 
 // A new id is on disk before the node joins with it, so a node that has yet to write a copy is not
@@ -229,8 +234,8 @@ void DiskCopy::Write(io::Task then) {
     bytes = whole ? WholeFile() : TakeEntries();
     unwritten_ = BegunRecord();
   }
-  const bool keeps = copies && state_.kept_files &&
-                     (file_is_given_up_ || file_through_ < state_.kept_files->since);
+  const bool keeps = copies && (file_is_given_up_ || !core::HasPassed(state_, loaded_) ||
+                                (state_.kept_files && file_through_ < state_.kept_files->since));
   const LogIndex kept_through = keeps ? file_through_ : 0;
   auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
   disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note, kept_through,
@@ -263,6 +268,7 @@ Bytes DiskCopy::WholeFile() {
 
 void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   writing_ = false;
+  lacks_room_ = !written && written.error().code == Code::kBackpressure;
   const bool in_vain = std::exchange(writing_in_vain_, false);
   if (!written) {
     StopFollowing();
@@ -273,6 +279,7 @@ void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   if (!copied || in_vain) return;
   written_ = file_through_ = note.through;
   file_is_given_up_ = false;
+  loaded_ = {};
   has_file_ = true;
   // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
   if (Owes()) Report();

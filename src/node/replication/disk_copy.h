@@ -9,7 +9,7 @@
 // or give its disk another id. A copy that has lost its end looks like one whose last append was
 // torn, so after each write a second, small file notes how far the copy goes.
 //
-// A copy from before a loss that nobody has looked at (core::KeptFiles) is set aside, not replaced.
+// A copy of another history, or from before a loss (core::KeptFiles), is set aside, not replaced.
 #pragma once
 
 #include <optional>
@@ -51,6 +51,8 @@ class DiskCopy {
   // After it has given up its history for another, of which this disk has nothing.
   void OnGoneBack();
   void Tick(bool votes);
+  // Its last write found the disk full.
+  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   // Runs `note` on the disk's loop. In a new cluster that is after the first copy, so that no
   // reboot finds a founding without a ledger, and before that copy is reported, which the first put
   // awaits.
@@ -89,12 +91,14 @@ class DiskCopy {
   Note note_;                 // The last that was synced.
   std::uint64_t ballot_ = 0;  // For the next one.
   bool has_file_ = false;
-  LogIndex file_through_ = 0;      // How far the file goes, whichever process wrote it.
+  LogIndex file_through_ = 0;  // How far the file goes, whichever process wrote it.
+  core::Landmark loaded_;      // What the file knew to be on disk, until this process replaces it.
   bool file_is_given_up_ = false;  // It is of a history that the ledger has left.
   bool keeping_up_ = false;        // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
+  bool lacks_room_ = false;
   bool writing_ = false;
   bool writing_in_vain_ = false;  // The ledger has gone back since.
   Instant rests_until_;

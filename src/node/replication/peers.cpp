@@ -240,13 +240,15 @@ void Peers::Overhear(NodeId node, const Address& address) {
 }
 
 wire::Origin Peers::origin() const {
-  return {state_.founding(), state_.metadata_bytes > 0, state_.given_up};
+  return {founding(), state_.metadata_bytes > 0, state_.given_up};
 }
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
   LinkTo(node).heard = has_met_any_ = true;
-  const FoundingId own = state_.founding();
-  if (state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 || own == 0) return true;
+  const FoundingId own = founding();
+  if (theirs.founding == own || state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 ||
+      own == 0)
+    return true;
   if (const auto ours = theirs.given_up.find(own); ours != theirs.given_up.end()) {
     given_up_.insert(*ours);
     return true;

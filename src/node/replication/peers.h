@@ -47,6 +47,8 @@ class Peers {
     wire::Origin origin;
     Instant heard_at;
   };
+  // While it has no ledger: the founding that its fragments are of.
+  void SpeakFor(FoundingId founding) { of_fragments_ = founding; }
   // Those heard in the last few seconds.
   [[nodiscard]] const std::map<NodeId, Foreigner>& foreigners() const { return foreigners_; }
 
@@ -73,6 +75,9 @@ class Peers {
   // Null if it cannot have a connection now.
   Link* Use(NodeId to);
   void WarnIfAlone();
+  [[nodiscard]] FoundingId founding() const {
+    return state_.index != 0 ? state_.founding() : of_fragments_;
+  }
   [[nodiscard]] std::optional<Address> AddressOf(NodeId node, const Link& link) const;
   [[nodiscard]] std::span<const Card> CardsAt(NodeId node, const Address& address) const;
 
@@ -82,6 +87,7 @@ class Peers {
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;
   std::map<NodeId, Foreigner> foreigners_;
+  FoundingId of_fragments_ = 0;
   GivenUpFoundings given_up_;  // Only those that this node has had.
   Obstacles obstacles_{self_};
   int checks_alone_ = 0;

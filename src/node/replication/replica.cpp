@@ -202,9 +202,7 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   next.vouched = lack.disks.empty() && core::DisksVouch(state(), forgetful);
   if (!lack.disks.empty()) {
     next.era = EraAfterLeap(state().era, self_.loop.Random());
-    next.accepted = {.founding = NewFounding(self_.loop.Random()),
-                     .silent = lack.silent,
-                     .keeps_files = !impasse_.OperatorAccepts(lack) || state().withheld};
+    next.accepted = {.founding = NewFounding(self_.loop.Random()), .silent = lack.silent};
     for (const NodeId node : lack.Nodes()) {
       next.accepted->stand_ins[node] = disks.contains(node) ? disks.at(node).id : core::kNoDisk;
     }

@@ -49,7 +49,8 @@ void Keeper::OnChanges(const core::Changes& changes) {
     if (const core::StagedStep* staged = steps_.Find(generation)) {
       auditor_.Recheck(generation);
       prefetch_.Look(*staged);
-    } else if (unclaimed_.FreeMayBeUndone(generation) && unclaimed_.Keep(generation)) {
+    } else if (unclaimed_.KeepEnded(generation)) {
+      repairer_.Trim(generation, 0);
       ForgetWork(generation);
     } else {
       Forget(generation);
@@ -87,10 +88,11 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   rebuilds_.AllowRetries();
 
   for (const Generation freed : auditor_.TakeTurn(flash_, turn)) {
-    unclaimed_.Keep(freed) ? ForgetWork(freed) : Forget(freed);
+    unclaimed_.KeepFound(freed) ? ForgetWork(freed) : Forget(freed);
   }
-  const bool stays_full = unclaimed_.NoteFlash(news.flash_full, self_.loop.Now());
-  const bool needs_room = news.index_full || (stays_full && spills_.AreAwaited());
+  const bool stays_full = unclaimed_.NoteFlash(news.flash_full || crowds_ledger_, self_.loop.Now());
+  const bool needs_room =
+      news.index_full || (stays_full && (crowds_ledger_ || spills_.AreAwaited()));
   for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
   unclaimed_.TakeTurn();
   prefetch_.TakeTurn();

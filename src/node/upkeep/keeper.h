@@ -25,6 +25,8 @@ class Keeper {
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
+  // Whether the ledger's copy finds no room on a disk that it shares with flash.
+  void NoteFlashCrowdsLedger(bool crowds) { crowds_ledger_ = crowds; }
   // Looks at everything that may be out of step. What takes over a moment is left to later turns.
   void Audit() { TakeTurn(Auditor::Turn::kRegular); }
 
@@ -72,6 +74,7 @@ class Keeper {
   CatalogAsker catalogs_;
   Auditor auditor_;
 
+  bool crowds_ledger_ = false;
   bool audited_ = false;
   bool verifying_ = false;
   bool flash_suspect_ = false;  // One that hangs is not: no copy there counts.

@@ -1,5 +1,7 @@
 #include "node/upkeep/unclaimed.h"
 
+#include "core/cluster/disk_copies.h"
+
 namespace sluice::node {
 namespace {
 
@@ -8,24 +10,29 @@ constexpr Duration kFullPatience = 2s;
 
 }  // namespace
 
-bool Unclaimed::FreeMayBeUndone(Generation generation) const {
-  const auto freed = state_.remembered.find(generation);
-  if (freed == state_.remembered.end()) return false;
-  const core::StagedStep& staged = freed->second;
-  // No consumer has asked for such a step's end.
-  const bool skipped = std::ranges::count(staged.holders.groups, core::Contact::kSkipped,
-                                          &core::GroupProgress::contact) > 0;
-  return staged.lasting() && (staged.declaration().keep_newest || skipped) &&
-         state_.on_disk < state_.streams.at(staged.stream).disk.due;
+bool Unclaimed::KeepEnded(Generation generation) {
+  return Keep(generation, {.until = state_.disk_due, .was_ended = true});
 }
 
-bool Unclaimed::IsOfALoss(Generation generation) const {
-  return state_.kept_files && generation <= state_.kept_files->through;
+bool Unclaimed::KeepFound(Generation generation) {
+  const auto kept = kept_.find(generation);
+  return Keep(generation, kept != kept_.end() ? kept->second : Stay{.until = state_.disk_due});
 }
 
-bool Unclaimed::Keep(Generation generation) {
-  if (!IsOfALoss(generation) && !FreeMayBeUndone(generation)) return false;
-  kept_.insert(generation);
+// The ledger may have gone back to another history since.
+bool Unclaimed::EndMayBeUndone(const Stay& stay) const {
+  return !core::MayAcknowledge(state_, std::min(stay.until, state_.disk_due));
+}
+
+bool Unclaimed::IsOfALoss(Generation generation, const Stay& stay) const {
+  return !stay.was_ended && state_.kept_files && generation <= state_.kept_files->through;
+}
+
+bool Unclaimed::Keep(Generation generation, Stay stay) {
+  if (!IsOfALoss(generation, stay) && !(EndMayBeUndone(stay) && store_.AnyOnFlash(generation))) {
+    return false;
+  }
+  kept_[generation] = stay;
   leaving_memory_[generation] = {};
   if (leaving_memory_.size() == 1) TakePartOutOfMemory(generation);
   return true;
@@ -62,9 +69,10 @@ bool Unclaimed::NoteFlash(bool full, Instant now) {
 
 std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
   std::set<Generation> given_up;
-  std::erase_if(kept_, [&](Generation generation) {
+  std::erase_if(kept_, [&](const auto& kept) {
+    const auto& [generation, stay] = kept;
     if (state_.FindStep(generation) != nullptr) return true;
-    if (IsOfALoss(generation) || (!room_is_needed && FreeMayBeUndone(generation))) return false;
+    if (IsOfALoss(generation, stay) || (!room_is_needed && EndMayBeUndone(stay))) return false;
     given_up.insert(generation);
     return true;
   });

@@ -1,6 +1,6 @@
-// Fragments on flash that stay, though the ledger lacks their steps. Those of a loss that nobody
-// has looked at stay until `sluice forget` (core::KeptFiles). Those of a step that was only kept
-// for observers stay until the entry that freed it is on disk, or their room is needed.
+// Fragments on flash that stay, though the ledger lacks their steps. Those of a loss stay until
+// `sluice forget` (core::KeptFiles). Any others stay until the entry that ended their step is on
+// disk, since a reboot would bring the step back, or until their room is needed.
 #pragma once
 
 #include <map>
@@ -17,10 +17,10 @@ class Unclaimed {
   Unclaimed(const core::State& state, store::Store& store, std::size_t fragments_a_turn)
       : state_(state), store_(store), fragments_a_turn_(fragments_a_turn) {}
 
-  // By a reboot. Nobody waits for the disks when a declaration frees a kept step.
-  [[nodiscard]] bool FreeMayBeUndone(Generation generation) const;
-  // For a generation that the ledger lacks. Whether it stays, and then only on flash.
-  [[nodiscard]] bool Keep(Generation generation);
+  // These two say whether a generation stays, and then only on flash. The ledger has just ended it,
+  [[nodiscard]] bool KeepEnded(Generation generation);
+  // or is found to lack it.
+  [[nodiscard]] bool KeepFound(Generation generation);
   // Goes on taking those out of memory that were too large for one turn.
   void TakeTurn();
   [[nodiscard]] bool WantsAnotherTurn() const { return !leaving_memory_.empty(); }
@@ -30,13 +30,20 @@ class Unclaimed {
   [[nodiscard]] std::set<Generation> GiveUp(bool room_is_needed);
 
  private:
-  [[nodiscard]] bool IsOfALoss(Generation generation) const;
+  struct Stay {
+    LogIndex until = 0;  // The step's end, if that was due on disk, is no later than this entry.
+    bool was_ended = false;  // So it is of no loss.
+  };
+
+  [[nodiscard]] bool Keep(Generation generation, Stay stay);
+  [[nodiscard]] bool EndMayBeUndone(const Stay& stay) const;
+  [[nodiscard]] bool IsOfALoss(Generation generation, const Stay& stay) const;
   void TakePartOutOfMemory(Generation generation);
 
   const core::State& state_;
   store::Store& store_;
   std::size_t fragments_a_turn_;
-  std::set<Generation> kept_;
+  std::map<Generation, Stay> kept_;
   std::map<Generation, store::WalkCursor> leaving_memory_;
   std::optional<Instant> full_since_;
 };

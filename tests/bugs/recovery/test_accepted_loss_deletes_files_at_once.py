@@ -1,15 +1,9 @@
-"""`recover --accept-loss` deletes the spill files at once, though they are to stay until `forget`.
+"""The spill files of an accepted loss stay until `sluice forget`."""
 
-Trigger: the command, with more folders missing than the parity covers. The control accepts the same
-loss by `--accept-loss-after`. An operator who trusts docs/recovery.md copies the files too late.
-Cause: `Salvage` in src/node/replication/replica.cpp keeps the files only if no operator has spoken.
-"""
-
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.flash import FLASH, put_backlog
 
 
-@open_bug("accepted_loss_deletes_files_at_once")
 def test_accepted_loss_deletes_files_at_once(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH, init=[] if trigger else ["--accept-loss-after", "1s"])
     cluster.start_all()

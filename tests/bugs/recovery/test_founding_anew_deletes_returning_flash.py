@@ -1,21 +1,10 @@
-"""After `--accept-loss-after` has founded a cluster anew, its nodes take the earlier founding's
-flash for their own as soon as that is mounted, and delete its durable steps.
+"""A cluster that was founded anew leaves the earlier founding's flash alone when that returns."""
 
-Trigger: all state and flash devices are later than the time that was granted, and the flash comes
-first. The state folders are whole, so the old cluster could have been started and read. Its files
-go one by one, as the new cluster counts its own steps up. In the control one node has its devices
-in time, so that the same loss is accepted by a salvage, which keeps the files.
-Cause: src/launch/node_folder.cpp. FindFlash takes the folder of any founding in `succeeded`, and so
-does GatherFlash the one in the record. Found (src/node/replication/enrolment.cpp) sets no
-`kept_files`, and its generations begin again at the start.
-"""
-
-from lab import THREE, Lab, eventually, expect, open_bug
+from lab import THREE, Lab, eventually, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog
 
 
-@open_bug("founding_anew_deletes_returning_flash", "returning_devices_end_the_new_cluster")
 def test_founding_anew_deletes_returning_flash(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH, init=["--accept-loss-after", "2s"])
     state, flash = Devices(lab.folder, "state"), Devices(lab.folder, "flash")

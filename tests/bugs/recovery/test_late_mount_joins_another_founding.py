@@ -1,20 +1,11 @@
-"""A node of one founding whose state device is late joins the running cluster of another, and
-deletes all its spill files. With the device in time it stays apart, and keeps them.
+"""A node whose state device is late stays apart from another founding, and keeps its spill
+files."""
 
-Trigger: a node that had joined is off while the others are cleared and started for the next job. It
-then boots, and its state device comes a few seconds after it. Nobody has accepted a loss on it or
-given it `--discard`. When the device comes, the node exits.
-Cause: `origin` in src/node/replication/peers.cpp. A node shows its peers only the founding of its
-ledger, and without its folder it has none. The note that it started from, and its flash folder,
-both name it.
-"""
-
-from lab import THREE, Lab, eventually, expect, open_bug
+from lab import THREE, Lab, eventually, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog
 
 
-@open_bug("late_mount_joins_another_founding")
 def test_late_mount_joins_another_founding(lab: Lab, trigger: bool) -> None:
     cluster, devices, flash = (
         lab.nodes(3, *FLASH),
@@ -39,6 +30,7 @@ def test_late_mount_joins_another_founding(lab: Lab, trigger: bool) -> None:
     if trigger:
         devices.unmount(0)
     cluster.start(3)
+    cluster.await_status(lambda now: now["foreign_nodes"] == [3] or len(now["nodes"]) == 4)
     eventually(lambda: not any(file.exists() for file in before), 10)
     gone = [file for file in before if not file.exists()]
     expect(not gone, f"it has deleted {len(gone)} of its {len(before)} spill files")

@@ -1,21 +1,9 @@
-"""An idle cluster is stopped, and at the next boot its devices are more than 20 s late. It is
-founded anew in silence, and deletes its true ledger when they come. Steps are then freed that a
-subscriber has never read.
+"""An idle cluster that has a subscription waits for its devices, however late they are."""
 
-Trigger: an orderly shutdown with no unreleased step, and a file system check or a slow network disk
-at the boot. No disk is lost. `status` shows no loss and no doubt, and the log has just promised
-that the cluster "is not founded anew" until the folders are back. Quotas, the ends of streams and
-their attempts go in the same way. In the control the devices come within the 20 s.
-Cause: `NodeProcess` in src/launch/node_process.cpp takes a ledger with no unreleased step for one
-that holds nothing. After 20 s the nodes give up their devices (GiveUpEmptyDevicesIfDue), and
-CatchUp (src/launch/node_folder.cpp) removes the true ledger when it returns.
-"""
-
-from lab import THREE, Lab, expect, open_bug
+from lab import THREE, Lab, expect
 from lab.disks import Devices
 
 
-@open_bug("late_mount_of_idle_cluster_drops_subscriptions")
 def test_late_mount_of_idle_cluster_drops_subscriptions(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3), Devices(lab.folder, "data")
     devices.mount()
@@ -32,11 +20,11 @@ def test_late_mount_of_idle_cluster_drops_subscriptions(lab: Lab, trigger: bool)
     cluster.reaches(lambda now: now["quorum"], 35 if trigger else 3)
     devices.mount()
     cluster.reaches(lambda now: not now["protected"], 3)
-    told = cluster.await_protected(3)["may_lack_streams"]
+    cluster.await_protected(3)
 
     cluster.put(0, b"for the archive too")
     assert cluster.gives(0, b"for the archive too")
     cluster.release(0).must()
     subscriber = ["--group", "archive", "--consumer", 0]
     got = cluster.sluice("get", "s", 0, *subscriber, "--wait", 5, "-o", "-")
-    expect(told or got.out == b"for the archive too", f"the subscriber has missed its step: {got}")
+    expect(got.out == b"for the archive too", f"the subscriber has missed its step: {got}")

@@ -1,21 +1,9 @@
-"""A cluster is restored from a backup as the manual says, with `cluster.founded*` deleted. Each
-node then deletes the restored ledger as it starts, and the cluster stays down for good.
+"""A backup opens with its steps, though its founding later ended empty."""
 
-Trigger: after the backup, the job ended with nothing unreleased, and the next job used the same
-cluster file on cleared disks. The control also deletes `cluster.node-*`, which the manual does not
-mention. By the code, leaving all notes in place deletes the ledger too, where a start should
-refuse.
-Cause: `Succession` in src/launch/succession.cpp takes `succeeded` and `ended_empty` from
-`cluster.node-ID`, even if the note of the founding is gone. CatchUp (src/launch/node_folder.cpp)
-then removes any ledger of a founding that once ended empty, without looking whether this copy has
-steps.
-"""
-
-from lab import THREE, Lab, expect, open_bug, shell
+from lab import THREE, Lab, expect, shell
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("restored_backup_has_its_ledger_deleted")
 def test_restored_backup_has_its_ledger_deleted(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

@@ -1,18 +1,9 @@
-"""One node that starts with the folder of an earlier cluster makes a healthy cluster drop
-acknowledged puts and stop every writer.
+"""A node of an earlier founding costs a healthy cluster no put and no writer."""
 
-Trigger: a node that had joined is off while the operator clears the others with `sluice down
---discard` and starts them again for the next job. Its host then boots, and starts it as before.
-Cause: `Apply` in src/core/recovery/lineage.cpp. MeetFounding calls PutAllInDoubt, which drops each
-unfinished step and fences all writers, on the word of a single node that has no quorum. The manual
-says only that the two stay apart, and that neither deletes the other's steps.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice import Piece
 
 
-@open_bug("stale_node_drops_running_step")
 def test_stale_node_drops_running_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()

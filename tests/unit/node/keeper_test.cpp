@@ -29,6 +29,9 @@ class ListedStore final : public store::Store {
     return found != held.end() ? std::optional(*found) : std::nullopt;
   }
   std::size_t Count(Generation /*generation*/) const override { return held.size(); }
+  bool AnyOnFlash(Generation /*generation*/) const override {
+    return std::ranges::any_of(held, &store::HeldFragment::on_flash);
+  }
   store::StoreNews TakeNews() override { return std::exchange(news, {}); }
   void Drop(const FragmentId& id) override {
     std::erase_if(held, [&](const store::HeldFragment& fragment) { return fragment.id == id; });
