@@ -358,8 +358,9 @@ class SLUICE_API Client {
   [[nodiscard]] Status RemoveNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
   // The same without that refusal, so that what only the node held counts as lost.
   [[nodiscard]] Status DiscardNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
-  // Has a cluster that waits for ClusterStatus::missing_nodes go on without them. If the parity
-  // does not cover them, every step is lost for good. Does nothing to a cluster that has a quorum.
+  // Has a cluster that waits for ClusterStatus::missing_nodes go on without them, at the cost of
+  // its `loss_at_stake` when the call begins. Fails with kConflict if more comes to be at stake.
+  // Does nothing to a cluster that has a quorum.
   [[nodiscard]] Status AcceptLoss(Timeout timeout = kDefaultTimeout) const;
 
  private:

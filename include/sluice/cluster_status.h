@@ -159,6 +159,10 @@ struct StreamStatus {
   std::vector<SubscriptionStatus> subscriptions{};
 };
 
+// What going on without missing nodes or folders gives up. Each includes those before it.
+enum class LossAtStake : std::uint8_t { kNothing, kStepsInMemory, kEveryStep };
+SLUICE_API std::string_view StateName(LossAtStake loss);
+
 struct ClusterStatus {
   // Every acknowledged byte, and the ledger, would survive `losses_covered` more losses at once.
   bool is_protected = false;
@@ -185,14 +189,15 @@ struct ClusterStatus {
   // The last entry of the ledger that it reflects. Within one founding, a later status has a
   // higher.
   std::uint64_t as_of = 0;
-  // Without a quorum: the nodes that Client::AcceptLoss would go on without, or without whose
-  // folders.
+  // Without a quorum: the nodes that it waits for, or for whose folders.
   std::vector<std::uint32_t> missing_nodes{};
   // Files of lost steps take up flash, until Client::ForgetStreams deletes them.
   bool keeps_lost_files = false;
   std::vector<QuotaStatus> quotas{};
   // In words: each node that runs, and that others cannot call, with what to do about it.
   std::vector<std::string> network_troubles{};
+  // What Client::AcceptLoss would give up. Nothing, if it could not do without the missing nodes.
+  LossAtStake loss_at_stake = LossAtStake::kNothing;
 };
 
 }  // namespace sluice

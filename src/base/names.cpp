@@ -132,6 +132,18 @@ std::string_view StateName(NodeState state) {
   return "unknown";
 }
 
+std::string_view StateName(LossAtStake loss) {
+  switch (loss) {
+    case LossAtStake::kNothing:
+      return "nothing";
+    case LossAtStake::kStepsInMemory:
+      return "steps_in_memory";
+    case LossAtStake::kEveryStep:
+      return "every_step";
+  }
+  return "unknown";
+}
+
 std::string_view StateName(WaitCause cause) {
   switch (cause) {
     case WaitCause::kNothing:

@@ -355,7 +355,9 @@ class StagingNode final : public Node {
                         Usage(), Awaiting()};
     report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
     report.as_of = state().index;
-    report.missing = Lacking().Nodes();
+    const consensus::Lack lack = Lacking();
+    report.missing = lack.Nodes();
+    report.loss_at_stake = impasse_.AtStake(lack);
     report.folder_trouble = TroubleToReport();
     report.network_troubles = peers_.obstacles().Some();
     report.votes_without_log = member_->LogFileIsGone() && Votes();

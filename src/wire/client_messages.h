@@ -45,9 +45,10 @@ struct Cancel {};
 // Answered by a ClusterStatus.
 struct Survey {};
 // Likewise. The cluster is to go on without these nodes or their folders, if it waits for no
-// others.
+// others, and that costs no more than `at_most`.
 struct AcceptLoss {
   std::set<NodeId> nodes;
+  LossAtStake at_most = LossAtStake::kEveryStep;
 };
 
 struct Request {

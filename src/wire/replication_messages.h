@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "protocol/node_commands.h"
+#include "sluice/cluster_status.h"
 #include "wire/founding_end.h"
 #include "wire/lifeline.h"
 #include "wire/shunning.h"
@@ -59,6 +60,7 @@ struct Consent {
   Incarnation incarnation{};
   LogIndex as_of = 0;
   std::set<NodeId> nodes;
+  LossAtStake at_most = LossAtStake::kNothing;
 };
 
 // Starts or renews a feed of committed entries.

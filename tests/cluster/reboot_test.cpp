@@ -134,6 +134,10 @@ TEST_F(Reboots, LeaveAClientAbleToFindNodesOnOtherPorts) {
                        "--memory", "64MiB", "--interface", host, "--state-dir",
                        cluster().folder() / fmt::format("node-{}", node)})));
   }
+  ASSERT_TRUE(Eventually([&] {
+    const Result<ClusterStatus> status = client.GetStatus(kPatience);
+    return status && status->loss_at_stake == LossAtStake::kEveryStep;
+  }));
   Must(client.AcceptLoss(kPatience));
   Flow after(client, {.stream = "ice"});
   EXPECT_TRUE(Ok(after.Produce(0)));

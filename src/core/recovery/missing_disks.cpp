@@ -32,6 +32,24 @@ std::size_t DisksThatKnowOfAJoin(const Overview& state) {
   return DisksNeeded(state, domains.size());
 }
 
+struct SpreadOfNodes {
+  std::size_t domains = 0;
+  std::size_t strangers = 0;  // They may have joined in the entries that are lost.
+};
+
+SpreadOfNodes SpreadOf(const Overview& state, const std::set<NodeId>& nodes) {
+  std::set<NodeId> domains;
+  std::size_t strangers = 0;
+  for (const NodeId id : nodes) {
+    if (id < state.nodes.size() && !state.nodes[id].removed) {
+      domains.insert(state.nodes[id].domain);
+    } else {
+      ++strangers;
+    }
+  }
+  return {domains.size(), strangers};
+}
+
 }  // namespace
 
 // Another salvage misses at most so many of the awaited domains, so it has one of any more.
@@ -62,17 +80,14 @@ std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks) {
 }
 
 bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
-  std::set<NodeId> domains;
-  std::size_t strangers = 0;  // They may have joined in the entries that are lost.
-  for (const NodeId id : forgetful) {
-    if (id < state.nodes.size() && !state.nodes[id].removed) {
-      domains.insert(state.nodes[id].domain);
-    } else {
-      ++strangers;
-    }
-  }
-  if (domains.size() < DisksThatKnowOfAJoin(state)) strangers = 0;
-  return domains.size() + strangers <= DisksThatMayBeLost(state);
+  const auto [domains, strangers] = SpreadOf(state, forgetful);
+  const bool strangers_count = domains >= DisksThatKnowOfAJoin(state);
+  return domains + (strangers_count ? strangers : 0) <= DisksThatMayBeLost(state);
+}
+
+bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes) {
+  const auto [domains, strangers] = SpreadOf(state, nodes);
+  return domains + strangers <= DisksThatMayBeLost(state);
 }
 
 void AwaitTheDead(Overview& state, const DiskIds& disks) {

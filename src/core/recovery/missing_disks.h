@@ -27,6 +27,8 @@ using DiskIds = std::map<NodeId, std::uint64_t>;
 [[nodiscard]] std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks);
 // Whether the furthest of the nodes' states has every entry that was reported on disk.
 [[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
+// Whether they are in no more domains than may be lost. Each that the state lacks counts as one.
+[[nodiscard]] bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes);
 
 struct AcceptedLoss {
   FoundingId founding = 0;    // The new one.

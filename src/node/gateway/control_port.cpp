@@ -198,7 +198,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, wire::AcceptLoss loss, Instant deadline) {
     parts_.replica_checker.PassOnConsent();
-    Start(id, parts_.surveyor.Serve(deadline, std::move(loss.nodes)));
+    Start(id, parts_.surveyor.Serve(deadline, std::move(loss)));
   }
 
   template <class What>
@@ -268,6 +268,7 @@ class ControlPort::Connection final : public io::Receiver {
     if (status == nullptr || status->missing_nodes.empty()) return Error{Code::kUnavailable, why};
     ClusterStatus bare;
     bare.missing_nodes = status->missing_nodes;
+    bare.loss_at_stake = status->loss_at_stake;
     bare.awaiting = fmt::format("{}. Also, {}", status->awaiting, why);
     return bare;
   }

@@ -51,12 +51,13 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
     : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
 io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
-                                                 std::optional<std::set<NodeId>> given_up) {
+                                                 std::optional<wire::AcceptLoss> accepted) {
   const Timeouts timeouts(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
     // A caller that names nodes has found a salvage waiting, and has spoken only of that.
-    if (state_.withheld && given_up && given_up->empty()) proposer_.Propose(core::GiveUpWithheld{});
+    if (state_.withheld && accepted && accepted->nodes.empty())
+      proposer_.Propose(core::GiveUpWithheld{});
     proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
   }
   self_.loop.After(feed_.InTouch() ? 2 * timeouts.survey : 0s,
@@ -81,7 +82,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
     const bool all_in = co_await Await(*reports, round);
     if (all_in) break;
   }
-  if (!has_quorum && given_up) PassOnConsent(*reports, *given_up);
+  if (!has_quorum && accepted) PassOnConsent(*reports, *accepted);
   ClusterStatus status = Summarise(*reports, has_quorum);
   Absences absences = steps_.NoteAbsences(status, Serving(*reports));
   while (!absences.Settle(kPlacedPerHeld * self_.upkeep.fragments_a_turn)) {
@@ -104,10 +105,11 @@ std::set<NodeId> Surveyor::Unlisted() const {
   return nodes;
 }
 
-void Surveyor::PassOnConsent(const Reports& reports, const std::set<NodeId>& given_up) {
+void Surveyor::PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted) {
   for (const auto& [node, report] : reports) {
-    if (report.missing.empty() || !std::ranges::includes(given_up, report.missing)) continue;
-    peers_.Send(node, wire::Consent{report.incarnation, report.as_of, report.missing});
+    if (report.missing.empty() || !std::ranges::includes(accepted.nodes, report.missing)) continue;
+    peers_.Send(node,
+                wire::Consent{report.incarnation, report.as_of, accepted.nodes, accepted.at_most});
   }
 }
 
@@ -223,6 +225,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   });
   if (explained == reports.end() || explained->second.awaiting.empty()) return status;
   status.awaiting = explained->second.awaiting;
+  status.loss_at_stake = explained->second.loss_at_stake;
   status.missing_nodes.assign(explained->second.missing.begin(), explained->second.missing.end());
   return status;
 }

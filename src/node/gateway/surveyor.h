@@ -18,9 +18,9 @@ class Surveyor {
 
   // A node that is merely silent is waited for as long as the leader would wait, or until
   // `deadline`. Every node gets one full round, however early that is. A node that waits for
-  // none but the `given_up` is told to go on.
+  // nothing but what is `accepted` is told to go on.
   io::Coroutine<wire::Reply::What> Serve(Instant deadline,
-                                         std::optional<std::set<NodeId>> given_up = {});
+                                         std::optional<wire::AcceptLoss> accepted = {});
   void Receive(wire::Report report);
 
  private:
@@ -28,7 +28,7 @@ class Surveyor {
 
   // On a node with no ledger: the others, beyond the founders, that have called it.
   [[nodiscard]] std::set<NodeId> Unlisted() const;
-  void PassOnConsent(const Reports& reports, const std::set<NodeId>& given_up);
+  void PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted);
   void AskTheRest(const Reports& reports, std::uint64_t survey);
   // Returns whether all came in before `patience` had passed.
   io::Coroutine<bool> Await(const Reports& reports, Duration patience);

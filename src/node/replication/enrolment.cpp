@@ -103,7 +103,7 @@ std::string Enrolment::Awaiting() const {
               "cluster has run before (if it is new, let nodes write there and restart them, or "
               "run `sluice recover --accept-loss` and then `sluice forget`)"
             : "the cluster has run before",
-        NameFolders(nodes), impasse_.WayOut());
+        NameFolders(nodes), impasse_.WayOut(LossAtStake::kEveryStep));
   }
   if (Absent().empty()) return "the listed nodes are empty, and give others a moment to speak";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",

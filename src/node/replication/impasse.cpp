@@ -6,12 +6,14 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/recovery/missing_disks.h"
 
 namespace sluice::node {
 namespace {
 
 constexpr Duration kAnnouncementPeriod = 250ms;
 constexpr Duration kAnnouncementLasts = 4 * kAnnouncementPeriod;
+constexpr Duration kConsentLasts = 5s;  // Its command repeats it more often.
 constexpr std::size_t kMostFoldersNamed = 8;
 
 // The nodes that run, and have answered without their disks.
@@ -19,6 +21,10 @@ std::set<NodeId> WithoutFolders(const consensus::Lack& lack) {
   std::set<NodeId> nodes = lack.disks;
   for (const NodeId node : lack.silent) nodes.erase(node);
   return nodes;
+}
+
+const char* InWords(LossAtStake loss) {
+  return loss == LossAtStake::kEveryStep ? "every step" : "the steps in memory";
 }
 
 }  // namespace
@@ -39,16 +45,14 @@ std::string NameFolders(const std::vector<core::NodeInfo>& nodes) {
 
 void Impasse::Tick(const consensus::Lack& lack, const std::string& awaiting, bool in_touch) {
   if (in_touch) {
-    given_up_.clear();
+    consent_ = {};
     missing_.clear();
     heard_.clear();
     return;
   }
   const Instant now = self_.loop.Now();
-  if (lack.silent.empty() && !lack.disks.empty() && lack.disks != missing_) {
-    missing_ = lack.disks;
-    missing_since_ = now;
-  }
+  const std::set<NodeId> missing = lack.silent.empty() ? lack.disks : std::set<NodeId>();
+  if (std::exchange(missing_, missing) != missing) missing_since_ = now;
   if (WithoutFolders(lack).empty()) return;
   if (announcements_.Due(now, kAnnouncementPeriod)) TellEveryNode(awaiting);
   if (lack.silent.empty() && warnings_.Due(now, kWarningPeriod)) spdlog::error("{}", awaiting);
@@ -66,7 +70,8 @@ void Impasse::TellEveryNode(const std::string& awaiting) {
 // One that was long on its way may be about an earlier impasse.
 void Impasse::Receive(const wire::Consent& consent) {
   if (consent.incarnation != self_.info.incarnation || consent.as_of != state_.index) return;
-  given_up_.insert(consent.nodes.begin(), consent.nodes.end());
+  consent_ = consent;
+  consented_at_ = self_.loop.Now();
 }
 
 void Impasse::Receive(wire::Stalled stalled) {
@@ -74,16 +79,27 @@ void Impasse::Receive(wire::Stalled stalled) {
   heard_at_ = self_.loop.Now();
 }
 
-bool Impasse::OperatorAccepts(const consensus::Lack& lack) const {
-  return !given_up_.empty() && std::ranges::includes(given_up_, lack.Nodes());
+LossAtStake Impasse::AtStake(const consensus::Lack& lack) const {
+  if (lack.empty()) return LossAtStake::kNothing;
+  if (lack.disks.empty()) return LossAtStake::kStepsInMemory;
+  if (!core::ParityCovers(state_, lack.silent)) return LossAtStake::kNothing;
+  // A folder of another history stops a salvage by itself, but costs no more than an empty one.
+  const bool covered =
+      state_.index != 0 && !state_.withheld && core::ParityCovers(state_, lack.disks);
+  return covered ? LossAtStake::kStepsInMemory : LossAtStake::kEveryStep;
 }
 
 bool Impasse::Accepts(const consensus::Lack& lack) const {
+  const Instant now = self_.loop.Now();
   const std::optional<Timeout>& patience = self_.cluster.accept_loss_after;
-  const bool has_waited =
-      patience && lack.silent.empty() && lack.disks == missing_ &&
-      std::chrono::floor<Timeout>(self_.loop.Now() - missing_since_) >= *patience;
-  return has_waited || OperatorAccepts(lack);
+  if (patience && lack.silent.empty() && lack.disks == missing_ &&
+      std::chrono::floor<Timeout>(now - missing_since_) >= *patience) {
+    return true;
+  }
+  const LossAtStake loss = AtStake(lack);
+  return loss != LossAtStake::kNothing && loss <= consent_.at_most &&
+         now - consented_at_ <= kConsentLasts &&
+         std::ranges::includes(consent_.nodes, lack.Nodes());
 }
 
 std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting) const {
@@ -100,22 +116,35 @@ std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting)
         "recover --accept-loss` gives up those steps, and keeps the true folders'",
         NameFolders(nodes));
   }
+  const LossAtStake loss = AtStake(lack);
+  if (lack.silent.empty() && loss == LossAtStake::kStepsInMemory) {
+    return fmt::format(
+        "these have folders of another history than the rest, so nothing is served or deleted "
+        "until "
+        "they have their own again: {}. {}",
+        NameFolders(nodes), WayOut(loss));
+  }
   if (lack.silent.empty()) {
     return fmt::format(
         "more folders are missing than the parity covers, so nothing is served or deleted until "
         "these have their own again: {}. {}",
-        NameFolders(nodes), WayOut());
+        NameFolders(nodes), WayOut(loss));
   }
   if (!nodes.empty()) awaiting += ". These run without their own folders: " + NameFolders(nodes);
+  if (loss == LossAtStake::kNothing) {
+    return awaiting +
+           ". They are more than the parity covers and may be serving, so they cannot be given up";
+  }
   return fmt::format("{}. `sluice recover --accept-loss` goes on without them, and gives up {}",
-                     awaiting, lack.disks.empty() ? "the steps in memory" : "every step");
+                     awaiting, InWords(loss));
 }
 
-std::string Impasse::WayOut() const {
+std::string Impasse::WayOut(LossAtStake loss) const {
   const std::optional<Timeout>& patience = self_.cluster.accept_loss_after;
   return fmt::format(
       "Mount them, or correct --state-dir. If they are gone for good, `sluice recover "
-      "--accept-loss` gives up every step{}",
+      "--accept-loss` gives up {}{}",
+      InWords(loss),
       patience ? fmt::format(", as the cluster does by itself after {:g} s",
                              std::chrono::duration<double>(*patience).count())
                : "");

@@ -26,15 +26,17 @@ class Impasse {
   void Receive(const wire::Consent& consent);
   void Receive(wire::Stalled stalled);
 
-  // An operator's word covers the nodes that it names. Consent in advance covers no silent node,
-  // which may only be cut off, and serving.
+  // What it costs to go on. Silent nodes in more domains than the parity covers are never given up,
+  // since they may be the voters, and serving.
+  [[nodiscard]] LossAtStake AtStake(const consensus::Lack& lack) const;
+  // An operator's word covers the nodes and the loss that it names, while the command runs. Consent
+  // in advance covers no silent node, and counts only unbroken time.
   [[nodiscard]] bool Accepts(const consensus::Lack& lack) const;
-  [[nodiscard]] bool OperatorAccepts(const consensus::Lack& lack) const;
 
   // For a salvage or a refounding, with what the member has to say of it.
   [[nodiscard]] std::string Describe(const consensus::Lack& lack, std::string awaiting) const;
   // How to go on without the folders.
-  [[nodiscard]] std::string WayOut() const;
+  [[nodiscard]] std::string WayOut(LossAtStake loss) const;
   // Which folders the cluster waits for, if any node has lately said so.
   [[nodiscard]] std::string Heard() const;
 
@@ -45,9 +47,10 @@ class Impasse {
   const core::Overview& state_;
   Peers& peers_;
 
-  std::set<NodeId> given_up_;  // By an operator.
-  std::set<NodeId> missing_;   // The disks that were lacking when every node last answered,
-  Instant missing_since_;      // and since when just those.
+  wire::Consent consent_;     // An operator's last,
+  Instant consented_at_;      // and when it came.
+  std::set<NodeId> missing_;  // The disks that are lacking, if every node answers,
+  Instant missing_since_;     // and since when both have been so.
   std::string heard_;
   Instant heard_at_;
   Pace announcements_;

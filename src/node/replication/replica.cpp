@@ -198,9 +198,11 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
                        const consensus::Lack& lack, LogIndex first_index) {
   core::NewEra next{first_index, NextEra(state().era, self_.loop.Random())};
   next.disks = IdsOf(state(), disks, lack.silent);
+  const bool loses_all = impasse_.AtStake(lack) == LossAtStake::kEveryStep;
+  for (const NodeId node : lack.disks) next.disks[node] = core::kNoDisk;
   const std::set<NodeId> forgetful = core::Forgetful(state(), next.disks);
-  next.vouched = lack.disks.empty() && core::DisksVouch(state(), forgetful);
-  if (!lack.disks.empty()) {
+  next.vouched = !loses_all && core::DisksVouch(state(), forgetful);
+  if (loses_all) {
     next.era = EraAfterLeap(state().era, self_.loop.Random());
     next.accepted = {.founding = NewFounding(self_.loop.Random()), .silent = lack.silent};
     for (const NodeId node : lack.Nodes()) {

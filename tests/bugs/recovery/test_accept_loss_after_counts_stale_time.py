@@ -1,24 +1,14 @@
-"""`--accept-loss-after` discards every step as soon as the nodes restart, since it counts the time
-during which they were stopped and their folders were back.
-
-Trigger: two hosts boot without their state folders. The operator stops them in good time, mends the
-mounts, and boots them again later. This time the mounts are only some seconds late, far less than
-the time that was granted.
-Cause: `Tick` in src/node/replication/impasse.cpp. `missing_since_` is reset only when the cluster
-serves or another set of folders is missing, and not while nodes are silent or nothing is known to
-be missing. So one moment long ago and one moment now pass for the whole time between.
-"""
+"""`--accept-loss-after` counts only unbroken time in which every node answers."""
 
 import time
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
 PATIENCE = 20
 LATE = (3, 4)
 
 
-@open_bug("accept_loss_after_counts_stale_time")
 def test_accept_loss_after_counts_stale_time(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5, *FLASH, init=["--accept-loss-after", f"{PATIENCE}s"])
     cluster.start_all()

@@ -1,19 +1,10 @@
-"""`recover --accept-loss` founds a second cluster beside one that has a quorum and is serving. When
-they meet, all steps of the first go, and a stream that it took meanwhile reads as `not_yet`.
+"""An accepted loss never overrides voters that are only cut off, and serving."""
 
-Trigger: a partition leaves all voters on the side with fewer nodes, as when the switch of the first
-rack fails: the voters are the lowest ids. An operator on the larger side follows the advice of
-`status`. No node has lost memory or a disk.
-Cause: src/consensus/canvass.h. MostAnswer takes a majority of the nodes as proof that the silent
-ones cannot be serving, but serving takes only a majority of the three to five voters.
-"""
-
-from lab import SLUICE, Lab, Network, eventually, expect, open_bug, run
+from lab import SLUICE, Lab, Network, eventually, expect, run
 
 NODES, OPERATOR, MODEL = 11, 20, 21
 
 
-@open_bug("accept_loss_overrides_serving_quorum")
 def test_accept_loss_overrides_serving_quorum(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(NODES, network=network)

@@ -1,25 +1,12 @@
-"""`recover --accept-loss` that was to give up only the steps in memory deletes every durable step,
-because a second node is silent for a few seconds while the command runs.
-
-Trigger: after a reboot one host stays down, and `status` says that the command "gives up the steps
-in memory". The operator runs it. Within the 3 s that the salvage then waits, another node is paused
-or restarted, with its disk whole. A variant needs no second fault: the command is run while half of
-the nodes are down, where the manual says that it discards nothing, and they are then started one by
-one within its minute. It gives up the last ones as soon as a majority answers.
-Cause: `AcceptLoss` in src/client/accepting_loss.cpp adds to its consent whichever nodes each later
-status calls missing, and wire::Consent (Impasse::OperatorAccepts) names nodes but not what is given
-up. The command then says that it went on without node 4 alone, and the spill files are deleted at
-once.
-"""
+"""Consent to lose the steps in memory costs no durable step, though a second node falls silent."""
 
 import subprocess
 import time
 
-from lab import SLUICE, Lab, eventually, expect, open_bug
+from lab import SLUICE, Lab, eventually, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("accept_loss_widens_to_every_step")
 def test_accept_loss_widens_to_every_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5, *FLASH)
     cluster.start_all()

@@ -1,22 +1,14 @@
-"""With `--accept-loss-after`, one folder of another history makes the cluster discard every step.
-
-Trigger: a cluster is restored from a backup while one host is off, and goes on without it. That
-host returns at the next reboot with its later folder. In the control it returns with none, and all
-is kept. `status` says that more folders are missing than the parity covers, and names only one.
-Cause: src/node/replication/replica.cpp. MissingDisks returns such a folder as a lack however few
-they are, and Replica::Salvage takes any accepted lack of disks for a loss of everything.
-"""
+"""One folder of another history costs no durable step, even with consent in advance."""
 
 import shutil
 import time
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
 OTHERS = (0, 1, 2, 3)
 
 
-@open_bug("one_odd_folder_discards_every_step")
 def test_one_odd_folder_discards_every_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5, *FLASH, init=["--accept-loss-after", "2s"])
     cluster.start_all()

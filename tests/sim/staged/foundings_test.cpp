@@ -167,7 +167,7 @@ TEST_P(FoundingsTest, ASalvageFromACopyThatKnowsNoStreamPassesOverNoStep) {
   Wipe(voters);
   PowerUp();
   NewUser();
-  user().AcceptLoss();
+  user().AcceptLossOnceItIsNamed();
   const User::WriterPtr writer = user().OpenWriter("late");
   user().Put(writer, 1);
   user().Close(writer);

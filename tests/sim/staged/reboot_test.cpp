@@ -142,7 +142,7 @@ TEST_P(RebootTest, AReaderIsToldAgainWhenAnOldWriterShowsThatARewindWasLost) {
   for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
   machine(0).disk.ledger = before;
   PowerUp();
-  user().AcceptLoss();
+  user().AcceptLossOnceItIsNamed();
   EXPECT_TRUE(FailsWith(Hear(first->reader), Code::kDataLost, "from step 1 on"));
   EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost, "from step 0 on"));
   EXPECT_TRUE(FailsWith(Hear(first->reader, 1s), Code::kDataLost, "from step 0 on"));
@@ -176,7 +176,7 @@ TEST_P(RebootTest, NoStepIsKeptIfTheDisksThatKnewOfItsEndMayBeGone) {
   CutPower(All());
   for (const NodeId node : {1, 2}) machine(node).disk.ledger.files().clear();
   PowerUp();
-  user().AcceptLoss();
+  user().AcceptLossOnceItIsNamed();
   for (const Step step : evicted) EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost));
 }
 

@@ -103,6 +103,12 @@ class User {
     return Wait(Start<void, ReaderPtr, Step>(kPatience, &client::Session::Release, reader, step));
   }
   void AcceptLoss() { test::Must(Wait(Start(kPatience, &client::Session::AcceptLoss))); }
+  void AcceptLossOnceItIsNamed() {
+    const Instant end = world_.Now() + kPatience;
+    while (GetStatus().loss_at_stake == LossAtStake::kNothing && world_.Now() < end)
+      world_.RunFor(100ms);
+    AcceptLoss();
+  }
   ClusterStatus GetStatus() {
     return test::Must(Wait(Start(kPatience, &client::Session::GetStatus)));
   }
