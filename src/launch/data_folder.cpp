@@ -26,12 +26,23 @@ constexpr const char* kMachineName = "machine";
 // Attributes and no files, so that a folder with no spills is empty.
 constexpr const char* kFlashSignature = "user.sluice.owner";
 constexpr const char* kFlashFounding = "user.sluice.founding";
+constexpr const char* kFlashStarts = "user.sluice.starts";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
 
 // So that a restart needs no room in a file system that is full.
 Status WriteIfChanged(const fs::path& file, const std::string& text) {
   return wire::ReadText(file) == text ? Status() : wire::WriteText(file, text);
+}
+
+bool WriteAttribute(const DataFolder& folder, const char* name, std::uint64_t value) {
+  return folder.Exists() && ::setxattr(folder.path.c_str(), name, &value, sizeof value, 0) == 0;
+}
+
+std::uint64_t ReadAttribute(const DataFolder& folder, const char* name) {
+  std::uint64_t value = 0;
+  ::getxattr(folder.path.c_str(), name, &value, sizeof value);
+  return value;
 }
 
 }  // namespace
@@ -142,14 +153,16 @@ std::optional<fs::path> DataFolder::Signer() const {
 }
 
 void DataFolder::NoteFounding(FoundingId founding) const {
-  if (Exists()) ::setxattr(path.c_str(), kFlashFounding, &founding, sizeof founding, 0);
+  WriteAttribute(*this, kFlashFounding, founding);
 }
 
-FoundingId DataFolder::Founding() const {
-  FoundingId founding = 0;
-  ::getxattr(path.c_str(), kFlashFounding, &founding, sizeof founding);
-  return founding;
+FoundingId DataFolder::Founding() const { return ReadAttribute(*this, kFlashFounding); }
+
+bool DataFolder::NoteStarts(std::uint64_t starts) const {
+  return WriteAttribute(*this, kFlashStarts, starts);
 }
+
+std::uint64_t DataFolder::Starts() const { return ReadAttribute(*this, kFlashStarts); }
 
 bool DataFolder::WasSignedOn(const std::string& machine) const {
   return Exists() && wire::ReadText(path / kMachineName) == machine;

@@ -51,6 +51,9 @@ struct DataFolder {
   // Of flash: the founding whose steps it holds. 0 if it does not say.
   void NoteFounding(FoundingId founding) const;
   [[nodiscard]] FoundingId Founding() const;
+  // Of flash: as in NodeRecord::flash_starts. False, and 0, if it cannot say.
+  [[nodiscard]] bool NoteStarts(std::uint64_t starts) const;
+  [[nodiscard]] std::uint64_t Starts() const;
   // Of memory: whether it was signed while its machine had this name. Never if an earlier release
   // signed it.
   [[nodiscard]] bool WasSignedOn(const std::string& machine) const;

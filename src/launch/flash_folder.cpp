@@ -48,7 +48,8 @@ Status MergeFlash(const DataFolder& from, const DataFolder& into) {
 Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unreleased) {
   const DataFolder last{record.flash_folder};
   const bool waits = unreleased == Unreleased::kRefuse;
-  if (waits && last.path.parent_path() == place && record.LacksFlashDevice() && !last.Exists()) {
+  if (waits && last.path.parent_path() == place && record.LacksFlashDevice() &&
+      !record.FindsItsFlash()) {
     return {};
   }
   const std::vector<DataFolder> found = record.FindFlash(place);
@@ -85,8 +86,8 @@ Result<std::unique_ptr<GuardedDirectory>> OpenFlashFolder(const NodeRecord& reco
     if (folder.Exists() || !LacksItsDevice(folder.path, mount)) return {};
     return FlashIsNotThere(folder.path);
   };
-  auto opened = folder.Exists() ? node::Daemon::OpenFlash(folder.path)
-                                : std::make_unique<AbsentFlash>(folder.path);
+  auto opened = record.FindsItsFlash() ? node::Daemon::OpenFlash(folder.path)
+                                       : std::make_unique<AbsentFlash>(folder.path);
   if (!opened) return Fail(opened.error());
   return std::make_unique<GuardedDirectory>(std::move(*opened), guard);
 }

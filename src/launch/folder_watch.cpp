@@ -40,7 +40,7 @@ Status CheckMayRestart(const NodeRecord& record) {
 Status FolderWatch::Start() {
   const NodeRecord record = record_();
   missed_flash_ = !record.missing_flash.empty();
-  if (!paths_.flash_place.empty() && DataFolder{record.flash_folder}.Exists()) {
+  if (!paths_.flash_place.empty() && record.FindsItsFlash()) {
     if (Status held = HoldFlash(record); !held) return held;
   }
   trouble_ = Look(record).Trouble();
@@ -114,7 +114,7 @@ FolderWatch::Sight FolderWatch::Look(const NodeRecord& record) const {
   const bool inside = paths_.flash_place == paths_.state.path();
   if (sight.state.way == Way::kStay && !sight.state.trouble.empty()) {
     // Another start would have no record to go by, unless this one had none either.
-    const bool found = !inside && !flash_ && DataFolder{record.flash_folder}.Exists();
+    const bool found = !inside && !flash_ && record.FindsItsFlash();
     if (paths_.held_state != nullptr || !found) sight.flash.way = Way::kStay;
   } else if (sight.state.way != Way::kStay && inside && sight.flash.way == Way::kStay) {
     sight.flash.way = Way::kMoveIn;
@@ -155,7 +155,7 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
   const bool deleted = flash_ && flash_->WasDeleted();
   const bool there = flash_ && flash_->IsAtItsPath();
   if (there && !missed_flash_) return {};
-  if (!home.Exists() && record.LacksFlashDevice()) {
+  if (!record.FindsItsFlash() && record.LacksFlashDevice()) {
     return {NotMounted(home.path, record.flash_mount)};
   }
 
@@ -195,6 +195,8 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
   if (!next) return Fail(next.error());
   if (way == Way::kMoveIn) next->folder_id = RandomId();
   paths_.state.CatchUp(*next, record);
+  next->starts = std::max(next->starts, record.starts) + 1;
+  next->flash_starts = std::max(next->flash_starts, record.flash_starts);
   next->memory = record.memory;
   next->memory_folder = record.memory_folder;
   return paths_.state.Create().and_then([&] { return paths_.state.Write(*next); });

@@ -1,6 +1,7 @@
 #include "launch/mounts.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -76,6 +77,13 @@ bool LacksItsDevice(const fs::path& path, const std::string& mount_point) {
 
 bool IsCovered(const fs::path& path, const std::string& mount_point) {
   return !mount_point.empty() && LiesBelow(MountPointOf(path), mount_point);
+}
+
+bool ShareFileSystem(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return ::stat(one.c_str(), &first) == 0 && ::stat(other.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev;
 }
 
 HeldFolder::HeldFolder(fs::path path) : path_(std::move(path)), folder_(PointAt(path_)) {}

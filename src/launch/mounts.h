@@ -19,6 +19,9 @@ namespace sluice::launch {
 // Whether a device has been mounted over it since.
 [[nodiscard]] bool IsCovered(const std::filesystem::path& path, const std::string& mount_point);
 
+[[nodiscard]] bool ShareFileSystem(const std::filesystem::path& one,
+                                   const std::filesystem::path& other);
+
 // A folder that stays within reach when its path is covered, moved or unmounted.
 class HeldFolder {
  public:

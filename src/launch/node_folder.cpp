@@ -29,13 +29,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, st
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
-                                                cards, run, founders, cluster_id, cluster_file,
-                                                memory, memory_folder, flash_folder, removed,
-                                                has_left, stopped, discarded, logs_to_file,
-                                                holdings, founding, founded_file, has_moved,
-                                                signed_on, home_mount, folder_id, succeeded,
-                                                unrelated, flash_mount, missing_flash, left_nothing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
+    cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
+    logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
+    succeeded, unrelated, flash_mount, missing_flash, left_nothing, starts, flash_starts)
 
 namespace {
 
@@ -96,6 +94,7 @@ Result<NodeRecord> ReadRecordFile(const fs::path& path) {
     auto record = document.get<NodeRecord>();
     // Without either, the file is somebody else's.
     document.at(document.contains("ran_on") ? "ran_on" : "machine").get_to(record.machine);
+    if (record.home.ends_with('/')) record.home = fs::path(record.home).parent_path();
     // Release 0.4.0 named only one.
     if (const auto ended = document.value("ended_empty", FoundingId{0})) record.unrelated = {ended};
     return Result<NodeRecord>(std::move(record));
@@ -115,6 +114,14 @@ Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
 }  // namespace
 
 bool NodeRecord::LacksFlashDevice() const { return LacksItsDevice(flash_folder, flash_mount); }
+
+bool NodeRecord::FindsItsFlash() const {
+  const DataFolder flash{flash_folder};
+  if (!flash.Exists() || !LacksFlashDevice()) return flash.Exists();
+  if (flash.path.parent_path() == home && NodeFolder(home).IsUnmounted(*this)) return false;
+  // One that has lost its attributes was brought here by hand.
+  return flash.Founding() == 0 || flash.Starts() >= flash_starts;
+}
 
 std::vector<DataFolder> NodeRecord::DataFolders() const {
   std::vector<DataFolder> folders;
@@ -316,8 +323,10 @@ std::optional<fs::path> NodeFolder::Original() const {
 bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
   if (last.machine != HostName() || last.home != path_) return false;
   if (!LacksItsDevice(path_, last.home_mount)) return false;
-  const auto found = Read();  // An earlier start may have left one beneath the mount point.
-  return !found || found->folder_id != last.folder_id;
+  // An earlier start may have left one beneath the mount point, of which the device's is a copy.
+  const auto found = Read();
+  return !found || found->folder_id != last.folder_id || found->starts < last.starts ||
+         (found->starts == last.starts && found->home_mount != last.home_mount);
 }
 
 Status NodeFolder::CheckFounding(const NodeRecord& own, const NodeRecord& last) const {

@@ -27,6 +27,9 @@ struct NodeRecord {
   std::string home;             // The path of the node's folder then.
   std::string home_mount;       // As from MountPointOf, of that path.
   std::uint64_t folder_id = 0;  // Drawn once that folder has had a ledger.
+  // These rise with each start that uses that folder, and the flash folder. A copy falls behind.
+  std::uint64_t starts = 0;
+  std::uint64_t flash_starts = 0;
   Address control;
   std::vector<std::string> networks;  // As in Whereabouts.
   std::vector<Card> cards;            // For the cluster file: none unless it has several.
@@ -61,6 +64,8 @@ struct NodeRecord {
     return succeeded.contains(earlier) && !unrelated.contains(earlier);
   }
   [[nodiscard]] bool LacksFlashDevice() const;
+  // `flash_folder` leads to that folder, and not to an older copy beneath an absent device.
+  [[nodiscard]] bool FindsItsFlash() const;
   // Those that are recorded, whether they exist or not, and the node's flash beside them.
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
   // The node's flash folders in `place`, and then wherever it has had one.

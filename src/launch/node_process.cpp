@@ -44,6 +44,10 @@ using node::Daemon;
 // How long a node waits for devices on which it left nothing.
 constexpr Duration kWaitForEmptyDevices = 20s;
 
+fs::path WithoutLastSlash(const fs::path& folder) {
+  return (fs::absolute(folder) / "").parent_path();
+}
+
 // The node's own folder, which passes from one start to the next within a process.
 struct Tenancy {
   HeldFolder folder;
@@ -57,7 +61,7 @@ class NodeProcess {
       : options_(options),
         tenancy_(tenancy),
         folder_(Meets() ? NodeFolder::In(fs::absolute(options.shared_dir), options.id)
-                        : NodeFolder(fs::absolute(options.state_dir))) {}
+                        : NodeFolder(WithoutLastSlash(options.state_dir))) {}
 
   // True if it is then to start again.
   Result<bool> Live() {
@@ -393,7 +397,7 @@ class NodeProcess {
     return (tenancy_ ? GatherFlash(record_, flash_place_, options_.unreleased) : Status())
         .and_then([&] { return OpenFlashFolder(record_); })
         .map([&](std::unique_ptr<GuardedDirectory> flash) {
-          has_flash_folder_ = DataFolder{record_.flash_folder}.Exists();
+          has_flash_folder_ = record_.FindsItsFlash();
           SignFlash();
           flash_ = flash.get();
           daemon_->UseFlash(std::move(flash));
@@ -418,12 +422,25 @@ class NodeProcess {
     flash_->Replace(std::move(*opened));
   }
 
+  // Each folder has its number before any other file does, so no crash can disown it. A full disk
+  // keeps the old one.
+  void CountStart() {
+    if (has_flash_folder_ &&
+        DataFolder{record_.flash_folder}.NoteStarts(record_.flash_starts + 1)) {
+      ++record_.flash_starts;
+    }
+    const std::uint64_t before = record_.starts;
+    if (IsAtHome()) ++record_.starts;
+    if (!Save()) record_.starts = before;
+  }
+
   Result<Daemon::Ending> Serve() {
     record_.stopped = record_.discarded = false;
     if (record_.left_nothing)
       empty_devices_due_ = std::chrono::steady_clock::now() + kWaitForEmptyDevices;
     held_before_ = std::exchange(record_.holdings, {});
     if (Status written = Save(); !written) return Fail(written.error());
+    CountStart();
     node::NodeConfig config{.id = options_.id,
                             .cluster = cluster_,
                             .host = options_.host.empty() ? HostName() : options_.host,
@@ -441,6 +458,8 @@ class NodeProcess {
     config.cards = OfferedCards();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     config.disk_is_absent = !tenancy_;
+    config.flash_shares_disk =
+        has_flash_folder_ && ShareFileSystem(record_.flash_folder, folder_.path());
     config.flash_mark = RandomId();
     config.some_flash_is_missing = !record_.missing_flash.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
@@ -527,7 +546,9 @@ class NodeProcess {
   void GiveUpEmptyDevicesIfDue() {
     if (!empty_devices_due_ || std::chrono::steady_clock::now() < *empty_devices_due_) return;
     empty_devices_due_.reset();
-    if (!tenancy_) record_.home_mount.clear();
+    // An older copy beneath the mount point would bring back steps that were released since.
+    const bool hides_copy = folder_.Read().value_or(NodeRecord{}).founding == record_.founding;
+    if (!tenancy_ && !hides_copy) record_.home_mount.clear();
     if (!DataFolder{record_.flash_folder}.Exists()) record_.flash_mount.clear();
   }
 
@@ -607,11 +628,11 @@ class NodeProcess {
 }  // namespace
 
 fs::path NodeOptions::MemoryPlace() const {
-  return (fs::absolute(memory_dir.empty() ? kSharedMemory : memory_dir) / "").parent_path();
+  return WithoutLastSlash(memory_dir.empty() ? kSharedMemory : memory_dir);
 }
 
 fs::path NodeOptions::FlashPlace(const NodeFolder& folder) const {
-  return (fs::absolute(flash_dir.empty() ? folder.path() : flash_dir) / "").parent_path();
+  return WithoutLastSlash(flash_dir.empty() ? folder.path() : flash_dir);
 }
 
 Status RunNode(const NodeOptions& options) {

@@ -49,7 +49,7 @@ class Succession {
           }
           if (resumes && last_->machine != HostName()) record_.flash_mount.clear();
           // Beside the record, it has moved with it.
-          if (fs::path(record_.flash_folder).parent_path() == record_.home) {
+          if (!flash.path.empty() && flash.path.parent_path() == record_.home) {
             record_.flash_folder = folder_.path() / fs::path(record_.flash_folder).filename();
             record_.flash_mount.clear();
           }
@@ -113,6 +113,8 @@ class Succession {
   // The node may have run from another folder since this record was written.
   Status CheckAgainstNotes() {
     NodeRecord beside = NoteOf(options_, *cluster_).value_or(NodeRecord{});
+    record_.starts = std::max(record_.starts, beside.starts);
+    record_.flash_starts = std::max(record_.flash_starts, beside.flash_starts);
     beside.founding = wire::ReadFounding(record_.founded_file, record_.cluster_id);
     const NodeRecord in_memory = ReadMemoryNote(record_.memory_folder).value_or(NodeRecord{});
     const auto follow = [&](const NodeRecord& note, const auto& give_up) {

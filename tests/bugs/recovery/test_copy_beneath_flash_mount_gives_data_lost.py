@@ -1,23 +1,12 @@
-"""While flash devices are not yet mounted, durable steps are called `data_lost`, because the mount
-points still hide the folders that were once copied to those devices.
+"""Old flash folders beneath late mounts make no step read as lost."""
 
-Trigger: flash was moved to new disks with `cp -a`, and these were mounted on the same paths. At a
-later boot two mounts are late. `status` names no folder, and advises to release or abort the steps,
-which destroys them. They return only if nobody follows that. The nodes also spill beneath the mount
-point. The control deletes the originals, and gets `unavailable`.
-Cause: `GatherFlash` in src/launch/flash_folder.cpp, and likewise `LookAtFlash` in folder_watch.cpp.
-The node's record says that its flash is on a mount that is absent, but any folder of that name ends
-the wait.
-"""
-
-from lab import THREE, Lab, eventually, expect, open_bug, shell
+from lab import THREE, Lab, eventually, expect, shell
 from lab.disks import Devices
 from lab.flash import FLASH, content, put_backlog
 
 DATA_LOST = 6
 
 
-@open_bug("copy_beneath_flash_mount_gives_data_lost")
 def test_copy_beneath_flash_mount_gives_data_lost(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
     for node in THREE:
