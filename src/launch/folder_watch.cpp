@@ -197,6 +197,7 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
   paths_.state.CatchUp(*next, record);
   next->starts = std::max(next->starts, record.starts) + 1;
   next->flash_starts = std::max(next->flash_starts, record.flash_starts);
+  next->bars_earlier_releases |= record.bars_earlier_releases;
   next->memory = record.memory;
   next->memory_folder = record.memory_folder;
   return paths_.state.Create().and_then([&] { return paths_.state.Write(*next); });

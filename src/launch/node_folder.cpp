@@ -45,13 +45,17 @@ constexpr const char* kForwardingName = "forwarding.json";
 constexpr const char* kRivalName = "rival.json";
 constexpr const char* kMemoryNoteName = "note.json";
 constexpr const char* kLockName = "node.lock";
+constexpr const char* kHiddenLockName = "process.lock";  // kLockName is then a folder.
 constexpr std::string_view kNodePrefix = "node-";
 
 using FileLock = struct flock;
 constexpr FileLock kWholeFile{.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 Result<io::Descriptor> OpenLock(const fs::path& folder, int flags) {
-  const fs::path path = folder / kLockName;
+  std::error_code absent;
+  const bool hidden =
+      fs::exists(folder / kHiddenLockName, absent) || fs::is_directory(folder / kLockName, absent);
+  const fs::path path = folder / (hidden ? kHiddenLockName : kLockName);
   io::Descriptor lock(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return Fail(wire::FileError("open", path, errno));
   return lock;
@@ -78,10 +82,18 @@ fs::path RecordNoteFor(const fs::path& cluster_file, NodeId node) {
   return wire::FoundedFileFor(cluster_file).replace_extension(fmt::format(".node-{}", node));
 }
 
-// An earlier release refuses a record that lacks a field which it needs. Release 0.1.0 would
-// misread the node's data, and those up to 0.3.0 would delete spill files whose names have a mark.
+// No release up to 0.4.0 looks for a version here, and each would delete what it misreads. The last
+// of them refuses a record that it cannot parse. The `down` of the first two takes that for none,
+// and spares only a node of another machine. None starts in the folder of another id.
 nlohmann::json DocumentOf(const NodeRecord& record) {
   nlohmann::json document = record;
+  if (record.bars_earlier_releases) {
+    document["ran_on"] = {{"machine", record.machine}, {"as_node", record.id}};
+    document["machine"] = "a later release of Sluice";
+    document["id"] = kNoNode;
+    return document;
+  }
+  // As release 0.4.0 keeps out those before it, which need these fields.
   if (!record.removed) document.erase("removed");
   if (record.folder_id == 0) return document;
   document["ran_on"] = record.machine;
@@ -93,7 +105,10 @@ Result<NodeRecord> ReadRecordFile(const fs::path& path) {
   const auto interpret = [](const nlohmann::json& document) {
     auto record = document.get<NodeRecord>();
     // Without either, the file is somebody else's.
-    document.at(document.contains("ran_on") ? "ran_on" : "machine").get_to(record.machine);
+    const nlohmann::json& ran_on = document.at(document.contains("ran_on") ? "ran_on" : "machine");
+    record.bars_earlier_releases = ran_on.is_object();
+    (ran_on.is_object() ? ran_on.at("machine") : ran_on).get_to(record.machine);
+    if (ran_on.is_object()) ran_on.at("as_node").get_to(record.id);
     if (record.home.ends_with('/')) record.home = fs::path(record.home).parent_path();
     // Release 0.4.0 named only one.
     if (const auto ended = document.value("ended_empty", FoundingId{0})) record.unrelated = {ended};
@@ -230,6 +245,14 @@ Result<io::Descriptor> NodeFolder::Claim() const {
   if (!lock || ::fcntl(lock->get(), F_SETLK, &kWholeFile) == 0) return lock;
   if (errno != EAGAIN && errno != EACCES) return Fail(wire::FileError("lock", path_, errno));
   return Fail(Code::kConflict, "a node is already running in {}", Quoted(path_.native()));
+}
+
+// The lock stays with its file.
+void NodeFolder::HideLockFromEarlierReleases() const {
+  const fs::path usual = path_ / kLockName;
+  const fs::path hidden = path_ / kHiddenLockName;
+  if (io::IsOwn(hidden) || ::rename(usual.c_str(), hidden.c_str()) == 0)
+    ::mkdir(usual.c_str(), 0700);
 }
 
 bool NodeFolder::IsClaimed() const { return HolderOf(path_).has_value(); }
@@ -486,7 +509,7 @@ Status NodeFolder::Remove() const {
     ForgetForwarding();
     ForgetRival();
     wire::RemoveText(path_ / kRecordName);
-    ::unlink((path_ / kLockName).c_str());
+    for (const char* name : {kLockName, kHiddenLockName}) ::remove((path_ / name).c_str());
     ::rmdir(path_.c_str());
   });
 }

@@ -57,6 +57,8 @@ struct NodeRecord {
   // since.
   bool left_nothing = false;
   bool logs_to_file = false;
+  // Its data may be this release's. Until then the release that wrote it can still go on from it.
+  bool bars_earlier_releases = false;
   node::Holdings holdings;
 
   // Whether its ledger has given that founding up, and so knows what becomes of its files.
@@ -108,6 +110,8 @@ class NodeFolder {
   // Makes this process the node's, until the result is closed. It must not call Pid: closing any
   // descriptor of a file drops a process's lock on it.
   [[nodiscard]] Result<io::Descriptor> Claim() const;
+  // For the process that has claimed it. No earlier release can claim it afterwards.
+  void HideLockFromEarlierReleases() const;
   // Who holds the lock, by the kernel's word. Unlike a pid on file, it cannot be a stranger.
   [[nodiscard]] std::optional<pid_t> Pid() const;
   // Also by a process that has no id here, as one outside this container.

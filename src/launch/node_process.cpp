@@ -94,6 +94,9 @@ class NodeProcess {
   [[nodiscard]] bool IsAtHome() const { return tenancy_ && tenancy_->folder.IsAtItsPath(); }
 
   Status Save() {
+    // Release 0.1.0 would replace any run in a shared folder whose record it can read.
+    if (Meets() && record_.bars_earlier_releases && IsAtHome())
+      folder_.HideLockFromEarlierReleases();
     if (Status written = IsAtHome() ? folder_.Write(record_) : Status(); !written) return written;
     if (!OwnsClusterFile()) WriteRecordNote(record_);
     return {};
@@ -526,6 +529,7 @@ class NodeProcess {
     }
     record_.founding = founding;
     record_.left_nothing = false;
+    record_.bars_earlier_releases = true;
     // Its host has rebooted in a cluster that goes on, so this is no new job.
     if (!kept_memory_) empty_devices_due_.reset();
     if (record_.folder_id == 0) record_.folder_id = RandomId();

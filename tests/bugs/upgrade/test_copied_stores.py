@@ -1,12 +1,11 @@
 """Commands that are given an earlier release's folder, or a copy of it, lose none of its steps."""
 
-import json
 import shutil
 
 import pytest
 from stored_clusters import unpack
 
-from lab import Lab, expect
+from lab import Lab, expect, release, run
 
 
 def test_upgrade_copy_takes_memory(lab: Lab) -> None:
@@ -32,10 +31,13 @@ def test_no_command_replaces_an_earlier_store(lab: Lab, store: str) -> None:
         expect(refusal.code == 1 and "unreleased steps" in refusal.err, refusal)
 
 
-def test_a_record_lacks_a_field_that_the_first_release_demands(lab: Lab) -> None:
+def test_the_first_release_refuses_an_upgraded_folder_after_a_reboot(lab: Lab) -> None:
     """After a reboot, nothing else would keep release 0.1.0 from starting over the spill files."""
     cluster = unpack(lab, "0.1.0-stopped")
     cluster.up()
-    for node in cluster.nodes():
-        record = cluster.folder / f"node-{node['id']}/node.json"
-        expect("removed" not in json.loads(record.read_text()), record)
+    cluster.power_off()
+    place = ["--cluster", cluster.file, "--id", 0, "--state-dir", cluster.folder / "node-0"]
+    started = run(
+        "timeout", 20, release("0.1.0") / "bin/sluice", "node", *place, "--flash", "256MiB"
+    )
+    expect(started.code == 1 and "a later release" in started.err, started)
