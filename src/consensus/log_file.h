@@ -49,6 +49,8 @@ class LogFile {
   [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
   // Tries to write a file that is gone. That costs a snapshot.
   void BringBack();
+  // Writes the whole file, as after it was deleted.
+  [[nodiscard]] bool Rewrite();
   // Swaps in another log, all or nothing, and restores the host from it.
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);
   // Leaves only the term, and that only in memory.
@@ -68,7 +70,6 @@ class LogFile {
 
   [[nodiscard]] bool Replay(WithEntries<Record> record, Bytes& state);
   [[nodiscard]] bool WriteWhole(const Record& record, Entries entries);
-  [[nodiscard]] bool Rewrite();
   void MarkSaved();
 
   io::Directory& directory_;

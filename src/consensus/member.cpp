@@ -101,6 +101,8 @@ class RaftMember final : public Member {
     if (Leading()) steering_.Step(nodes, losses);
   }
 
+  bool RewriteLog() override { return !HasLog() || (file_.Rewrite() && !file_.gone()); }
+
   void DropLog() override {
     file_.Clear();
     raft_seat_.Vacate();

@@ -45,6 +45,8 @@ class Member {
   // of their domains at once. Call it about every 100 ms.
   virtual void Steer(const std::vector<Candidate>& nodes, std::size_t losses, Instant now) = 0;
 
+  // For when its file was deleted, which only the next entry would show. False if that fails.
+  [[nodiscard]] virtual bool RewriteLog() = 0;
   // For when the host has gone back to another history. It starts again with an empty seat.
   virtual void DropLog() = 0;
   // The same, if it has a seat in a group of an earlier term, which that term has done without.

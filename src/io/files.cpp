@@ -1,10 +1,13 @@
 #include "io/files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
 #include <atomic>
 #include <limits>
@@ -290,6 +293,26 @@ class RealMapping final : public MappedFile {
     return true;
   }
 
+  Status MoveTo(const fs::path& path) override {
+    const Descriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+    if (!file || ftruncate(file.get(), static_cast<off_t>(size_)) < 0)
+      return Cannot("create", path);
+    Bytes piece;
+    for (off_t at = lseek(descriptor(), 0, SEEK_DATA); at >= 0;
+         at = lseek(descriptor(), at, SEEK_DATA)) {
+      const off_t end = lseek(descriptor(), at, SEEK_HOLE);
+      if (end < 0 || lseek(file.get(), at, SEEK_SET) < 0) return Cannot("write", path);
+      for (; at < end; at += std::ssize(piece)) {
+        const ByteSpan part = bytes().subspan(
+            at, std::min<std::size_t>(end - at, kHugePageBytes - at % kHugePageBytes));
+        piece.assign(part.begin(), part.end());
+        GiveUp(part);
+        if (!WriteAll(file, piece)) return Cannot("write", path);
+      }
+    }
+    return {};
+  }
+
   void LeaveFree(std::uint64_t bytes) override { left_free_ = bytes; }
 
   [[nodiscard]] bool CanSpare(std::uint64_t bytes) const override {
@@ -387,6 +410,19 @@ bool LeadsTo(const fs::path& path, const Descriptor& open) {
 bool WasDeleted(const Descriptor& open) {
   struct stat info {};
   return fstat(open.get(), &info) == 0 && info.st_nlink == 0;
+}
+
+bool IsInMemory(const fs::path& path) {
+  struct statfs system {};
+  struct stat info {};
+  if (statfs(path.c_str(), &system) < 0 || stat(path.c_str(), &info) < 0) return false;
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return true;
+  std::error_code no_device;
+  const std::string device =
+      fs::read_symlink(fmt::format("/sys/dev/block/{}:{}", major(info.st_dev), minor(info.st_dev)),
+                       no_device)
+          .filename();
+  return device.starts_with("ram") || device.starts_with("zram");
 }
 
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {

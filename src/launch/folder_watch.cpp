@@ -6,7 +6,6 @@
 #include "io/ownership.h"
 #include "launch/spill_files.h"
 #include "launch/turn.h"
-#include "node/arena_file.h"
 
 namespace sluice::launch {
 namespace {
@@ -29,7 +28,8 @@ std::string LeadsElsewhere(const fs::path& path) {
                      Quoted(path.native()));
 }
 
-Status CheckMayRestart(const NodeRecord& record) {
+Status CheckMayRestart(const NodeRecord& record, node::ArenaPlace arena) {
+  if (arena == node::ArenaPlace::kDeleted) return RemakeMemoryFolder(record);
   if (node::ArenaBytes(record.memory_folder).value_or(0) != 0) return {};
   return Fail(Code::kConflict, "its arena in {} is gone, and would not outlive a restart",
               Quoted(record.memory_folder));
@@ -80,7 +80,10 @@ void FolderWatch::Run() {
     if (std::exchange(last, sight) != sight) since = now;
     const bool due = sight.CallsForRestart() && now - since >= kSettleTime;
     const Status ready =
-        due ? CheckMayRestart(record).and_then([&] { return Prepare(sight, record); }) : Status();
+        !due ? Status()
+             : CheckClusterFile(record)
+                   .and_then([&] { return CheckMayRestart(record, paths_.arena()); })
+                   .and_then([&] { return Prepare(sight, record); });
     lock.lock();
     trouble_ = sight.Trouble();
     if (!ready) trouble_.cause += fmt::format(". It cannot go on there: {}", ready.error().message);
@@ -110,15 +113,19 @@ void FolderWatch::Stop() {
 }
 
 FolderWatch::Sight FolderWatch::Look(const NodeRecord& record) const {
-  Sight sight{LookAtState(record), LookAtFlash(record)};
+  Sight sight{LookAtState(record), LookAtFlash(record), LookAtMemory(record)};
   const bool inside = paths_.flash_place == paths_.state.path();
   if (sight.state.way == Way::kStay && !sight.state.trouble.empty()) {
     // Another start would have no record to go by, unless this one had none either.
     const bool found = !inside && !flash_ && record.FindsItsFlash();
     if (paths_.held_state != nullptr || !found) sight.flash.way = Way::kStay;
+    if (paths_.held_state != nullptr || sight.state.is_rival) sight.memory.way = Way::kStay;
   } else if (sight.state.way != Way::kStay && inside && sight.flash.way == Way::kStay) {
     sight.flash.way = Way::kMoveIn;
   }
+  // Another start would give up waiting for flash that this one still holds.
+  if (flash_ && sight.flash.way == Way::kStay && !flash_->IsAtItsPath() && !flash_->WasDeleted())
+    sight.memory.way = Way::kStay;
   if (!sight.CallsForRestart()) return sight;
   std::error_code absent;
   if (sight.state.way == Way::kReturn) {
@@ -177,12 +184,31 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
   return finding;
 }
 
-Status FolderWatch::Prepare(const Sight& sight, const NodeRecord& record) const {
+FolderWatch::Finding FolderWatch::LookAtMemory(const NodeRecord& record) const {
+  const node::ArenaPlace place = paths_.arena();
+  if (place == node::ArenaPlace::kInPlace) return {};
+  const std::string folder = Quoted(record.memory_folder);
+  if (place == node::ArenaPlace::kElsewhere) {
+    return {fmt::format(
+        "{} no longer leads to its memory, so a restart would empty it: put that folder back",
+        folder)};
+  }
+  return {fmt::format(
+              "its memory in {} was deleted, as by RemoveIPC at a logout, and must be written back",
+              folder),
+          Way::kMoveIn};
+}
+
+Status FolderWatch::CheckClusterFile(const NodeRecord& record) const {
   const auto cluster = wire::ReadOwnClusterFile(paths_.cluster_file);
   if (!cluster) return Fail(cluster.error());
   if (cluster->credentials.cluster_id != record.cluster_id) {
     return Fail(Code::kConflict, "{} is another cluster's", Quoted(paths_.cluster_file.native()));
   }
+  return {};
+}
+
+Status FolderWatch::Prepare(const Sight& sight, const NodeRecord& record) const {
   Status made = sight.state.way == Way::kStay ? Status() : PrepareState(sight.state.way, record);
   if (!made || sight.flash.way != Way::kMoveIn) return made;
   return CreateFolders(paths_.flash_place).and_then([&] {
@@ -221,7 +247,8 @@ Status FolderWatch::Finish() {
     prepared_ = Look(record);
     NoteRival(*prepared_, record);
     if (!prepared_->CallsForRestart()) return {};
-    if (Status ready = Prepare(*prepared_, record); !ready) return ready;
+    Status ready = CheckClusterFile(record).and_then([&] { return Prepare(*prepared_, record); });
+    if (!ready) return ready;
   }
   if (prepared_->state.way != Way::kStay && paths_.held_state != nullptr) {
     std::ignore = LeaveForwarding();  // The folder may be gone.

@@ -2,7 +2,7 @@
 //
 // While one does not, the node protects nothing. Once it leads to a folder of the node's own, or to
 // a device that was mounted late or replaced, the node starts again in its process, and so goes on
-// from what any start would find there.
+// from what any start would find there. It also does so to write back an arena that was deleted.
 #pragma once
 
 #include <condition_variable>
@@ -15,6 +15,7 @@
 #include "io/threads.h"
 #include "launch/mounts.h"
 #include "launch/node_folder.h"
+#include "node/arena_file.h"
 #include "node/node.h"
 
 namespace sluice::launch {
@@ -26,6 +27,7 @@ class FolderWatch {
     const HeldFolder* held_state = nullptr;  // Null if the node has started without it.
     std::filesystem::path flash_place;       // Empty if it has no flash.
     std::filesystem::path cluster_file;
+    std::function<node::ArenaPlace()> arena;
   };
 
   // `record` gives the node's as it is now. `rename_flash` gives the node another flash folder, in
@@ -61,14 +63,17 @@ class FolderWatch {
   struct Sight {
     Finding state;
     Finding flash;
+    Finding memory;
     // Of the folders to return to, which somebody may still be filling.
     std::vector<std::filesystem::file_time_type> changed_at{};
 
     [[nodiscard]] bool CallsForRestart() const {
-      return state.way != Way::kStay || flash.way != Way::kStay;
+      return state.way != Way::kStay || flash.way != Way::kStay || memory.way != Way::kStay;
     }
     [[nodiscard]] node::FolderTrouble Trouble() const {
       const Finding& worst = state.trouble.empty() ? flash : state;
+      if (worst.trouble.empty() && !memory.trouble.empty())
+        return {.cause = memory.trouble, .is_only_memory = true};
       return {worst.trouble, worst.is_bad_flash};
     }
     bool operator==(const Sight&) const = default;
@@ -80,7 +85,9 @@ class FolderWatch {
   [[nodiscard]] Sight Look(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtState(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtFlash(const NodeRecord& record) const;
+  [[nodiscard]] Finding LookAtMemory(const NodeRecord& record) const;
   [[nodiscard]] Status HoldFlash(const NodeRecord& record);
+  [[nodiscard]] Status CheckClusterFile(const NodeRecord& record) const;
   // Makes the folders that the next start is to find.
   [[nodiscard]] Status Prepare(const Sight& sight, const NodeRecord& record) const;
   [[nodiscard]] Status PrepareState(Way way, const NodeRecord& record) const;

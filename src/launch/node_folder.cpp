@@ -206,6 +206,14 @@ std::optional<NodeRecord> ReadMemoryNote(const fs::path& memory_folder) {
   return note && io::IsOwn(memory_folder) ? std::optional(*note) : std::nullopt;
 }
 
+Status RemakeMemoryFolder(const NodeRecord& record) {
+  const DataFolder memory{record.memory_folder};
+  return CreateFolders(memory.path.parent_path())
+      .and_then([&] { return CreatePrivateFolder(memory.path); })
+      .and_then([&] { return memory.Sign(record.home); })
+      .map([&] { WriteMemoryNote(record); });
+}
+
 NodeFolder NodeFolder::In(const fs::path& cluster_folder, NodeId node) {
   return NodeFolder(cluster_folder / fmt::format("{}{}", kNodePrefix, node));
 }

@@ -89,6 +89,8 @@ void WriteRecordNote(const NodeRecord& record);
 // It keeps another in its memory folder, which says what founding that is of.
 void WriteMemoryNote(const NodeRecord& record);
 [[nodiscard]] std::optional<NodeRecord> ReadMemoryNote(const std::filesystem::path& memory_folder);
+// For one that was deleted under its node.
+[[nodiscard]] Status RemakeMemoryFolder(const NodeRecord& record);
 
 class NodeFolder {
  public:

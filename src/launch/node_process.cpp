@@ -477,8 +477,9 @@ class NodeProcess {
           io::UsableCores(), all);
     }
     watch_.emplace(
-        FolderWatch::Paths{folder_, tenancy_ ? &tenancy_->folder : nullptr, flash_place_,
-                           ClusterFilePath()},
+        FolderWatch::Paths{
+            folder_, tenancy_ ? &tenancy_->folder : nullptr, flash_place_, ClusterFilePath(),
+            [this] { return daemon_ ? daemon_->arena_place() : node::ArenaPlace::kInPlace; }},
         [this] {
           const std::scoped_lock lock(record_mutex_);
           GiveUpEmptyDevicesIfDue();
@@ -486,20 +487,35 @@ class NodeProcess {
         },
         [this] { RenameFlash(); });
     if (Status started = watch_->Start(); !started) return Fail(started.error());
-    return daemon_->Run(std::move(config),
-                        {.memory = record_.memory,
-                         .data_threads = threads,
-                         .data_heaps = node::DataHeapsFor(record_.memory),
-                         .may_poll = HasCoresToPoll(io::UsableCores(), nodes_here_),
-                         .data_bind = {bind_host_, options_.data_port},
-                         .metrics_bind = {bind_host_, options_.metrics_port},
-                         .owner = options_.owner,
-                         .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
-                         .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
-                         .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
-                         .on_flash_given_up = [this] { ForgetMissingFlash(); },
-                         .folder_trouble = [this] { return watch_->Trouble(); },
-                         .wants_restart = [this] { return watch_->WantsRestart(); }});
+    return daemon_->Run(
+        std::move(config),
+        {.memory = record_.memory,
+         .data_threads = threads,
+         .data_heaps = node::DataHeapsFor(record_.memory),
+         .may_poll = HasCoresToPoll(io::UsableCores(), nodes_here_),
+         .data_bind = {bind_host_, options_.data_port},
+         .metrics_bind = {bind_host_, options_.metrics_port},
+         .owner = options_.owner,
+         .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
+         .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
+         .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
+         .on_flash_given_up = [this] { ForgetMissingFlash(); },
+         .folder_trouble = [this] { return watch_->Trouble(); },
+         .wants_restart = [this] { return watch_->WantsRestart(); },
+         .keeps_deleted_arena = std::bind_front(&NodeProcess::KeepDeletedArena, this)});
+  }
+
+  // Whoever has deleted the cluster file too was clearing up.
+  bool KeepDeletedArena(Daemon::Exit why) {
+    std::error_code absent;
+    const bool discards = why == Daemon::Exit::kOrphaned ||
+                          (why == Daemon::Exit::kStopped && options_.discard_on_exit) ||
+                          (!IsAtHome() && !fs::exists(ClusterFilePath(), absent));
+    if (discards) return false;
+    const std::scoped_lock lock(record_mutex_);
+    const Status made = RemakeMemoryFolder(record_);
+    if (!made) spdlog::error("its memory is lost: {}", made.error().message);
+    return made.has_value();
   }
 
   [[nodiscard]] fs::path ClusterFilePath() const {

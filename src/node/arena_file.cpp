@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/text.h"
@@ -74,6 +75,17 @@ bool MayHideArena(const fs::path& memory_folder) {
   if (memory_folder.empty() || io::IsOwn(memory_folder)) return false;
   std::error_code unreadable;
   return fs::symlink_status(ArenaIn(memory_folder), unreadable).type() != fs::file_type::not_found;
+}
+
+ArenaPlace PlaceOfArena(const fs::path& memory_folder, int descriptor) {
+  struct stat open {};
+  struct stat named {};
+  if (::fstat(descriptor, &open) != 0) return ArenaPlace::kElsewhere;
+  if (::lstat(ArenaIn(memory_folder).c_str(), &named) != 0) {
+    return open.st_nlink == 0 ? ArenaPlace::kDeleted : ArenaPlace::kElsewhere;
+  }
+  const bool same = named.st_dev == open.st_dev && named.st_ino == open.st_ino;
+  return same || S_ISLNK(named.st_mode) ? ArenaPlace::kInPlace : ArenaPlace::kElsewhere;
 }
 
 Result<HeldArena> HoldArena(const fs::path& memory_folder, pid_t node) {

@@ -19,6 +19,11 @@ namespace sluice::node {
 // Whether a folder that is not this user's, or cannot be reached, may have an arena in it.
 [[nodiscard]] bool MayHideArena(const std::filesystem::path& memory_folder);
 
+// What has become of the name of an arena that a node has open. One that a holder has taken is
+// meant to end with its job, and counts as in place.
+enum class ArenaPlace : std::uint8_t { kInPlace, kElsewhere, kDeleted };
+[[nodiscard]] ArenaPlace PlaceOfArena(const std::filesystem::path& memory_folder, int descriptor);
+
 struct HeldArena {
   io::Descriptor arena;
   io::Descriptor lock;  // Shows that the holder lives, also where its process cannot be seen.

@@ -1,11 +1,10 @@
 #include "node/daemon.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -62,8 +61,7 @@ void LimitHeaps(std::size_t more_heaps) {
 
 // A memory file system may refuse O_DIRECT, but then has no second copy to avoid.
 bool BypassesPageCache(const std::filesystem::path& folder) {
-  struct statfs info {};
-  if (::statfs(folder.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC) return true;
+  if (io::IsInMemory(folder)) return true;
   const std::filesystem::path probe = folder / ".probe";
   const io::Descriptor file(::open(probe.c_str(), O_WRONLY | O_CREAT | O_DIRECT, 0600));
   const bool refused = !file && errno == EINVAL;
@@ -148,6 +146,7 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShare
   const std::uint64_t arena_bytes = shares.arena_bytes;
   auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
   if (!log) return Fail(log.error());
+  if (Status noted = NoteBoot(**log, ArenaIn(folder)); !noted) return noted;
   const Result<std::uint64_t> kept = ArenaBytes(folder);
   if (!kept) return Fail(kept.error());
   if (*kept == 0)
@@ -156,7 +155,7 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShare
   if (!arena) return Fail(arena.error());
   // For the log. A node starts only with twice that to spare, so one that just fits gets its arena.
   (*arena)->LeaveFree(shares.ledger_bytes / 2);
-  if (Status noted = NoteBoot(**log); !noted) return noted;
+  memory_folder_ = folder;
   log_ = std::move(*log);
   arena_ = std::move(*arena);
   return {};
@@ -243,7 +242,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
     node.AcceptControl(std::move(channel));
   });
   (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
-  const LoopThreads threads(loops_, names);
+  std::optional<LoopThreads> threads(std::in_place, loops_, names);
   std::future<Exit> exit = std::async(std::launch::async, [&] {
     const Exit why =
         AwaitExit(signals, removed, options, Slack(options.memory, arena_->descriptor()));
@@ -253,7 +252,12 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   // This thread has read the ledger. Another would have another heap, and the ledger would come to
   // take its room in both.
   RunOrAbort(control);
-  NoteCleanStop(*log_);
+  const Exit why = exit.get();
+  if (arena_place() == ArenaPlace::kDeleted && options.keeps_deleted_arena(why)) {
+    threads.reset();
+    WriteMemoryBack(node);
+  }
+  if (::fdatasync(arena_->descriptor()) == 0) NoteCleanStop(*log_);
   const core::State& state = node.ledger().state();
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
                        state.nodes[config.id].stored_bytes == 0;
@@ -267,8 +271,14 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   });
   const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
   const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
-  return Ending{exit.get(), needed, std::move(holdings), uneventful, core::NeedsItsDisks(state),
-                refusal};
+  return Ending{why, needed, std::move(holdings), uneventful, core::NeedsItsDisks(state), refusal};
+}
+
+void Daemon::WriteMemoryBack(Node& node) {
+  node.RewriteLog();
+  if (const Status moved = arena_->MoveTo(ArenaIn(memory_folder_)); !moved) {
+    spdlog::error("part of its memory is lost: {}", moved.error().message);
+  }
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

@@ -9,6 +9,7 @@
 
 #include "io/event_loop.h"
 #include "io/files.h"
+#include "node/arena_file.h"
 #include "node/holdings.h"
 #include "node/memory_shares.h"
 #include "node/node.h"
@@ -55,6 +56,8 @@ class Daemon {
     std::function<void()> on_flash_given_up;
     std::function<FolderTrouble()> folder_trouble;
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.
+    // If the arena has been deleted by then: makes its folder again, or returns that it may go.
+    std::function<bool(Exit)> keeps_deleted_arena;
   };
 
   // Binds the control port. Port 0 takes a free one. It and the data port are served on
@@ -70,6 +73,11 @@ class Daemon {
   void UseDisk(std::unique_ptr<io::Directory> disk) { disk_ = std::move(disk); }  // See DiskCopy.
   void UseFlash(std::unique_ptr<io::Directory> flash) { flash_ = std::move(flash); }
 
+  // For any thread, after OpenMemory.
+  [[nodiscard]] ArenaPlace arena_place() const {
+    return PlaceOfArena(memory_folder_, arena_->descriptor());
+  }
+
   // Serves until a signal stops it, the node's removal, or its owner's death. The caller's thread
   // is the control thread.
   [[nodiscard]] Result<Ending> Run(NodeConfig config, const RunOptions& options);
@@ -78,7 +86,9 @@ class Daemon {
   Daemon() = default;
 
   [[nodiscard]] Result<io::EventLoop*> AddLoop();
+  void WriteMemoryBack(Node& node);
 
+  std::filesystem::path memory_folder_;
   // In this order, so that each outlives whatever may still refer to it.
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;

@@ -135,6 +135,10 @@ class StagingNode final : public Node {
         wire::Admit(*io_.data[loop], std::move(channel), self_.cluster.credentials));
   }
 
+  void RewriteLog() override {
+    if (!member_->RewriteLog()) spdlog::error("it could not write the ledger's log again");
+  }
+
   [[nodiscard]] NodeUsage Usage() const override {
     NodeUsage usage = store_->Usage();
     usage.repaired_bytes = repairer_.repaired_bytes();
@@ -337,13 +341,19 @@ class StagingNode final : public Node {
     if (node->disk_since <= state().on_disk) noted_on_disk_.reset();
   }
 
-  [[nodiscard]] std::string TroubleToReport() const {
-    const FolderTrouble trouble = io_.folder_trouble();
+  [[nodiscard]] std::string TroubleWithMemory(const FolderTrouble& trouble) const {
+    if (trouble.is_only_memory) return trouble.cause;
+    if (!member_->LogFileIsGone() || !Votes()) return "";
+    return "the file system of its --memory-dir is full, so its next process would have no log of "
+           "the ledger; free some room there";
+  }
+
+  [[nodiscard]] std::string TroubleWithDisks(const FolderTrouble& trouble) const {
     const auto counts_on_it = [this](const auto& entry) {
       return core::OnFlash(entry.second, self_.id()) > 0;
     };
     const bool over = trouble.is_bad_flash && std::ranges::none_of(state().steps, counts_on_it);
-    return over ? "" : trouble.cause;
+    return over || trouble.is_only_memory ? "" : trouble.cause;
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
@@ -358,9 +368,10 @@ class StagingNode final : public Node {
     const consensus::Lack lack = Lacking();
     report.missing = lack.Nodes();
     report.loss_at_stake = impasse_.AtStake(lack);
-    report.folder_trouble = TroubleToReport();
+    const FolderTrouble trouble = io_.folder_trouble();
+    report.folder_trouble = TroubleWithDisks(trouble);
+    report.memory_trouble = TroubleWithMemory(trouble);
     report.network_troubles = peers_.obstacles().Some();
-    report.votes_without_log = member_->LogFileIsGone() && Votes();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;

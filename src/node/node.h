@@ -64,6 +64,8 @@ struct FolderTrouble {
   std::string cause{};  // Empty if they do.
   // No mount has changed, so its flash may have failed. That ends once no step counts on it.
   bool is_bad_flash = false;
+  // It serves all that it holds, but its next process would not find its memory.
+  bool is_only_memory = false;
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -104,6 +106,9 @@ class Node {
   // Each takes a freshly accepted connection, on the loop that it belongs to.
   virtual void AcceptControl(std::unique_ptr<io::Channel> channel) = 0;
   virtual void AcceptData(std::size_t loop, std::unique_ptr<io::Channel> channel) = 0;
+
+  // Once the loops have stopped, if NodeIo::log was emptied: writes what the next process needs.
+  virtual void RewriteLog() = 0;
 
   // For metrics and checks. The first two may be used from any thread, the rest on the control one.
   [[nodiscard]] virtual NodeUsage Usage() const = 0;

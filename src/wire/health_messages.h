@@ -79,9 +79,9 @@ struct Report {
   std::vector<NodeId> foreigners{};  // Nodes of another founding that it has lately heard.
   bool whole = false;                // It holds all that it should, and has no doubt of its flash.
   LogIndex as_of = 0;
-  std::set<NodeId> missing{};                         // It waits for them, or for their folders.
-  std::string folder_trouble{};                       // As in NodeStatus.
-  bool votes_without_log = false;                     // Its log would not outlast its process.
+  std::set<NodeId> missing{};    // It waits for them, or for their folders.
+  std::string folder_trouble{};  // As in NodeStatus.
+  std::string memory_trouble{};  // Why its log or arena would not outlast its process.
   std::map<NodeId, std::string> network_troubles{};   // As in ClusterStatus, by node.
   LossAtStake loss_at_stake = LossAtStake::kNothing;  // Of a Consent.
 };

@@ -39,9 +39,7 @@ bool HasTakenOver(const core::Overview& state, const wire::Report& report,
 }
 
 std::string TroubleOf(const wire::Report& report) {
-  if (!report.folder_trouble.empty() || !report.votes_without_log) return report.folder_trouble;
-  return "the file system of its --memory-dir is full, so its next process would have no log of "
-         "the ledger; free some room there";
+  return report.folder_trouble.empty() ? report.memory_trouble : report.folder_trouble;
 }
 
 }  // namespace
@@ -168,7 +166,7 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
     }
     const NodeId id = node.info.id;
     if (!serving[id] || !reports.at(id).sound || !core::Listed(state_, node)) return false;
-    if (reports.at(id).votes_without_log) return false;
+    if (!reports.at(id).memory_trouble.empty()) return false;
   }
   const auto leader = reports.find(feed_.leader());
   if (leader == reports.end() || state_.policy.parity == 0) return false;

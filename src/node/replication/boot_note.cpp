@@ -5,11 +5,12 @@
 #include <algorithm>
 
 #include "consensus/log_file.h"
+#include "io/files.h"
 #include "wire/settings_file.h"
 
 namespace sluice::node {
 
-Status NoteBoot(io::Directory& log_folder) {
+Status NoteBoot(io::Directory& log_folder, const std::filesystem::path& arena) {
   const Result<std::string> boot = wire::ReadText("/proc/sys/kernel/random/boot_id");
   if (!boot) return Fail(Code::kSystem, "{}", boot.error().message);
   const ByteView present = std::as_bytes(std::span(*boot));
@@ -20,6 +21,9 @@ Status NoteBoot(io::Directory& log_folder) {
   if (read) {
     spdlog::warn("the host rebooted while this node ran, so its log may lack its last entries");
     if (Status removed = log_folder.Remove(consensus::LogFile::kName); !removed) return removed;
+    std::error_code error;
+    if (!io::IsInMemory(arena)) std::filesystem::remove(arena, error);
+    if (error) return Fail(wire::FileError("remove", arena, error.value()));
   }
   return log_folder.Write(kBootNoteName, present);
 }

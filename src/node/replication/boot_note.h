@@ -5,15 +5,18 @@
 // unnoticed. So a note beside the log names the boot that is writing it.
 #pragma once
 
+#include <filesystem>
+
 #include "io/directory.h"
 
 namespace sluice::node {
 
 inline constexpr const char* kBootNoteName = "boot";
 
-// Before the log is read. Removes a log that an earlier boot did not finish with.
-[[nodiscard]] Status NoteBoot(io::Directory& log_folder);
-// After the last append. Syncs the log, which may then outlive a reboot.
+// Before either is read. Removes a log that an earlier boot did not finish with. Likewise an arena
+// on a disk, where a new record's header may have been written, and an old one's body be left.
+[[nodiscard]] Status NoteBoot(io::Directory& log_folder, const std::filesystem::path& arena);
+// After the last append, and a sync of the arena. Syncs the log, which may then outlive a reboot.
 void NoteCleanStop(io::Directory& log_folder);
 
 }  // namespace sluice::node

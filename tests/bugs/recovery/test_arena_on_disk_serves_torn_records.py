@@ -1,18 +1,9 @@
-"""With `--memory-dir` on a disk, a power cut of one node makes gets return an earlier step's bytes,
-with no error.
-
-Trigger: a memory folder on a disk, which is accepted in silence, and a power cut while the kernel
-writes the arena back. A new record's first page is then on disk, and the rest of its slot still has
-a freed record's body and checksums. The two steps must agree within that page, as rows of land do.
-The test builds that file from two copies of the real arena, and changes the boot's id.
-Cause: `NoteBoot` in src/node/replication/boot_note.cpp drops only the log after an unclean reboot,
-and trusts the arena. Block checksums do not name their fragment (src/store/record.cpp,
-BlocksMatch), so the node's check and the reader's both pass.
-"""
+"""With `--memory-dir` on a disk, a record that a power cut has torn is never served. The test
+builds that file from two copies of the real arena."""
 
 import numpy as np
 
-from lab import KIB, MIB, Lab, expect, noise, open_bug, wait_until
+from lab import KIB, MIB, Lab, expect, noise, wait_until
 
 PAGE, GRANULE = 4 * KIB, 256
 
@@ -24,7 +15,6 @@ def field(step: int) -> bytes:
     return levels.tobytes()
 
 
-@open_bug("arena_on_disk_serves_torn_records")
 def test_arena_on_disk_serves_torn_records(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     disk = lab.folder / "disk"

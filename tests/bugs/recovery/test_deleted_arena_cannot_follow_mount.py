@@ -1,20 +1,12 @@
-"""Nodes whose arenas were deleted never take up their flash when it is mounted, so durable steps
-stay unavailable. The restart that ends that loses the steps in memory.
-
-Trigger: /dev/shm is cleared, as by RemoveIPC at the operator's logout, between the start of the
-nodes and a late mount.
-Cause: `CheckMayRestart` in src/launch/folder_watch.cpp. A node follows a mount only by starting
-again, and that opens the arena by its path.
-"""
+"""A node whose arena was deleted takes up its flash when that is mounted."""
 
 import shutil
 
-from lab import THREE, Lab, eventually, expect, open_bug
+from lab import THREE, Lab, eventually, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("deleted_arena_cannot_follow_mount")
 def test_deleted_arena_cannot_follow_mount(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
     devices.mount()
