@@ -153,6 +153,12 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format("Node {} on {} protects nothing: {}.\n", node.id, Escaped(node.host),
                         Escaped(node.folder_trouble));
   }
+  if (!status.host_exposure.empty()) {
+    text += fmt::format("The loss of a host is not covered: {}.\n", Escaped(status.host_exposure));
+  }
+  if (!status.not_durable.empty()) {
+    text += fmt::format("No step is durable: {}.\n", Escaped(status.not_durable));
+  }
   for (const std::string& trouble : status.network_troubles) {
     text += fmt::format("The network is in the way: {}.\n", Escaped(trouble));
   }

@@ -198,6 +198,10 @@ struct ClusterStatus {
   std::vector<std::string> network_troubles{};
   // What Client::AcceptLoss would give up. Nothing, if it could not do without the missing nodes.
   LossAtStake loss_at_stake = LossAtStake::kNothing;
+  // In words, if the loss of a host could cost steps for a reason that no node's state shows.
+  std::string host_exposure{};
+  // In words, if no step can be durable just now.
+  std::string not_durable{};
 };
 
 }  // namespace sluice

@@ -8,7 +8,9 @@
 #include "core/catalogs/edition.h"
 #include "core/cluster/domains.h"
 #include "core/cluster/room.h"
+#include "core/membership/hosts.h"
 #include "core/membership/membership.h"
+#include "core/recovery/missing_disks.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/subscriptions.h"
 #include "core/steps/moves.h"
@@ -107,6 +109,12 @@ ClusterStatus StatusOf(const State& state) {
                             .state = node.removed ? StateUntilGone(node) : node.state(),
                             .times_declared_dead = node.times_declared_dead});
     for (const Card& card : info.cards) status.nodes.back().cards.push_back(card.host);
+  }
+  status.host_exposure = WhyHostsAreExposed(state);
+  if (state.flash_spread != 0 && !SalvageCouldSpareDisks(state)) {
+    status.not_durable =
+        "so few disks have the ledger that a reboot could spare none; start the nodes that are "
+        "dead, or remove them";
   }
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);

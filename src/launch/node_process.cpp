@@ -33,6 +33,7 @@
 #include "launch/turn.h"
 #include "node/arena_file.h"
 #include "node/daemon.h"
+#include "node/replication/boot_note.h"
 #include "node/replication/disk_copy.h"
 
 namespace sluice::launch {
@@ -463,6 +464,12 @@ class NodeProcess {
     config.disk_is_absent = !tenancy_;
     config.flash_shares_disk =
         has_flash_folder_ && ShareFileSystem(record_.flash_folder, folder_.path());
+    if (const auto boot = node::BootId(); boot && options_.host.empty()) {
+      config.boot = ChecksumOf(std::as_bytes(std::span(*boot)));
+    }
+    if (tenancy_ && io::IsInMemory(folder_.path())) config.folder_in_memory = folder_.path();
+    if (has_flash_folder_ && io::IsInMemory(record_.flash_folder))
+      config.folder_in_memory = flash_place_;
     config.flash_mark = RandomId();
     config.some_flash_is_missing = !record_.missing_flash.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/text.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/catalogs/edition.h"
+#include "core/cluster/domains.h"
 #include "core/steps/losses.h"
 
 namespace sluice::node {
@@ -34,10 +36,23 @@ void NoteUnreachablePage(const core::State& state, const core::StagedStep& stage
   step.stranded = true;
 }
 
+bool HoldersShareADomain(const core::State& state, const core::StagedStep& staged) {
+  std::set<NodeId> domains;
+  return std::ranges::any_of(staged.storage.shares, [&](const auto& share) {
+    return share.second.bytes > 0 && !domains.insert(state.nodes[share.first].domain).second;
+  });
+}
+
+bool MayBeMisplaced(const core::State& state, const core::PlacementSummary& summary) {
+  return summary.any_misplaced || std::ranges::any_of(summary.parts, [&](const auto& part) {
+           return state.nodes[part.first].domain != part.second.domain;
+         });
+}
+
 }  // namespace
 
 Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<bool> present)
-    : state_(state), present_(std::move(present)) {
+    : state_(state), status_(status), present_(std::move(present)) {
   for (BufferStatus& step : status.buffers) {
     const core::StagedStep& staged = *state.FindLive(*state.FindStream(step.stream), step.step);
     for (const auto& [node, share] : staged.storage.shares) {
@@ -53,6 +68,15 @@ Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<
   }
 }
 
+void Absences::DoubtPlacements() {
+  for (BufferStatus& step : status_.buffers) {
+    const core::StagedStep& staged = *state_.FindLive(*state_.FindStream(step.stream), step.step);
+    if (step.absent_nodes.empty() && HoldersShareADomain(state_, staged)) {
+      doubts_.push_back({&step, staged.generation});
+    }
+  }
+}
+
 bool Absences::Settle(std::size_t fragments) {
   present_.resize(std::max(present_.size(), state_.nodes.size()));
   while (!doubts_.empty() && Settle(doubts_.back(), fragments)) doubts_.pop_back();
@@ -62,19 +86,34 @@ bool Absences::Settle(std::size_t fragments) {
 bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
   const core::StagedStep* staged = state_.FindStep(doubt.generation);
   if (staged == nullptr) return true;
-  bool& stranded = doubt.step->stranded;
+  BufferStatus& step = *doubt.step;
+  const bool lacks_nodes = !step.absent_nodes.empty();
+  bool found = false;
   if (!staged->catalog.present()) {
-    stranded =
-        MayLackMoreThanParity(state_, state_.catalogs.Find(doubt.generation)->summary, present_);
-    return true;
+    const core::PlacementSummary& summary = state_.catalogs.Find(doubt.generation)->summary;
+    found = lacks_nodes ? MayLackMoreThanParity(state_, summary, present_)
+                        : MayBeMisplaced(state_, summary);
   }
-  for (; !stranded && doubt.next_put < staged->contents.puts.size(); ++doubt.next_put) {
+  for (; !found && staged->catalog.present() && doubt.next_put < staged->contents.puts.size();
+       ++doubt.next_put) {
     if (fragments == 0) return false;
     const core::PlacementView placement = staged->contents.placements[doubt.next_put];
-    stranded = core::LacksMoreThanParity(placement, present_);
+    found = lacks_nodes ? core::LacksMoreThanParity(placement, present_)
+                        : core::SharesADomain(state_, placement);
     fragments -= std::min(fragments, kFragmentsPerPlacement + placement.nodes.size());
   }
+  if (found && lacks_nodes) step.stranded = true;
+  if (found && !lacks_nodes) NoteMisplaced(step);
   return true;
+}
+
+void Absences::NoteMisplaced(BufferStatus& step) const {
+  step.durable = status_.is_protected = false;
+  if (!status_.host_exposure.empty()) return;
+  status_.host_exposure = fmt::format(
+      "step {} of {} has two parts of a stripe on one host, until it is released or another host "
+      "has taken one",
+      step.step, Quoted(step.stream));
 }
 
 }  // namespace sluice::node

@@ -1,6 +1,7 @@
-// Tells a status which steps lack nodes, and whether their parity covers that.
+// Tells a status which steps lack nodes, whether their parity covers that, and which have two parts
+// of a stripe in one failure domain.
 //
-// The latter may take a walk over every stripe, which is spread over many turns.
+// The last two may take a walk over every stripe, which is spread over many turns.
 #pragma once
 
 #include <vector>
@@ -14,10 +15,13 @@ class Absences {
   // Sets each step's `absent_nodes`. `status` describes the state as it is now.
   Absences(const core::State& state, ClusterStatus& status, std::vector<bool> present);
 
-  // Looks at about so many fragments. Returns whether each step's `stranded` is now set.
+  // For when some node knows of fragments that should move, or has yet to look.
+  void DoubtPlacements();
+  // Looks at about so many fragments. Returns whether each step's `stranded` and `durable` are set.
   [[nodiscard]] bool Settle(std::size_t fragments);
 
  private:
+  // Of a step that lacks no node, it is about the placements.
   struct Doubt {
     BufferStatus* step = nullptr;
     Generation generation{};
@@ -25,8 +29,10 @@ class Absences {
   };
 
   [[nodiscard]] bool Settle(Doubt& doubt, std::size_t& fragments) const;
+  void NoteMisplaced(BufferStatus& step) const;
 
   const core::State& state_;
+  ClusterStatus& status_;
   std::vector<bool> present_;  // By node.
   std::vector<Doubt> doubts_;
 };

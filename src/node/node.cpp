@@ -53,7 +53,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .ledger_bytes = config.ledger_bytes,
                    .lends = config.lends_to_ledger,
                    .state_dir = config.state_dir,
-                   .cards = config.cards},
+                   .cards = config.cards,
+                   .boot = config.boot},
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree,
@@ -112,6 +113,7 @@ class StagingNode final : public Node {
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
+    folder_in_memory_ = config.folder_in_memory;
     flash_shares_disk_ = config.flash_shares_disk;
     if (config.disk_is_absent && !store_->Generations().empty()) {
       peers_.SpeakFor(config.past.last_served);
@@ -371,6 +373,7 @@ class StagingNode final : public Node {
     const FolderTrouble trouble = io_.folder_trouble();
     report.folder_trouble = TroubleWithDisks(trouble);
     report.memory_trouble = TroubleWithMemory(trouble);
+    report.folder_in_memory = folder_in_memory_;
     report.network_troubles = peers_.obstacles().Some();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
@@ -540,6 +543,7 @@ class StagingNode final : public Node {
   std::optional<Leader> leader_;
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
+  std::string folder_in_memory_;
   bool flash_shares_disk_ = false;
   FoundingId noted_ = 0;
   std::optional<core::Landmark> noted_on_disk_;  // Until the ledger counts on this node's disk.

@@ -33,8 +33,9 @@ class StepHistory;
 struct NodeConfig {
   NodeId id = 0;  // Any id past the founders' joins the running cluster.
   wire::ClusterFile cluster;
-  std::string host;  // Nodes with the same one fail together.
-  Address control;   // as others reach them
+  std::string host;        // Nodes with the same one fail together.
+  std::uint64_t boot = 0;  // As in core::NodeInfo.
+  Address control;         // as others reach them
   Address data;
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;
@@ -50,6 +51,7 @@ struct NodeConfig {
   std::string state_dir{};         // The path of NodeIo::disk, for messages.
   bool disk_is_absent = false;     // That folder is not mounted, so NodeIo::disk keeps nothing.
   bool flash_shares_disk = false;  // They are on one file system.
+  std::string folder_in_memory{};  // As in wire::Report.
   // See StoreOptions for these two.
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;

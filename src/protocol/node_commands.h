@@ -28,6 +28,8 @@ struct NodeInfo {
   std::uint64_t disk = 0;
   std::string state_dir{};  // The path of that disk, for messages.
   std::vector<Card> cards{};
+  // Nodes that have the same one, and the same address, are on one host whatever their `host` says.
+  std::uint64_t boot = 0;  // 0 if an operator has named the host.
 };
 
 // A node has started, or is back after being declared dead.

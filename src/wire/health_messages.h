@@ -84,6 +84,7 @@ struct Report {
   std::string memory_trouble{};  // Why its log or arena would not outlast its process.
   std::map<NodeId, std::string> network_troubles{};   // As in ClusterStatus, by node.
   LossAtStake loss_at_stake = LossAtStake::kNothing;  // Of a Consent.
+  std::string folder_in_memory{};  // Its state or flash folder, if a reboot would empty that.
 };
 
 }  // namespace sluice::wire

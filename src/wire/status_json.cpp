@@ -127,6 +127,8 @@ std::string StatusJson(const ClusterStatus& status) {
                       {"founding", fmt::format("{:016x}", status.founding)},
                       {"may_lack_streams", status.may_lack_streams},
                       {"foreign_nodes", status.foreign_nodes},
+                      {"host_exposure", status.host_exposure},
+                      {"not_durable", status.not_durable},
                       {"ledger_full", status.ledger_full},
                       {"failure_domain", status.domains_are_hosts ? "host" : "node"},
                       {"data_fragments", status.data_fragments},

@@ -174,3 +174,6 @@ class ClusterStatus:
     keeps_lost_files: bool
     quotas: list[QuotaStatus]
     network_troubles: list[str]
+    loss_at_stake: Literal["nothing", "steps_in_memory", "every_step"]
+    host_exposure: str
+    not_durable: str

@@ -58,6 +58,15 @@ std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementV
   return misplaced;
 }
 
+bool SharesADomain(const Overview& state, const PlacementView& placement) {
+  const std::size_t width = placement.striping.width();
+  return std::ranges::any_of(FindMisplaced(state, placement), [&](std::uint32_t fragment) {
+    const Stripe stripe = placement.StripeAt(fragment / width);
+    return !StandsApart(state, state.nodes[stripe[fragment % width]],
+                        {stripe.data(), fragment % width});
+  });
+}
+
 bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t fragment,
               NodeId node) {
   Stripe others = placement.StripeAt(fragment / placement.striping.width());

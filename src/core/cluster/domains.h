@@ -45,6 +45,8 @@ namespace sluice::core {
 // All that are. If the put's choice of nodes is sound, it takes no walk over the fragments.
 [[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const Overview& state,
                                                        const PlacementView& placement);
+// Whether one domain has two fragments of some stripe.
+[[nodiscard]] bool SharesADomain(const Overview& state, const PlacementView& placement);
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
 [[nodiscard]] bool CanAdopt(const Overview& state, const PlacementView& placement,
                             std::size_t fragment, NodeId node);

@@ -8,6 +8,7 @@
 #include "core/budget/reckoning.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/room.h"
+#include "core/membership/hosts.h"
 #include "core/records/metadata.h"
 #include "core/steps/losses.h"
 #include "core/steps/moves.h"
@@ -15,21 +16,8 @@
 namespace sluice::core {
 namespace {
 
-constexpr std::size_t kMinHostDomains = 3;
 // Far above any arena. Sums over all nodes stay within a signed 64-bit number.
 constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
-
-NodeId DomainFor(const State& state, const NodeInfo& joining) {
-  if (!state.domains_are_hosts) return joining.id;
-  std::set<NodeId> taken;
-  for (const Node& node : state.nodes) {
-    if (node.domain != kNoNode && node.info.host == joining.host) return node.domain;
-    if (node.info.id != joining.id) taken.insert(node.domain);
-  }
-  NodeId domain = 0;
-  while (taken.contains(domain)) ++domain;
-  return domain;
-}
 
 void MapChanged(State& state) {
   ++state.map_version;
@@ -53,7 +41,7 @@ void Enrol(State& state, NodeInfo info) {
   Node& node = state.nodes[info.id];
   // A disk that is absent has not been replaced.
   if (info.disk == kNoDisk && !node.removed) info.disk = node.info.disk;
-  node.domain = DomainFor(state, info);
+  PlaceOnHost(state, node, info);
   if (node.removed) node.joined_at = state.index;
   // The disks that have not heard of its death still count on it.
   if (LongDead(state, node)) node.returned_at = state.index;
@@ -82,13 +70,29 @@ Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_ve
   return &state.nodes[id];
 }
 
+Status CheckCanDrain(const State& state, NodeId leaving) {
+  std::size_t staying = 0;
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (node.info.id == leaving || !TakesPuts(node.state())) continue;
+    ++staying;
+    domains.insert(node.domain);
+  }
+  if (staying < kMinNodes || domains.size() < kMinHostDomains) {
+    return Fail(Code::kInvalidArgument,
+                "draining node {} would leave {} nodes in {} failure domains, and protection "
+                "needs {}; add a node first",
+                leaving, staying, domains.size(), kMinNodes);
+  }
+  return CheckCanEmpty(state, leaving);
+}
+
 }  // namespace
 
 State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
-  std::set<std::string> hosts;
-  for (const NodeInfo& founder : founders) hosts.insert(founder.host);
-  State state{{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains}};
+  State state{{.policy = policy}};
   for (const NodeInfo& founder : founders) Enrol(state, founder);
+  ChooseFirstDomains(state);
   return state;
 }
 
@@ -105,6 +109,7 @@ Status Apply(State& state, const Join& join) {
   if (Status fits = before.removed ? FitLedgerTo(state, join.node) : Status(); !fits) return fits;
   Enrol(state, join.node);
   state.nodes[id].recovering = true;
+  ReviewDomains(state);
   if (!restarted) return {};
   // What an earlier process said of its flash and its repairs no longer counts.
   state.nodes[id].repair = {};
@@ -146,20 +151,9 @@ Status Apply(State& state, const Drain& drain) {
   if (!named) return Fail(named.error());
   Node* leaving = *named;
   if (leaving->draining || leaving->removed) return {};
-  std::size_t staying = 0;
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (&node == leaving || !TakesPuts(node.state())) continue;
-    ++staying;
-    domains.insert(node.domain);
-  }
-  if (staying < kMinNodes || domains.size() < kMinHostDomains) {
-    return Fail(Code::kInvalidArgument,
-                "draining node {} would leave {} nodes in {} failure domains, and protection "
-                "needs {}; add a node first",
-                drain.node, staying, domains.size(), kMinNodes);
-  }
-  if (Status possible = CheckCanEmpty(state, leaving->info.id); !possible) return possible;
+  const NodeId id = leaving->info.id;
+  Status possible = TryDomainsWithout(state, id, [&] { return CheckCanDrain(state, id); });
+  if (!possible) return possible;
   leaving->draining = true;
   MapChanged(state);
   return {};
@@ -176,6 +170,7 @@ Status Apply(State& state, const Remove& remove) {
   }
   node->removed = true;
   node->removed_at = state.rearranged_at = state.index;
+  ReviewDomains(state);
   MapChanged(state);
   return {};
 }

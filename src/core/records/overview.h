@@ -50,6 +50,7 @@ struct Overview {
   std::uint64_t outcomes_hash = 0;
   StripePolicy policy;
   bool domains_are_hosts = false;
+  bool began_on_few_hosts = false;  // Its domains have changed from nodes to hosts.
   std::uint64_t map_version = 0;
   std::vector<Node> nodes;    // By NodeId.
   std::uint32_t members = 0;  // Those that are not removed. 0 in an earlier release's ledger.

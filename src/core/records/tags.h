@@ -75,6 +75,7 @@ struct Tags<core::State> {
     field(350, state.withheld);
     field(360, state.unnoted_disks);
     field(410, state.settled_metadata);
+    field(601, state.began_on_few_hosts);
   }
 };
 
@@ -99,6 +100,7 @@ struct Tags<core::Node> {
     field(60, node.removed_at);
     field(70, node.returned_at);
     field(71, node.disk_since);
+    field(600, node.host_alias);
   }
 };
 

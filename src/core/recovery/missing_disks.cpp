@@ -90,6 +90,24 @@ bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes) {
   return domains + strangers <= DisksThatMayBeLost(state);
 }
 
+bool SalvageCouldSpareDisks(const Overview& state) {
+  std::set<NodeId> unsure;
+  for (const Node& node : state.nodes) {
+    if (!node.removed && (node.dead || !HasItsDisk(state, node.info.id, node.info.disk)))
+      unsure.insert(node.domain);
+  }
+  std::set<NodeId> lost;
+  DiskIds disks;
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    if (lost.size() < DisksThatMayBeLost(state) && Awaited(state, node) &&
+        !unsure.contains(node.domain))
+      lost.insert(node.domain);
+    disks[node.info.id] = node.dead || lost.contains(node.domain) ? kNoDisk : node.info.disk;
+  }
+  return DisksVouch(state, Forgetful(state, disks));
+}
+
 void AwaitTheDead(Overview& state, const DiskIds& disks) {
   if (!MayHaveBeenLeftBehind(state, disks)) return;
   for (Node& node : state.nodes) {

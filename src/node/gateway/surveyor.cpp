@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/domains.h"
 #include "core/membership/membership.h"
@@ -82,7 +83,10 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
   }
   if (!has_quorum && accepted) PassOnConsent(*reports, *accepted);
   ClusterStatus status = Summarise(*reports, has_quorum);
+  const bool all_sound = std::ranges::all_of(std::views::values(*reports), &wire::Report::sound) &&
+                         state_.on_disk >= state_.rearranged_at;
   Absences absences = steps_.NoteAbsences(status, Serving(*reports));
+  if (!all_sound) absences.DoubtPlacements();
   while (!absences.Settle(kPlacedPerHeld * self_.upkeep.fragments_a_turn)) {
     auto woken = io::Sleep(self_.loop, kPauseInAWalk);
     co_await woken;
@@ -178,19 +182,32 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
   return VotersAfterLosses(std::move(seated), core::LossesCovered(state_)) > voters.size() / 2;
 }
 
+// A folder that every reboot empties has spent the parity before any disk is lost.
+void Surveyor::DoubtDurability(const Reports& reports, ClusterStatus& status) const {
+  for (const auto& [node, report] : std::views::reverse(reports)) {
+    if (report.folder_in_memory.empty() || state_.flash_spread == 0) continue;
+    status.not_durable =
+        fmt::format("{} of node {} is in memory, which a reboot empties; put it on a disk",
+                    Quoted(report.folder_in_memory), node);
+  }
+  if (status.not_durable.empty()) return;
+  for (BufferStatus& step : status.buffers) step.durable = false;
+}
+
 ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
   ClusterStatus status = steps_.Describe();
   status.has_quorum = has_quorum;
   feed_.shunning().Mark(status);
   const std::vector<bool> serving = Serving(reports);
   status.is_protected =
-      has_quorum && Protected(reports, serving) &&
+      has_quorum && status.host_exposure.empty() && Protected(reports, serving) &&
       std::ranges::count(status.buffers, BufferState::kLost, &BufferStatus::state) == 0;
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   std::map<NodeId, std::string> network_troubles;
   for (const auto& [node, report] : reports) {
     network_troubles.insert(report.network_troubles.begin(), report.network_troubles.end());
   }
+  DoubtDurability(reports, status);
   for (const auto& [node, words] : network_troubles) status.network_troubles.push_back(words);
   for (NodeStatus& node : status.nodes) {
     const auto report = reports.find(node.id);

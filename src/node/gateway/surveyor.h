@@ -36,6 +36,7 @@ class Surveyor {
   // By node: whether every fragment that is placed on it could be read from it just now.
   [[nodiscard]] std::vector<bool> Serving(const Reports& reports) const;
   [[nodiscard]] bool Protected(const Reports& reports, const std::vector<bool>& serving) const;
+  void DoubtDurability(const Reports& reports, ClusterStatus& status) const;
   [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;
 
   const Self& self_;

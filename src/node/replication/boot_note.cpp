@@ -10,8 +10,10 @@
 
 namespace sluice::node {
 
+Result<std::string> BootId() { return wire::ReadText("/proc/sys/kernel/random/boot_id"); }
+
 Status NoteBoot(io::Directory& log_folder, const std::filesystem::path& arena) {
-  const Result<std::string> boot = wire::ReadText("/proc/sys/kernel/random/boot_id");
+  const Result<std::string> boot = BootId();
   if (!boot) return Fail(Code::kSystem, "{}", boot.error().message);
   const ByteView present = std::as_bytes(std::span(*boot));
   Bytes noted(present.size());

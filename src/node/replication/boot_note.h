@@ -13,6 +13,9 @@ namespace sluice::node {
 
 inline constexpr const char* kBootNoteName = "boot";
 
+// Differs between machines, and between the boots of one.
+[[nodiscard]] Result<std::string> BootId();
+
 // Before either is read. Removes a log that an earlier boot did not finish with. Likewise an arena
 // on a disk, where a new record's header may have been written, and an old one's body be left.
 [[nodiscard]] Status NoteBoot(io::Directory& log_folder, const std::filesystem::path& arena);

@@ -1,16 +1,9 @@
-"""`status` calls a step durable while one host has two parts of its stripes, and a reboot that
-costs that host's disk loses it.
+"""No step is called durable while one host has two parts of its stripes."""
 
-Trigger: one fault is enough. One of three hosts is destroyed, and its node is started empty on a
-host that is left, which stands in for it. The manual excuses this only "after several faults".
-Cause: src/core/views.cpp. Durable ignores failure domains, though `protected` does not.
-"""
-
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.flash import FLASH, durable_steps, put_backlog, unreadable
 
 
-@open_bug("durable_step_needs_one_hosts_disk")
 def test_durable_step_needs_one_hosts_disk(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

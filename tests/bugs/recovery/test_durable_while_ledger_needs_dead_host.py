@@ -1,19 +1,9 @@
-"""With one of three hosts dead, `status` calls new steps durable. After a reboot that costs one
-more disk, the only way on is to discard them, though the disk that is left has them and the ledger.
+"""No step is called durable while a salvage could not do without one more disk."""
 
-Trigger: a host of three is destroyed and not yet removed. The model goes on, and its steps are
-spilled whole to both of the others. Later those reboot, and one loses its disk. The control differs
-only in a `sluice remove` of the dead node, and then the same steps on the same disk are kept.
-Cause: src/core/views.cpp. Durable asks only that the step's own nodes be alive and its entry on
-disk. But with so few living domains a salvage counts the dead node's folder as missing too
-(MayHaveBeenLeftBehind, src/core/recovery/missing_disks.cpp).
-"""
-
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.flash import FLASH, content, durable_steps, unreadable
 
 
-@open_bug("durable_while_ledger_needs_dead_host")
 def test_durable_while_ledger_needs_dead_host(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

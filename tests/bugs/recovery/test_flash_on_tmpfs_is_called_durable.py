@@ -1,18 +1,10 @@
-"""Steps whose flash folder is in memory are called durable, and a reboot loses them.
-
-Trigger: `--flash` with a `--flash-dir`, or just a `--dir`, on tmpfs, as /tmp is on diskless hosts
-and in many distributions. The nodes start with no warning. An operator who waits for `durable`
-before a planned reboot, as docs/flash.md says, loses every step.
-Cause: src/node/daemon.cpp (BypassesPageCache) sees that the folder is tmpfs, and accepts it for
-that very reason.
-"""
+"""No step is called durable while the flash folder is in memory."""
 
 import shutil
 
-from lab import MIB, Lab, LocalCluster, expect, noise, open_bug
+from lab import MIB, Lab, LocalCluster, expect, noise
 
 
-@open_bug("flash_on_tmpfs_is_called_durable")
 def test_flash_on_tmpfs_is_called_durable(lab: Lab, trigger: bool) -> None:
     flash = lab.tmpfs("flash", "1g") if trigger else lab.folder / "flash"
     cluster = lab.use(LocalCluster(lab.folder / "cluster"))

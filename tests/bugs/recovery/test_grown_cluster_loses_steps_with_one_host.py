@@ -1,17 +1,8 @@
-"""A cluster that began on two hosts and has grown to four still stripes by node, so the loss of one
-host loses new steps.
+"""A cluster that has grown from two hosts to four survives the loss of one."""
 
-Trigger: the operator adds hosts to a small cluster, or moves one to other hosts node by node, with
-two nodes on a host. `status` names the four hosts and warns of nothing, and its JSON says
-`protected`. Only its field `failure_domain` differs.
-Cause: `Genesis` in src/core/membership/membership.cpp. `domains_are_hosts` is fixed when the
-cluster is founded, and no join looks at it again.
-"""
-
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("grown_cluster_loses_steps_with_one_host")
 def test_grown_cluster_loses_steps_with_one_host(lab: Lab, trigger: bool) -> None:
     hosts = "aabbccdd"
     founders = 4 if trigger else 8

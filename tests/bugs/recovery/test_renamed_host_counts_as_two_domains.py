@@ -1,24 +1,15 @@
-"""After a host has been renamed and one of its nodes has restarted, it counts as two failure
-domains. `status` says protected, and the loss of that one host loses acknowledged steps.
-
-Trigger: two nodes to a host, with no --host. The host's name changes while they run, as when DHCP
-or a configuration tool sets the full name. One node later crashes, and is started again.
-Cause: `NodeProcess` in src/launch/node_process.cpp gives the present name as the domain, and
-DomainFor (src/core/membership/membership.cpp) compares only names. The node has just found that its
-machine was only renamed (CheckMayMoveHere), and tells nobody.
-"""
+"""A host stays one failure domain when it is renamed, and one of its nodes restarts."""
 
 import shutil
 import subprocess
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.flash import content, unreadable
 from lab.site import start_on_host
 
 HOSTS = ("a", "a", "b", "b", "c", "c")
 
 
-@open_bug("renamed_host_counts_as_two_domains")
 def test_renamed_host_counts_as_two_domains(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(len(HOSTS))
 

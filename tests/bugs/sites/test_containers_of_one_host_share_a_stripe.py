@@ -1,21 +1,13 @@
-"""Nodes in two containers of one machine count as two hosts, although they advertise one address.
-`status` says protected across hosts, and the loss of that one machine loses acknowledged steps.
-
-Trigger: the recipe of docs/networks.md for containers, with more than one on a machine, as for a
-node on each socket. A container has a host name of its own, and that page does not mention
-`--host`.
-Cause: src/launch/node_process.cpp, `Serve`, takes the failure domain from the host's name alone.
-"""
+"""Containers of one machine that advertise one address count as one host."""
 
 import shutil
 
-from lab import MIB, SLUICE, Cluster, Lab, eventually, expect, noise, open_bug
+from lab import MIB, SLUICE, Cluster, Lab, eventually, expect, noise
 from lab.site import plug_hosts
 
 NODES = 6
 
 
-@open_bug("containers_of_one_host_share_a_stripe")
 def test_containers_of_one_host_share_a_stripe(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000})
     cluster = lab.use(Cluster(lab.folder / "shared"))
