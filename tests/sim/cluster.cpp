@@ -110,6 +110,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .id = machine.id,
       .cluster = file_,
       .host = machine.host,
+      .boot = machine.boot,
       .control = {machine.address, kControlPort},
       .data = {machine.address, kDataPort},
       .ledger_bytes = plan_.ledger_bytes,

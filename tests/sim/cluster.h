@@ -33,6 +33,7 @@ struct Machine {
   std::string address;  // Each has its own, so that it can be cut off alone.
   std::string host;     // Its failure domain.
   Disk disk;
+  std::uint64_t boot = 0;         // As in core::NodeInfo.
   std::uint64_t flash_bytes = 0;  // For its next start.
   std::uint64_t flash_bytes_per_s = 0;
   std::uint32_t starts = 0;

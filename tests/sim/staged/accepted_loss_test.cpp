@@ -26,10 +26,11 @@ class AcceptedLossTest : public Mislaid {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AcceptedLossTest, testing::Range<std::uint64_t>(1, 4));
 
-TEST_P(AcceptedLossTest, EveryStepIsLostAndItsRoomIsFree) {
+TEST_P(AcceptedLossTest, EveryStepIsLostAndItsRoomIsFreeOnceItIsForgotten) {
   const Steps evicted = StartWithBacklogOnDisk(3);
   const FoundingId founding = StateOf(0).founding();
   RebootSwapping({1, 2});
+  const std::uint64_t on_flash = FlashBytes();
   user().AcceptLoss();
   ExpectLost(evicted);
   EXPECT_TRUE(FailsWith(Put(kBacklog), Code::kDataLost));
@@ -37,6 +38,10 @@ TEST_P(AcceptedLossTest, EveryStepIsLostAndItsRoomIsFree) {
   const ClusterStatus status = user().GetStatus();
   EXPECT_TRUE(status.is_protected && status.may_lack_streams && status.buffers.empty());
   EXPECT_NE(status.founding, founding);
+  EXPECT_TRUE(status.keeps_lost_files);
+  EXPECT_EQ(FlashBytes(), on_flash);
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::ForgetStreams)));
+  world().RunFor(3s);
   EXPECT_EQ(FlashBytes(), 0);
 }
 
@@ -157,23 +162,21 @@ TEST_P(AcceptedLossTest, AMinorityCannotGiveUpTheRest) {
   ExpectKept(evicted);
 }
 
-TEST_P(AcceptedLossTest, VotersThatWereOnlyCutOffStopServingOnceTheyHearOfIt) {
-  const Steps evicted = StartWithBacklogOnDisk(11);
+TEST_P(AcceptedLossTest, VotersThatMayOnlyBeCutOffAreNotGivenUp) {
+  StartWithBacklogOnDisk(11);
   const Nodes voters = Voters();
+  const FoundingId founding = user().GetStatus().founding;
   for (const NodeId node : voters) machine(node).process->Pause();
   world().RunFor(10s);
-  user().AcceptLoss();
-  RestartModelAt(0);
-  const FoundingId founding = user().GetStatus().founding;
-  world().RunFor(10s);
+  EXPECT_TRUE(FailsWith(user().Wait(user().Start(User::kPatience, &client::Session::AcceptLoss)),
+                        Code::kUnavailable, "cannot be given up"));
   for (const NodeId node : voters) machine(node).process->Resume();
   world().RunFor(15s);
   for (const NodeId node : All()) EXPECT_EQ(StateOf(node).founding(), founding);
   EXPECT_EQ(std::ranges::count_if(All(), [&](NodeId id) { return machine(id).node->Leading(); }),
             1);
   EXPECT_TRUE(user().GetStatus().is_protected);
-  EXPECT_TRUE(Ok(Read(0)));
-  EXPECT_EQ(user().GetStatus().buffers.size(), 1);
+  for (Step step = 0; step < kBacklog; ++step) EXPECT_TRUE(Ok(Read(step))) << step;
 }
 
 // The other folder of node 0 has had a salvage that the cluster, put back from a backup, lacks.

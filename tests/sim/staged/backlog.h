@@ -24,6 +24,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   void Prepare(std::uint32_t nodes, bool mounts = false) {
     Plan plan = PlanFor(nodes, 0);
     plan.mounts = mounts;
+    plan.nodes_per_host = nodes_per_host_;
     plan.flash_bytes = flash_bytes_;
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
@@ -194,6 +195,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   std::vector<ConsumerGroup> groups_{{"g", 1}};
   std::uint64_t flash_bytes_ = 8 * kMiB;
   std::uint32_t parity_ = 1;
+  std::uint32_t nodes_per_host_ = 1;
   node::CatalogLimits catalogs_;
   std::optional<std::uint64_t> ledger_bytes_;
   std::uint32_t data_fragments_ = 8;  // At most.

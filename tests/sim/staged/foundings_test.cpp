@@ -133,7 +133,7 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
   EXPECT_TRUE(Ok(Hear(User::OpenReader("another"))));
 }
 
-TEST_P(FoundingsTest, TwoFoundingsThatMeetKeepApartAndPutTheirStreamsInDoubt) {
+TEST_P(FoundingsTest, TwoFoundingsThatMeetKeepApartAndPutTheirStreamsBeginningsInDoubt) {
   StartAndGrow(4);
   user_.reset();
   const Nodes joiners{3, 4, 5, 6};
@@ -146,9 +146,9 @@ TEST_P(FoundingsTest, TwoFoundingsThatMeetKeepApartAndPutTheirStreamsInDoubt) {
 
   for (const NodeId late : joiners) machine(late).process->Resume();
   world().RunFor(10s);
-  EXPECT_TRUE(FailsWith(Put(2), Code::kDataLost));
+  EXPECT_TRUE(Ok(Put(2)));
   const User::ReaderPtr reader = User::OpenReader("s");
-  EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 0 on"));
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "goes on at step 1"));
   EXPECT_TRUE(Ok(Get(Must(Hear(reader)))));
   EXPECT_THAT(user().GetStatus().foreign_nodes, testing::ElementsAre(3, 4, 5, 6));
   for (const NodeId late : joiners) EXPECT_EQ(StateOf(late).founding(), first_);
