@@ -32,6 +32,8 @@ class Descriptor {
 
   explicit operator bool() const { return fd_ >= 0; }
   [[nodiscard]] int get() const { return fd_; }
+  // False if that reports the failure of an earlier write.
+  [[nodiscard]] bool Close() { return close(std::exchange(fd_, -1)) == 0; }
   void KeepOpenUntilExit() && { fd_ = -1; }
 
  private:

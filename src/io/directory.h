@@ -30,6 +30,10 @@ class Directory {
   // or zeros. Not for direct ones.
   [[nodiscard]] virtual Status Append(const std::string& name, ByteView more) = 0;
   [[nodiscard]] virtual Status Sync(const std::string& name) = 0;
+  // Both. Some file systems report a failed write only to the descriptor that made it.
+  [[nodiscard]] virtual Status AppendAndSync(const std::string& name, ByteView more) {
+    return Append(name, more).and_then([&] { return Sync(name); });
+  }
   // Fills all of `into`, or fails: with kDataLost only if the file is proven deleted or too short.
   [[nodiscard]] virtual Status Read(const std::string& name, std::uint64_t offset,
                                     ByteSpan into) = 0;

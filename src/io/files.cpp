@@ -44,6 +44,10 @@ bool WriteAll(const Descriptor& file, ByteView bytes) {
   return true;
 }
 
+bool WriteForGood(Descriptor file, ByteView bytes) {
+  return file && WriteAll(file, bytes) && fdatasync(file.get()) == 0 && file.Close();
+}
+
 // In a shared place, anyone may take the name of a folder that was deleted. Fails with EPERM if the
 // folder, or a link that leads to it, is another user's.
 Descriptor OpenOwnFolder(const fs::path& path) {
@@ -94,20 +98,14 @@ class RealDirectory final : public Directory {
   RealDirectory(fs::path path, Descriptor folder, Caching caching)
       : path_(std::move(path)), folder_(std::move(folder)), caching_(caching) {}
 
-  Result<std::vector<File>> List() override {
-    return ListAll().map([](std::vector<File> files) {
-      std::erase_if(files, IsDraft);
-      return files;
-    });
-  }
+  Result<std::vector<File>> List() override { return List(Kind::kWhole); }
 
   Status Write(const std::string& name, ByteView contents) override {
     if (Status present = RecreateIfDeleted(); !present) return present;
     const fs::path target = path_ / name;
     const std::string draft = fmt::format("{}{}", kDraftPrefix, drafts_++);
     const Descriptor folder = Reach();
-    const Descriptor file = Open(folder, draft, O_WRONLY | O_CREAT | O_EXCL);
-    if (file && WriteAll(file, contents) && fdatasync(file.get()) == 0 &&
+    if (WriteForGood(Open(folder, draft, O_WRONLY | O_CREAT | O_EXCL), contents) &&
         renameat(folder.get(), draft.c_str(), folder.get(), name.c_str()) == 0 &&
         fsync(folder.get()) == 0) {
       return {};
@@ -132,6 +130,12 @@ class RealDirectory final : public Directory {
     const Descriptor file = Open(Reach(), name, O_WRONLY);
     if (!file || fdatasync(file.get()) < 0) return Cannot("sync", target);
     return {};
+  }
+
+  Status AppendAndSync(const std::string& name, ByteView more) override {
+    Check(caching_ == Caching::kBuffered, "a direct directory is never appended to");
+    if (WriteForGood(Open(folder_, name, O_WRONLY | O_APPEND), more)) return {};
+    return Cannot("append to", path_ / name);
   }
 
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
@@ -175,17 +179,16 @@ class RealDirectory final : public Directory {
 
   // Those that an earlier process died writing.
   Status RemoveDrafts() {
-    const auto files = ListAll();
+    const auto files = List(Kind::kDraft);
     if (!files) return Fail(files.error());
     for (const File& file : *files) {
-      if (!IsDraft(file)) continue;
       if (Status removed = Remove(file.name); !removed) return removed;
     }
     return {};
   }
 
  private:
-  static bool IsDraft(const File& file) { return file.name.starts_with(kDraftPrefix); }
+  enum class Kind : bool { kWhole, kDraft };
 
   // A path also leads nowhere while its folder is moved or unmounted. The descriptor follows it.
   [[nodiscard]] bool ProvablyGone(const std::string& name) const {
@@ -207,15 +210,20 @@ class RealDirectory final : public Directory {
     return {};
   }
 
-  [[nodiscard]] Result<std::vector<File>> ListAll() const {
+  [[nodiscard]] Result<std::vector<File>> List(Kind kind) const {
     if (!OpenByPath()) return Cannot("list", path_);
     std::vector<File> files;
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
          entry.increment(error)) {
-      std::error_code not_a_file;
-      const std::uint64_t bytes = entry->file_size(not_a_file);
-      if (!not_a_file) files.push_back({entry->path().filename(), bytes});
+      if (entry->path().filename().native().starts_with(kDraftPrefix) != (kind == Kind::kDraft))
+        continue;
+      // A file that is left out counts as proven gone.
+      struct stat info {};
+      if (stat(entry->path().c_str(), &info) < 0 && errno != ENOENT)
+        return Cannot("read", entry->path());
+      if (S_ISREG(info.st_mode))
+        files.push_back({entry->path().filename(), static_cast<std::uint64_t>(info.st_size)});
     }
     if (error) return Cannot("list", path_, error.value());
     return files;

@@ -45,7 +45,7 @@ node::Past FoundingNotes::Recall(const NodeRecord& record) const {
 }
 
 void FoundingNotes::NoteServing(FoundingId founding) const {
-  if (!is_own_) ::unlink(ended_file_.c_str());
+  if (!is_own_ && ::unlink(ended_file_.c_str()) == 0) wire::SyncNameOf(ended_file_);
   if (wire::ReadFounding(founded_file_, cluster_id_) == founding) return;
   std::ignore = wire::WriteFounding(founded_file_, cluster_id_, founding);
 }

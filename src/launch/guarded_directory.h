@@ -28,6 +28,9 @@ class GuardedDirectory final : public io::Directory {
   Status Sync(const std::string& name) override {
     return guard_(name).and_then([&] { return guarded_.load()->Sync(name); });
   }
+  Status AppendAndSync(const std::string& name, ByteView more) override {
+    return guard_(name).and_then([&] { return guarded_.load()->AppendAndSync(name, more); });
+  }
   Result<std::vector<File>> List() override { return guarded_.load()->List(); }
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     return guarded_.load()->Read(name, offset, into);

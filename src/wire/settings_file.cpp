@@ -9,6 +9,8 @@
 #include <memory>
 #include <system_error>
 
+#include "io/descriptor.h"
+
 namespace sluice::wire {
 namespace {
 
@@ -87,10 +89,18 @@ Status WriteText(const std::filesystem::path& path, std::string_view text) {
   const bool written = std::fwrite(text.data(), 1, text.size(), file.get()) == text.size() &&
                        std::fflush(file.get()) == 0 && ::fsync(::fileno(file.get())) == 0 &&
                        std::rename(draft.c_str(), path.c_str()) == 0;
-  if (written) return {};
+  if (written) {
+    SyncNameOf(path);
+    return {};
+  }
   const Error error = FileError("write", path, errno);
   ::unlink(draft.c_str());
   return Fail(error);
+}
+
+void SyncNameOf(const std::filesystem::path& path) {
+  const io::Descriptor folder(::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC));
+  if (folder) ::fsync(folder.get());
 }
 
 void RemoveText(const std::filesystem::path& path) {

@@ -27,8 +27,10 @@ enum class Trust : std::uint8_t {
 // it, is not to be believed.
 [[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path,
                                            Trust trust = Trust::kAnyone);
-// Readers see the old contents or the new, never a part.
+// Readers see the old contents or the new, never a part. The new outlast a power cut.
 [[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text);
+// Makes the creation or removal of that name outlast a power cut, where its folder can be synced.
+void SyncNameOf(const std::filesystem::path& path);
 // Removes such a file, and what interrupted writes of it have left.
 void RemoveText(const std::filesystem::path& path);
 

@@ -67,8 +67,7 @@ Bytes WithRecord(Bytes front, const auto& payload) {
 }
 
 Status Store(io::Directory& directory, const char* name, bool whole, const Bytes& bytes) {
-  if (whole) return directory.Write(name, bytes);
-  return directory.Append(name, bytes).and_then([&] { return directory.Sync(name); });
+  return whole ? directory.Write(name, bytes) : directory.AppendAndSync(name, bytes);
 }
 
 // With its note, since a copy that is put back beside a later note counts as another disk's.

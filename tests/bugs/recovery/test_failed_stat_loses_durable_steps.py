@@ -1,20 +1,10 @@
-"""If `stat` of spill files fails as nodes start, durable steps are called lost, and stay so after
-the fault has passed.
-
-Trigger: after a reboot, the flash of more nodes than the parity covers lists its files but gives
-EIO for their inodes for a moment, as under `sluice up` with one device. Gets give `data_lost`, and
-`status` says to abort the steps, whose files are all whole. Only another restart of the nodes finds
-them.
-Cause: `RealDirectory` in src/io/files.cpp (ListAll) leaves out every entry whose size it cannot
-get, so its fragments count as proven gone.
-"""
+"""A passing error of `stat` on spill files makes no step read as lost."""
 
 from pathlib import Path
 
-from lab import MIB, Lab, eventually, expect, noise, open_bug, run
+from lab import MIB, Lab, eventually, expect, noise, run
 
 
-@open_bug("failed_stat_loses_durable_steps")
 def test_failed_stat_loses_durable_steps(lab: Lab, trigger: bool) -> None:
     run(
         "cc", "-shared", "-fPIC", Path(__file__).with_name("unreadable_inodes.c"), "-o", "fault.so"

@@ -1,24 +1,12 @@
-"""If the file system reports a failed write only at close, nodes take the ledger for synced, and a
-reboot loses steps that were `durable`.
-
-Trigger: the nodes' folders are on a shared file system whose quota fills, flash is local, and later
-the hosts reboot. Such errors come at the sync or close of the descriptor that wrote: see
-sshfs_flush in https://github.com/libfuse/sshfs/blob/master/sshfs.c, and close(2) on NFS. Recent
-kernels' NFS may repeat the error to a later descriptor, so this is rare. It was shown on a mock
-only. The control has the same quota, reported by `write`, and no step is then called durable.
-Cause: `Store` in src/node/replication/disk_copy.cpp appends through one descriptor and syncs
-through another (`RealDirectory` in src/io/files.cpp), and `Descriptor` in src/io/descriptor.h drops
-the result of close. Neither the log nor `status` has a word.
-"""
+"""A write of the ledger's copy that fails only at its sync or close does not count as on disk."""
 
 from pathlib import Path
 
-from lab import MIB, Lab, LocalCluster, expect, noise, open_bug, run
+from lab import MIB, Lab, LocalCluster, expect, noise, run
 
 STEPS = 12  # They fill more than half of the memory, and so go to flash.
 
 
-@open_bug("ledger_copy_ignores_error_at_close")
 def test_ledger_copy_ignores_error_at_close(lab: Lab, trigger: bool) -> None:
     mock, over_quota = lab.folder / "quota.so", lab.folder / "over-quota"
     source = Path(__file__).with_name("late_quota.cpp")

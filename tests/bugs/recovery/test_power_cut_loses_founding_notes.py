@@ -1,19 +1,10 @@
-"""A real power cut takes the notes beside the cluster file, so nodes that come back without their
-folders found a new cluster by themselves, and nobody is told that acknowledged puts are gone.
-
-Trigger: each host has its copy of the cluster file on another disk than its state folder, as the
-manual advises. Power fails before that file system's next commit after a start (5 s on ext4, 30 s
-on XFS), and the state folders were on disks that do not outlast it, or are mounted late.
-Cause: src/wire/settings_file.cpp. WriteText syncs the draft and renames it, but never syncs the
-folder. The first put waits for the note to be written, which is therefore not enough.
-"""
+"""The notes beside the cluster file outlast a power cut, so a total loss is reported."""
 
 import shutil
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("power_cut_loses_founding_notes")
 def test_power_cut_loses_founding_notes(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     roots = [lab.disk(f"root-{node}", "32m") for node in range(3)]
