@@ -13,7 +13,9 @@ constexpr std::uint64_t kStretchGranules = 4 * kMiB / kArenaGranuleBytes;
 ArenaCheck::ArenaCheck(FragmentIndex& index, std::uint64_t arena_bytes)
     : index_(index), granules_(Arena::GranulesIn(arena_bytes)) {}
 
-void ArenaCheck::Start(std::span<io::Loop* const> loops) {
+void ArenaCheck::Start(std::span<io::Loop* const> loops, FragmentIndex::Which which) {
+  which_ = which;
+  next_granule_ = 0;
   if (index_.MemoryUsage().memory_used == 0) return;
   while (loops.empty() && CheckNextStretch()) {
   }
@@ -32,7 +34,8 @@ bool ArenaCheck::CheckNextStretch() {
   const std::uint64_t first = next_granule_.fetch_add(kStretchGranules);
   if (first >= granules_) return false;
   index_.Verify(Extent{static_cast<std::uint32_t>(first),
-                       static_cast<std::uint32_t>(std::min(kStretchGranules, granules_ - first))});
+                       static_cast<std::uint32_t>(std::min(kStretchGranules, granules_ - first))},
+                which_);
   return true;
 }
 

@@ -81,14 +81,14 @@ Status FragmentIndex::Recover() {
   });
 }
 
-void FragmentIndex::Verify(Extent stretch) {
+void FragmentIndex::Verify(Extent stretch, Which which) {
   std::unique_lock lock(mutex_);
-  for (const FragmentId& id : arena_.RecordsIn(stretch)) Verify(id, lock);
+  for (const FragmentId& id : arena_.RecordsIn(stretch)) Verify(id, lock, which);
 }
 
-void FragmentIndex::Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock) {
+void FragmentIndex::Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock, Which which) {
   const Copies found = Get(id);
-  if (!found.unverified) return;
+  if (which == Which::kAll ? !found.in_memory() : !found.unverified) return;
   RecordPin pin = PinSlot(found.slot());
   lock.unlock();
   const bool sound = BodyMatches(pin.Body(), found.length);
@@ -180,6 +180,7 @@ void FragmentIndex::DiscardFromMemory(const FragmentId& id, const RecordPin& cop
   const Change change(*this);
   const Copies copies = Get(id);
   if (copies.granule != copy.slot_.granule) return;
+  memory_was_damaged_ = true;
   Set(id, copies, copies.WithoutMemory());
   damaged_.insert(id.generation);
 }

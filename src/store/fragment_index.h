@@ -1,6 +1,7 @@
 // What the store holds and where, and who is using it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -54,6 +55,8 @@ enum class Storing : std::uint8_t {
 // Thread-safe. Its lock is never held over payload or I/O.
 class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
  public:
+  enum class Which : bool { kUnverified, kAll };
+
   struct Found {
     Copies copies;
     std::optional<RecordPin> pin;  // Set if there is a copy in memory.
@@ -79,12 +82,14 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   // It first verifies a copy in memory that an earlier process left, and discards a bad one.
   [[nodiscard]] Found Find(const FragmentId& id);
   // Likewise, for all that start in these granules.
-  void Verify(Extent stretch);
+  void Verify(Extent stretch, Which which = Which::kUnverified);
   // No copy is held, and none can be in a segment that has yet to be read.
   [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
 
   // Each names the copy that was found bad, in case it has been replaced since.
   void DiscardFromMemory(const FragmentId& id, const RecordPin& copy);
+  // Whether that has happened since this was last asked.
+  [[nodiscard]] bool TakeSignOfBadMemory() { return memory_was_damaged_.exchange(false); }
   void DiscardFromFlash(const FragmentId& id, SegmentNumber segment);
   void NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded);
 
@@ -172,7 +177,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   void Unpin(Slot slot);
   // It lets go of the lock while it reads.
-  void Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock);
+  void Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock,
+              Which which = Which::kUnverified);
 
   // The rest need the lock.
   [[nodiscard]] Copies Get(const FragmentId& id) const;
@@ -219,6 +225,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   GenerationSet written_, spilled_, damaged_;
   std::uint64_t refusals_ = 0;
   std::uint64_t reported_refusals_ = 0;
+  std::atomic<bool> memory_was_damaged_ = false;
   bool was_full_ = false;  // Since the last news.
 };
 

@@ -12,6 +12,7 @@ class TieredStore final : public Store {
   explicit TieredStore(const StoreOptions& options)
       : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
                                                options.least_index_bytes)),
+        arena_loops_(options.arena_loops.begin(), options.arena_loops.end()),
         check_(*index_, options.arena.size()),
         loan_(*index_, options.arena_pages, options.arena_loops),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
@@ -20,10 +21,10 @@ class TieredStore final : public Store {
     index_->OnShortOfRoom([this] { return loan_.TakeBackMore(); });
   }
 
-  Status Recover(std::span<io::Loop* const> arena_loops) {
+  Status Recover() {
     const Status recovered = index_->Recover().and_then([this] { return loan_.Resume(); });
     return (recovered && flash_ ? flash_->Recover() : recovered).map([&] {
-      check_.Start(arena_loops);
+      check_.Start(arena_loops_, FragmentIndex::Which::kUnverified);
     });
   }
 
@@ -47,6 +48,8 @@ class TieredStore final : public Store {
   bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
   StoreNews TakeNews() override {
     const bool hung = flash_ && flash_->WatchForHang();
+    if (!check_.running() && index_->TakeSignOfBadMemory())
+      check_.Start(arena_loops_, FragmentIndex::Which::kAll);
     // Asked first, so that the end of a check is never seen without the damage that it found.
     const bool suspect = flash_ && flash_->Suspect();
     const bool verifying = check_.running();
@@ -110,6 +113,7 @@ class TieredStore final : public Store {
 
  private:
   std::shared_ptr<FragmentIndex> index_;  // Shared with pins.
+  std::vector<io::Loop*> arena_loops_;
   ArenaCheck check_;
   Loan loan_;
   std::unique_ptr<FlashTier> flash_;
@@ -121,8 +125,7 @@ class TieredStore final : public Store {
 Result<std::unique_ptr<Store>> Store::Open(const StoreOptions& options) {
   Check(options.flash == nullptr || options.flash_loop != nullptr, "flash comes with its loop");
   auto store = std::make_unique<TieredStore>(options);
-  if (Status recovered = store->Recover(options.arena_loops); !recovered)
-    return Fail(recovered.error());
+  if (Status recovered = store->Recover(); !recovered) return Fail(recovered.error());
   store->TakeNews();  // What was already there is no news.
   return store;
 }

@@ -44,7 +44,9 @@ void RepairPlanner::StartOver(const core::StagedStep& staged) {
 
 void RepairPlanner::Review(const core::StagedStep& staged, const Findings& findings) {
   flash_hung_ = findings.flash_hung;
-  if (!core::Shedders(staged).empty()) ExpectMoves(staged);
+  // One that has died never says that it has finished.
+  const auto has_some_left = [&](NodeId node) { return staged.ShareOf(node).bytes > 0; };
+  if (std::ranges::any_of(core::Shedders(staged), has_some_left)) ExpectMoves(staged);
   const bool seeks = findings.lacking || write_offs_.MayRegain(staged);
   if (!seeks && Idle(staged.generation)) return;
   Plan& plan = PlanFor(staged);

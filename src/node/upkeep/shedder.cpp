@@ -41,6 +41,10 @@ core::Shedding Shedder::Wanted(const core::StagedStep& staged, const Findings& f
   const bool failed = Blocked() && none_on_flash && staged.ShareOf(self_.id()).evicted > 0;
   const bool starved = starved_since_ && self_.loop.Now() - *starved_since_ >= kStarvedPatience;
   if (staged.storage.lost) return core::Shedding::kNo;
+  // Its old copies are the step's last hope, and it can neither offer nor deny them while it sheds.
+  if (staged.flash.needs_left_copies() && staged.flash.copies_left_on.contains(self_.id()) &&
+      !Blocked())
+    return core::Shedding::kNo;
   if (!findings.lacking) {
     return way_maker_.GivesUp(staged.generation) ? core::Shedding::kOnFlash : core::Shedding::kNo;
   }

@@ -397,7 +397,9 @@ Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, Byt
   const Instant started = loop_.Now();
   Status read = directory_.Read(name, offset, into);
   if (read && !into.empty()) reading_.Note(into.size(), loop_.Now() - started);
-  if (!read && read.error().code == Code::kDataLost) ++signs_of_loss_;
+  // A file that stays short counts once, or the device would be checked for ever.
+  if (!read && read.error().code == Code::kDataLost && short_or_gone_.insert(name).second)
+    ++signs_of_loss_;
   return read;
 }
 
@@ -420,6 +422,7 @@ bool SegmentFiles::RemoveGarbage() {
     return false;
   }
   used_ -= file.bytes;
+  short_or_gone_.erase(file.name);
   return true;
 }
 

@@ -140,6 +140,7 @@ class SegmentFiles {
   std::set<SegmentNumber> partly_read_;  // Of those.
   Generation sorted_for_{};
   std::deque<Garbage> garbage_;
+  std::set<std::string> short_or_gone_;
   bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 

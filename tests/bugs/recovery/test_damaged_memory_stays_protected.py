@@ -1,21 +1,10 @@
-"""A node that has found damage in its memory checks none of the rest, so `protected` is false and
-one more loss costs steps.
+"""A node that finds damage in its memory checks the rest before it protects again."""
 
-Trigger: bits flip in a running node's arena, through faulty memory or a stray write to its file.
-Readers meet some of them, and the node logs that and rebuilds those fragments. Nobody reads parity,
-so that stays damaged, while `status` says protected. The manual asks for ECC, but only warns of the
-ledger.
-Cause: `DiscardFromMemory` in src/store/fragment_index.cpp drops the one fragment. On flash, one bad
-copy makes the node check all of it before it protects again. The arena is checked only at a start
-(`TieredStore` in src/store/store.cpp).
-"""
-
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 STEPS = range(4)
 
 
-@open_bug("damaged_memory_stays_protected")
 def test_damaged_memory_stays_protected(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(4)
     cluster.start_all()

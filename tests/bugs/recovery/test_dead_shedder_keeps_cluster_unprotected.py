@@ -1,26 +1,11 @@
-"""A node whose flash has failed dies while the others take its part over, and the repair never
-ends.
+"""Repair ends, though a node whose flash had failed dies while the others take its part over."""
 
-Trigger: one host's device fails, and a few seconds later the host crashes or is switched off. That
-is one loss, and an ordinary way for a machine to die. It needs a step of some 5,500 stripes or
-3,300 puts, so any step of Tidewater's; the test cuts small fragments to get there. Every fragment
-is rebuilt, but `status` says NOT protected while such a step's catalog is in the ledger, also after
-`remove`. At most it flickers, so whoever waits for `protected`, as a rolling restart does, is
-stuck.
-Cause: only the node itself ends its shedding (`Review` in src/node/upkeep/shedder.cpp), and neither
-DeclareDead nor Remove does (`Apply` in src/core/membership/membership.cpp). While `Shedders` names
-anyone, each audit plans a sweep (`Review` in src/node/upkeep/repair_planner.cpp), and each sweep
-that finds nothing asks for an audit. `Keeper::Sound` wants no plan, and a report audits first, so a
-sweep that takes more than one turn is always under way. Smaller steps are swept 20 times a second.
-"""
-
-from lab import MIB, Lab, Status, expect, open_bug
+from lab import MIB, Lab, Status, expect
 from lab.flash import device, pile_up, settles, start_with_devices
 
 SMALL_FRAGMENTS = ("--min-fragment", 4096, "--max-fragment", 4096)
 
 
-@open_bug("dead_shedder_keeps_cluster_unprotected")
 def test_dead_shedder_keeps_cluster_unprotected(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(
         lab, 5, "--memory", "128MiB", "--flash-rate", "40MiB/s", init=SMALL_FRAGMENTS

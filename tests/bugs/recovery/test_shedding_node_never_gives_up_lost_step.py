@@ -1,26 +1,12 @@
-"""A step that is lost is never called so: gets say `unavailable` for ever, and a node stays
-`recovering`.
-
-Trigger: a node's flash is away for a few seconds, so that the others take over some of a step, and
-then comes back without the rest, which parity cannot rebuild. Here a second node has lost its
-files. Seed 43856 ends with the same error, after a reboot with a late mount. That it has this cause
-is inferred. The error tells the operator to start a node that is up, or to `sluice remove` it,
-which is refused. A reader that retries `unavailable`, as it should, never gets past the step.
-Cause: a circle. Nothing is written off while `copies_left_on` names the node (`CheckNoCopiesLeft`
-in src/core/steps/losses.cpp). It leaves that list by reporting Searched, which it does not do while
-it sheds (`ReportSearched` in src/node/upkeep/mover.cpp). And it sheds for as long as it lacks
-something of a step that is not lost (`Wanted` in src/node/upkeep/shedder.cpp), also through a
-restart with a working device.
-"""
+"""A lost step is called so, though one of its nodes was handing its part to others."""
 
 import time
 
 import sluice
-from lab import MIB, Lab, error_of, eventually, expect, open_bug
+from lab import MIB, Lab, error_of, eventually, expect
 from lab.flash import device, pile_up, spill_files, start_with_devices
 
 
-@open_bug("shedding_node_never_gives_up_lost_step")
 def test_shedding_node_never_gives_up_lost_step(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, 5)
     step = pile_up(cluster, 14, 12 * MIB)[0]
