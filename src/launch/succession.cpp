@@ -26,6 +26,11 @@ std::optional<NodeRecord> NoteOf(const NodeOptions& options, const wire::Cluster
   return note && note->cluster_id == cluster.credentials.cluster_id ? note : std::nullopt;
 }
 
+// Its machine, that is. What an earlier stay left here has the same path, but not the signature.
+bool WasOnlyRenamed(const NodeRecord& last) {
+  return DataFolder{last.memory_folder}.WasSignedOn(last.signed_on);
+}
+
 class Succession {
  public:
   Succession(const NodeOptions& options, const NodeFolder& folder,
@@ -78,9 +83,10 @@ class Succession {
   Status Resume() {
     const NodeRecord& last = *last_;
     const bool changes_host = options_.Meets() && last.machine != HostName();
-    const bool same = options_.Meets() ? last.founders == options_.founders &&
-                                             (!changes_host || IsMissedByItsCluster(last))
-                                       : last.cluster_id == OwnStake().cluster_id;
+    const bool same =
+        options_.Meets() ? last.founders == options_.founders &&
+                               (!changes_host || WasOnlyRenamed(last) || IsMissedByItsCluster(last))
+                         : last.cluster_id == OwnStake().cluster_id;
     if (!same || last.id != options_.id) {
       return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
                   Quoted(folder_.path().native()), last.id, Quoted(last.machine),
@@ -352,8 +358,7 @@ std::optional<Result<Inheritance>> InheritIfUnmounted(
 Status CheckMayMoveHere(const NodeFolder& folder) {
   const auto last = folder.Read();
   if (!last || folder.IsHere()) return {};
-  // Then the machine has only been renamed. What an earlier stay left here has the same path.
-  if (DataFolder{last->memory_folder}.WasSignedOn(last->signed_on)) return {};
+  if (WasOnlyRenamed(*last)) return {};
   return CheckMayStartWithout(
       {.cluster_id = last->cluster_id,
        .folder = folder.ClusterFolder(last->id),

@@ -73,6 +73,7 @@ def test_shared_folder_refuses_new_host(lab: Lab) -> None:
         expect(moves(node, f"127.9.9.{node + 1}"), f"node {node} did not come back")
     expect(cluster.gives(0, b"kept"), "step 0 is gone")
     stop(nodes)
+    shutil.rmtree(next(Path("/dev/shm").glob("*-0-memory")))  # Another machine would not have it.
     expect(cluster.node(0, host="other-job").wait(PATIENCE) == 1, "it took over a stopped run")
 
 
