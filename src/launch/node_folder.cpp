@@ -418,6 +418,7 @@ std::vector<DataFolder> NodeFolder::OwnData() const {
 // A node that stopped in good order had read its copy on disk, and knew at least as much.
 node::Holdings NodeFolder::LastWord(const NodeRecord& record) const {
   node::Holdings holdings = record.holdings;
+  holdings.founding = record.founding;
   holdings.current = record.stopped && holdings.index > 0;
   if (!holdings.current) holdings.Add(node::Holdings::InDiskCopy(ledger_folder()));
   return holdings;

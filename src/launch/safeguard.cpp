@@ -64,14 +64,21 @@ Holdings StepsThatNeed(const Stake& stake, ClusterStatus status) {
   return Holdings::Of(status);
 }
 
-// The other nodes of the cluster whose folders lie beside those at stake.
+// The other nodes of the cluster whose folders lie beside those at stake. One of another founding
+// matters only to the key.
 std::vector<NodeFolder> Peers(const Stake& stake) {
   const bool alone = stake.nodes.size() == 1 && stake.nodes.front().Read();
   const fs::path around =
       alone ? stake.nodes.front().ClusterFolder(RecordOf(stake.nodes.front()).id) : stake.folder;
   std::vector<NodeFolder> peers = NodeFolder::FindAll(around);
+  std::set<FoundingId> foundings;
+  for (const NodeFolder& node : stake.nodes) foundings.insert(RecordOf(node).founding);
+  foundings.erase(0);
   std::erase_if(peers, [&](const NodeFolder& peer) {
-    return RecordOf(peer).cluster_id != stake.cluster_id ||
+    const NodeRecord record = RecordOf(peer);
+    const bool foreign =
+        record.founding != 0 && !foundings.empty() && !foundings.contains(record.founding);
+    return record.cluster_id != stake.cluster_id || (foreign && !stake.key) ||
            std::ranges::count(stake.nodes, peer.path(), &NodeFolder::path) > 0;
   });
   return peers;

@@ -122,6 +122,7 @@ Holdings Holdings::Of(const ClusterStatus& status) {
 Holdings Holdings::Of(const core::State& state) {
   Holdings holdings = Of(core::StatusOf(state));
   holdings.index = state.index;
+  holdings.founding = state.founding();
   const auto oldest = std::ranges::find_if(state.steps, [](const auto& entry) {
     return !entry.second.complete() || !core::AllReleased(entry.second);
   });
@@ -175,7 +176,12 @@ bool DiskCopyHoldsNothing(const fs::path& ledger_folder) {
 }
 
 void Holdings::Add(Holdings other) {
-  if (other.index > index) std::swap(*this, other);
+  const bool both = index != 0 && other.index != 0;
+  const bool apart = both && (mixed || other.mixed ||
+                              (founding != 0 && other.founding != 0 && founding != other.founding));
+  if (apart ? other.step_count > step_count : other.index > index) std::swap(*this, other);
+  if (apart) oldest_live = std::min(oldest_live, other.oldest_live);
+  mixed |= apart;
   newest_stored = std::max(newest_stored, other.newest_stored);
   current |= other.current;
   if (doubt.empty()) doubt = std::move(other.doubt);

@@ -27,6 +27,9 @@ struct Holdings {
   std::string doubt{};         // Why something could not be looked at.
   // One of the copies was kept up until its node ended, which one on disk need not have been.
   bool current = false;
+  FoundingId founding = 0;  // Of the copies, if it is known.
+  // They are of several foundings, whose indices and generations say nothing of each other's.
+  bool mixed = false;
 
   [[nodiscard]] static Holdings Of(const ClusterStatus& status);
   [[nodiscard]] static Holdings Of(const core::State& state);
@@ -38,7 +41,7 @@ struct Holdings {
   void Add(Holdings other);
   // Without what the fragments and the doubts say.
   [[nodiscard]] Holdings LedgerOnly() const {
-    return {index, oldest_live, step_count, steps, {}, {}, current};
+    return {index, oldest_live, step_count, steps, {}, {}, current, founding, mixed};
   }
 
   [[nodiscard]] bool Unreleased() const;
