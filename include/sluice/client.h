@@ -98,8 +98,8 @@ class SLUICE_API Writer {
   [[nodiscard]] Result<Declaration> AwaitRoom(Step step, Timeout timeout = kDefaultTimeout) const;
 
   // As Put, but returns at once. The arguments are copied; the memory they point to is not. If one
-  // that does not seal fails, the step's next seal fails too, once, with kCancelled. A seal that
-  // has a buffer does so until that put has succeeded.
+  // fails, any other seal of its step gets kCancelled until its pieces have been put, or until Wait
+  // has shown that they were refused for good.
   [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,
                                        std::span<const Source> pieces,
                                        PutOptions options = {}) const;

@@ -20,7 +20,15 @@ Session::Steps<T> Refuse(Error error) {
 
 Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Timeout timeout,
                        PutCall call, Call<void>::Hooks hooks = {}) {
-  call.watched = mode == Mode::kBlocking;
+  if (mode == Mode::kBackground) {
+    call.notice = std::make_shared<UnsavedPuts::Notice>();
+    hooks.on_error = [handle = writer.get(), notice = call.notice](Driver& driver,
+                                                                   const Error& error) {
+      driver.Tell([state = handle->state, notice, error](Session& /*session*/) {
+        state->unsaved.NoteSeen(*notice, error);
+      });
+    };
+  }
   return Call<void>::Start(
       writer, mode, timeout,
       [state = writer->state, call = std::move(call)](Session& session, Tries& tries) mutable {

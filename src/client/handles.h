@@ -108,7 +108,7 @@ class Call {
   Result<T> Wait() {
     const bool interrupted = !AwaitEnd();
     if constexpr (std::is_void_v<T>) {
-      return retried_ ? Status() : slot_->result;
+      return retried_ ? Status() : Show();
     } else {
       // A program that is interrupted may never look at the result, as when a Python exception is
       // on its way. So an interrupt wins even over a result that has just come.
@@ -122,7 +122,7 @@ class Call {
     if (!hooks_.buffer) return Wait();
     hooks_.buffer->NoteAwaited();
     const std::atomic<bool>& copied = hooks_.buffer->copied();
-    return driver_->Wait(slot_, copied) && copied ? Status() : slot_->result;
+    return driver_->Wait(slot_, copied) && copied ? Status() : Show();
   }
   Status Retry(Timeout timeout) requires std::is_void_v<T> {
     const bool interrupted = !AwaitEnd();
@@ -142,6 +142,10 @@ class Call {
     const bool ended = driver_->Wait(slot_);
     if (hooks_.buffer) hooks_.buffer->NoteEndSeen();
     return ended;
+  }
+  Status Show() requires std::is_void_v<T> {
+    if (!slot_->result && hooks_.on_error) hooks_.on_error(*driver_, slot_->result.error());
+    return slot_->result;
   }
   Result<T> Publish(bool interrupted) requires(!std::is_void_v<T>) {
     if (interrupted) {

@@ -13,6 +13,7 @@
 #include "client/past_plans.h"
 #include "client/past_put.h"
 #include "client/pieces.h"
+#include "client/unsaved_puts.h"
 #include "wire/commands.h"
 #include "wire/read_messages.h"
 
@@ -52,8 +53,7 @@ struct WriterState {
   bool reclaiming = false;  // In the background.
   std::list<Queued> queue;  // See turn.h.
   Step highest_queued = 0;  // Since that was last empty.
-  // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.
-  std::map<Step, std::set<Digest>> unconfirmed;
+  UnsavedPuts unsaved{};
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
   PastPut past_put{};
@@ -168,7 +168,7 @@ struct PutCall {
   std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
   std::vector<Source> pieces;
   bool seal = true;
-  bool watched = true;                    // The caller sees the result before making its next call.
+  std::shared_ptr<UnsavedPuts::Notice> notice{};  // Null if the call blocks.
   std::optional<wire::Commit> offered{};  // What a try may have committed, without its placement.
   Status valid{};                         // What was found wrong before the call reached the loop.
   std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,

@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/codec.h"
 #include "client/lists/coverage.h"
-#include "client/lists/sorted_list.h"
 #include "client/put_buffer.h"
 #include "client/session.h"
 #include "client/shared_values.h"
@@ -23,23 +21,6 @@ constexpr std::size_t kKnownLayouts = 32;
 // Among uneven nodes only narrow stripes may fit, and only once the wide ones have been dropped.
 // Elsewhere only wide ones may, which have less parity. Most refusals pass in the first second.
 bool IsTimeForNarrowStripes(Duration refused_for) { return refused_for / 1s % 3 != 0; }
-
-// Tells a writer's puts of one step apart, before anything is known of the step.
-Digest BoxesOf(const std::vector<Source>& pieces) {
-  struct Place {
-    std::string array;
-    Box box;
-    Digest list;
-    std::uint32_t axis = 0;
-  };
-  std::vector<Place> boxes;
-  boxes.reserve(pieces.size());
-  for (const Source& piece : pieces) {
-    boxes.push_back(
-        {piece.array, piece.box, piece.list ? piece.list.sorted().name : Digest{}, piece.axis});
-  }
-  return DigestOf(Encode(boxes));
-}
 
 bool Knows(const WriterState& writer, const Digest& layout) {
   return std::ranges::count(writer.known_layouts, layout) > 0;
@@ -152,7 +133,7 @@ Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
 
 Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
-  if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
+  UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
@@ -167,19 +148,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   Attendance::Call attending(attendance_, writer->token, call.step);
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
 
-  // Sealing after a failure that the caller has not seen would turn that put's boxes into holes.
-  auto unconfirmed = writer->unconfirmed.extract(call.step);
-  std::set<Digest> others = unconfirmed ? unconfirmed.mapped() : std::set<Digest>();
-  const Digest boxes = unconfirmed ? BoxesOf(call.pieces) : Digest{};
-  others.erase(boxes);
-  if (call.seal && !others.empty()) {
-    // A retry from the buffer is no sign that the caller has seen this refusal.
-    if (call.buffer) writer->unconfirmed.insert(std::move(unconfirmed));
-    co_return Fail(Code::kCancelled,
-                   "rank {} did not seal, because an earlier non-blocking put of the step failed",
-                   writer->participant);
-  }
-  if (!call.seal) writer->unconfirmed.insert(std::move(unconfirmed));
+  if (Status may = saving.Begin(call.pieces, call.seal, writer->participant); !may) co_return may;
 
   Status stored;
   std::optional<Instant> redo_until;
@@ -199,11 +168,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     auto told = TellAlive(tries, *writer);
     co_await told;
   }
-  if (const auto step = writer->unconfirmed.find(call.step);
-      stored && step != writer->unconfirmed.end()) {
-    step->second.erase(boxes);
-    if (step->second.empty()) writer->unconfirmed.erase(step);
-  }
+  saving.End(stored);
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))
     writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);

@@ -159,8 +159,8 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
   const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
   // Each try has memory of its own, which is gone as soon as the call has ended.
   std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
-  client::PutCall call{
-      .step = step, .seal = put + 1 == stream().puts_per_rank, .watched = blocking};
+  client::PutCall call{.step = step, .seal = put + 1 == stream().puts_per_rank};
+  if (!blocking) call.notice = std::make_shared<client::UnsavedPuts::Notice>();
   if (rank() == 0 || rng().Percent(stream().declare_percent)) {
     call.schema = client::Schema::Of(stream().declaration).value();
   }

@@ -1,23 +1,11 @@
-"""A sealing put with a buffer gets `cancelled` at every retry, although the earlier put that failed
-has since succeeded.
-
-Trigger: a non-blocking put that does not seal runs out of time. The rank repeats it with its pieces
-in another order, which is a valid repeat, and that succeeds. The sealing put has a buffer, so the
-model has overwritten its arrays by the time it is refused, and its retries never succeed. The same
-follows a put that was refused for a wrong box or name and has been corrected: that one can never
-succeed. Only an unbuffered seal, which must fail once, clears the state, and nothing says so.
-Cause: src/client/writing.cpp (BoxesOf) names a put by its pieces in the caller's order, so the
-repeat does not clear `unconfirmed`. Line 177 then keeps the entry for as long as the seal has a
-buffer.
-"""
+"""A seal succeeds once the failed put before it has been repeated, in any order of its pieces."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("buffered_seal_is_refused_for_good")
 def test_buffered_seal_is_refused_for_good(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [sluice.Array(name, "float64", 4) for name in "uvt"]

@@ -1,24 +1,11 @@
-"""An empty seal that follows a failed non-blocking put opens the step with that put's boxes as
-holes, if the put was a sealing one too.
-
-Trigger: a rank starts its put, and ends the step with an empty put, such as Fortran's
-`writer%seal`. It has not passed `seal=False`, which nothing shows, since a second seal is harmless
-while puts succeed. Then a put runs out of time under backpressure, and the seal behind it gets
-room. Readers get the fill value for the rank's tile, with no error. The buffer has the only copy,
-and `retry` gets `conflict`. Neither call needs a buffer for the hole, the seal may be a blocking
-one, and any failure will do: a put that was refused for a value too large for float32 gave a step
-of fill values too.
-Cause: `Put` in src/client/writing.cpp notes a non-blocking put as unconfirmed only if it does not
-seal.
-"""
+"""An empty seal does not pass a failed non-blocking put, even if that was a sealing one."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("seal_passes_failed_sealing_put")
 def test_seal_passes_failed_sealing_put(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     array = sluice.Array("t", "float64", 4, fill=1e20)

@@ -1,0 +1,57 @@
+// A writer's non-blocking puts that have failed. A seal would turn their pieces into holes, so it
+// is refused until each piece has been saved, or its caller has seen that it never can be.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/pieces.h"
+
+namespace sluice::client {
+
+class UnsavedPuts {
+ public:
+  // A non-blocking put shares this with the handle through which its caller takes the result.
+  struct Notice {
+    std::uint64_t first_put_after = UINT64_MAX;  // Its caller saw that it was refused for good.
+  };
+
+  // Lasts as long as a put does. Unless it is told that the put was saved, that has failed.
+  class Call {
+   public:
+    // `notice` is null for a blocking put.
+    Call(UnsavedPuts& unsaved, Step step, const std::vector<Source>& pieces,
+         std::shared_ptr<const Notice> notice);
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+    ~Call();
+
+    // Once the writer's earlier puts of the step have ended.
+    [[nodiscard]] Status Begin(const std::vector<Source>& pieces, bool seals, Rank participant);
+    void End(const Status& outcome);
+
+   private:
+    UnsavedPuts& unsaved_;
+    Step step_;
+    std::uint64_t serial_;
+    std::shared_ptr<const Notice> notice_;
+    std::vector<std::uint64_t> pieces_;
+  };
+
+  // The put's caller has been given its error.
+  void NoteSeen(Notice& notice, const Error& error) const;
+
+ private:
+  struct Failure {
+    std::vector<std::uint64_t> pieces;  // The sorted hashes of their places.
+    std::shared_ptr<const Notice> notice;
+  };
+
+  void Forget(Step step, const std::vector<std::uint64_t>& pieces);
+
+  std::multimap<Step, Failure> failures_;
+  std::uint64_t puts_ = 0;
+};
+
+}  // namespace sluice::client
