@@ -103,6 +103,10 @@ Settings::Settings(const adios2::Params& parameters) {
       if (!borrows && !boost::iequals(value, "Copy")) {
         Refuse("the parameter {} is {}, and must be Copy or Borrow", name, Quoted(value));
       }
+    } else if (is("RendezvousReaderCount")) {
+      reader_programs = NumberOf<std::uint32_t>(name, value);
+    } else if (is("StepDistributionMode") && !boost::iequals(value, "AllToAll")) {
+      Refuse("StepDistributionMode can only be AllToAll, since each Group gets every step");
     } else if (is("QueueFullPolicy") && !boost::iequals(value, "Block")) {
       Refuse(
           "QueueFullPolicy can only be Block, since no step is ever dropped; a reader that may "

@@ -25,6 +25,7 @@ struct Settings {
 
   std::string cluster_file;
   std::vector<std::string> groups{"adios2"};
+  std::uint32_t reader_programs = 1;  // As SST's RendezvousReaderCount says.
   // A reader's group joins on these terms, and a writer names no consumers.
   std::optional<Subscription> subscription;
   bool unsubscribes = false;  // In a reader's Close.

@@ -14,6 +14,17 @@
 namespace sluice::adios {
 namespace {
 
+// Programs that read as one group would each get only some steps.
+Settings WithGroupForEachReader(Settings settings) {
+  if (!settings.subscription && settings.reader_programs > settings.groups.size()) {
+    Refuse(
+        "RendezvousReaderCount is {}, but Group names only {} of those programs; give each reader "
+        "a Group of its own, and list them all in the writer's",
+        settings.reader_programs, settings.groups.size());
+  }
+  return settings;
+}
+
 Patience Connect(Run run, const Ranks& ranks, const Settings& settings) {
   const Result<Client> client =
       Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt});
@@ -68,7 +79,7 @@ geometry::Strided PatternOf(const Variable& variable, const auto& block) {
 StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings settings)
     : stream_(std::move(stream)),
       ranks_(ranks),
-      settings_(std::move(settings)),
+      settings_(WithGroupForEachReader(std::move(settings))),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
       writer_(Open(stream_, run_, ranks_, patience_)) {

@@ -29,7 +29,7 @@ enum class Code : std::uint8_t {
   kAborted = 14,       // The step was aborted or given up, or this consumer was retired.
   kRewound = 15,       // The stream was rewound. A writer must stop; a reader may call again.
   kDataLost = 16,      // More is gone than the parity covers, or a salvage cannot vouch for it.
-  kFenced = 17,        // Another writer has opened this one's rank. This one must stop.
+  kFenced = 17,        // Another writer or reader has taken this one's place. This one must stop.
 
   // Fix the call.
   kInvalidArgument = 20,

@@ -90,7 +90,7 @@ Json FindingsJson(const Findings& findings) {
 Findings FindingsFrom(const Json& json) { return {json.at("checksums"), json.at("clashes")}; }
 
 Json SubscriberJson(const core::GroupReleases& group) {
-  if (group.subscriber.empty()) return {};
+  if (group.subscriber_ranks == 0) return {};
   return {{"name", TextJson(group.subscriber)}, {"ranks", group.subscriber_ranks}};
 }
 

@@ -28,6 +28,11 @@ std::uint32_t StatedRanksOf(const ReaderState& reader) {
   return reader.ranks != 0 ? reader.ranks : reader.subscribed_ranks;
 }
 
+Step KnownTo(const ReaderState& reader) {
+  const Step opened_to = reader.opened.empty() ? 0 : reader.opened.rbegin()->first + 1;
+  return std::max(reader.releases.known_to(), opened_to);
+}
+
 TakenNews NewsTakenBy(const ReaderState& reader) {
   return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken};
 }
@@ -38,6 +43,7 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   // One rewind at a time, so that the caller hears of each.
   reader.heard.value().epoch = asked_in + 1;
   const Step first = error.step.value_or(0);
+  reader.releases.NoteRewind(first);
   reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
   reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
 }
@@ -137,6 +143,7 @@ std::set<Step> ReaderState::OwnSteps() const {
 
 void ReaderState::Inform(wire::Open& open, bool next) const {
   if (next) open.next_after = OwnSteps();
+  if (next && !is_worker()) open.known_to = KnownTo(*this);
   open.ranks = StatedRanksOf(*this);
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
@@ -171,6 +178,7 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
+  if (outcome) reader.releases.AccountFor(outcome->first_step);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
@@ -281,6 +289,8 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
       // The gateway may die before it has ended a worker's, which would keep the step from all.
       if (!unanswered && !reader->is_worker()) withdrawal.command.reset();
+      // Another of this reader's calls may have had that step meanwhile.
+      if (answer.error().code == Code::kFenced && open.known_to < KnownTo(*reader)) continue;
       const bool again = co_await tries.Retry(answer.error());
       if (again && reader->is_worker()) {
         // The next try may be given another step.
@@ -314,6 +324,14 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
     reader->life = answer->life;
+    // Its job has not changed, so it has read its part.
+    if (!step && answer->dealt_anew && reader->releases.Has(epoch, answer->step)) {
+      auto releasing = Release(tries, opened);
+      if (Status released = co_await releasing; !released && !IsNews(released.error())) {
+        co_return Fail(released.error());
+      }
+      continue;
+    }
     if (answer->notable) {
       auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
       co_await noted;
@@ -485,6 +503,9 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.blind = reader.blind;
   release.ranks = reader.ranks;
   release.subscribed_ranks = reader.subscribed_ranks;
+  if (release.opened_at != 0 && (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
+    reader.releases.AccountFor(step + 1);
+  }
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
@@ -494,6 +515,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
     NoteRefused(reader, step, release.opened_at);
   }
   co_return outcome.map([&](const auto&) {
+    if (release.opened_at != 0) reader.releases.NoteReleased(epoch, step);
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);
   });

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/cut_short_put.h"
+#include "client/own_releases.h"
 #include "client/past_plans.h"
 #include "client/past_put.h"
 #include "client/pieces.h"
@@ -121,6 +122,7 @@ struct ReaderState {
   std::uint32_t subscribed_ranks = 0;  // As its client had subscribed the group, at its opening.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};  // When a wait for any of many readers last chose it.
+  OwnReleases releases{};
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
   // The steps that it has opened, and may still release.

@@ -30,6 +30,7 @@
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
+#include "core/streams/read_marks.h"
 #include "core/windows/quotas.h"
 #include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
@@ -327,6 +328,9 @@ Outcome Ledger::Execute(StreamCommand& command) {
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
   if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
+  if (resume != nullptr && (resume->is_new || outcome.epoch != command.epoch)) {
+    outcome.first_step = ReadByEarlierReaders(state_, context.stream, resume->consumer);
+  }
   if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);
     return outcome;

@@ -97,7 +97,7 @@ struct Outcome {
   Life life = 0;
   bool closed = false;  // The stream is, or only tentative opens have reopened it.
   Tenure tenure = 0;    // For a SetWriter: that of its writer.
-  Step first_step = 0;  // For a Subscribe.
+  Step first_step = 0;  // For a Subscribe, and for a Resume: see core/streams/read_marks.h.
 };
 
 }  // namespace sluice::core

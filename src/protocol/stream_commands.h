@@ -14,6 +14,7 @@ struct CloseStream {
 struct Abort {
   Step step = 0;
   LogIndex as_of = kWhenApplied;
+  bool unasked = false;  // From the leader: does nothing if a group that cannot skip holds it.
 };
 
 // One consumer, or with no rank its whole group.

@@ -35,7 +35,8 @@ struct Open {
   std::optional<core::Life> life{};
   ReaderRole role = ReaderRole::kRank;
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
-  std::uint32_t ranks = 0;  // Of the reader's job, if it has stated that.
+  std::uint32_t ranks = 0;         // Of the reader's job, if it has stated that.
+  std::optional<Step> known_to{};  // See core/streams/read_marks.h.
 };
 struct EnclosedPut {
   PutId put{};
@@ -59,7 +60,8 @@ struct Opened {
   std::vector<StepRange> skipped{};
   std::uint32_t delivery = 1;
   std::vector<EnclosedPut>
-      enclosed{};  // Those of `plan`, if they are small and the gateway has them.
+      enclosed{};           // Those of `plan`, if they are small and the gateway has them.
+  bool dealt_anew = false;  // Its declared group has changed size since the step was declared.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

@@ -94,8 +94,10 @@ def test_each_group_gets_every_step_whatever_its_size() -> None:
 
 def test_a_reader_subscribes_and_is_told_what_it_skipped() -> None:
     launch(*program(config(Subscribe=True), 2, "write", "s"))
-    xml = config(Group="monitor", Subscribe="on", MaxLag=2, Arrays="time, x", UnsubscribeOnClose=1)
-    launch(*program(xml, 2, "read", "s", "out"))
+    terms = {"Group": "monitor", "MaxLag": 2, "Arrays": "time, x", "UnsubscribeOnClose": 1}
+    unasked = failure(*program(config(Subscribe="on", **terms), 1, "read", "s", "out"))
+    assert "Subscribe=Oldest" in unasked
+    launch(*program(config(Subscribe="Oldest", **terms), 2, "read", "s", "out"))
     for text in seen("out"):
         told = re.findall(r"^step \d|^sluice:skipped.*", text, re.MULTILINE)
         assert told == ["step 2", "sluice:skipped uint64_t { 0, 1, 1 }", "step 3"]

@@ -60,6 +60,8 @@ class Group:
             self._done.add(call.details["step"])
         elif call.op == "subscribe" and call.ok and not self._now:
             self._now = Membership(call.details, call.details["first"])
+        elif is_monitor_behind_backlog(call) and self._now:
+            yield f"{call}, though it is no new group"
         elif call.op == "get" and call.ok:
             if not self._steps[call.details["step"]].explains(call):
                 yield f"{call}, with bytes that were not put"
@@ -94,11 +96,17 @@ class Group:
         )
 
 
+def is_monitor_behind_backlog(call: Call) -> bool:
+    refused = (call.op, call.code) == ("subscribe", "conflict")
+    return refused and call.details["may_skip"] and not call.details["from_oldest"]
+
+
 def subscribers_miss_nothing_in_silence(record: Record) -> Iterator[str]:
     calls = [call for call in record.every_call if record.streams[call.rank.stream].subscribers]
     steps = steps_written(calls)
     for call in calls:
-        if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
+        allowed = {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}
+        if call.code not in allowed and not is_monitor_behind_backlog(call):
             yield str(call)
     groups: dict[Rank, Group] = {}
     for call in calls:

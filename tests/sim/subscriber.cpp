@@ -55,6 +55,14 @@ Script Subscriber::Subscribe() {
     return session().Subscribe(tries, stream().name, address(), terms_);
   };
   const Result<Step> first = co_await caller().Insist<Step>("subscribe", subscribe);
+  // Steps may be waiting for a group that wants them all.
+  if (!first && first.error().code == Code::kConflict && standing_ == Standing::kJoining &&
+      stream().declaration.consumers.empty() && !terms_.from_oldest &&
+      (terms_.every > 1 || terms_.max_lag)) {
+    stage().report.Count("reached: monitor refused behind a backlog", address());
+    terms_.from_oldest = true;
+    co_return {};
+  }
   if (!caller().Expect(first) || Overtaken()) co_return {};
   stage().report.Require(standing_ != Standing::kMember || *first == first_,
                          "a subscription from step {} begins at {} now: {}", first_, *first,

@@ -54,7 +54,7 @@ constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 constexpr std::uint64_t kStep = Cost(1776, 96);
 // A store's index has a table for each step that it holds a part of, however small.
 constexpr std::uint64_t kFragmentTable = 1120;
-constexpr std::uint64_t kStream = Cost(1824, 80);
+constexpr std::uint64_t kStream = Cost(2016, 80);
 constexpr std::uint64_t kGroup = Cost(224, 32);
 constexpr std::uint64_t kRunOfRanks = Cost(80, 24);
 
@@ -177,11 +177,13 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
   for (std::size_t place = 0; place < staged.holders.groups.size(); ++place) {
     pin = std::max(pin, kPin + NameCost(staged.GroupName(place)));
     const GroupProgress& group = staged.holders.groups[place];
-    if (group.subscriber.empty()) continue;
-    subscribed += SubscribedGroupMetadata(group.subscriber, group.released.members.size());
+    const std::size_t ranks = group.released.members.size();
+    subscribed += group.subscriber.empty()
+                      ? AddedRanksMetadata(staged.declaration().consumers[place].ranks, ranks)
+                      : SubscribedGroupMetadata(group.subscriber, ranks);
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
-  if (staged.holders.awaits_subscriber) subscribed = AwaitedGroupMetadata();
+  if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
   return LeastStepMetadata(staged) + subscribed + NameCost(staged.authors.run.name) +
          staged.contents.placements.moves.size() * kMovedPut +
          staged.contents.placements.moved * kMove + CostOf(staged.contents.shared) +
@@ -214,10 +216,16 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   if (stream.loss) bytes += stream.loss->dropped.notes() * kNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
-  for (const auto& [named, group] : stream.news.groups) {
-    bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
-    if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
+  for (const auto* groups : {&stream.news.groups, &stream.news.leavers}) {
+    for (const auto& [named, group] : *groups) {
+      bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
+      if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
+    }
   }
+  for (const auto& [named, marks] : stream.readers.read_to) {
+    bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
+  }
+  bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {
     bytes += MetadataOf(subscriber, named);
   }
@@ -307,6 +315,10 @@ std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) 
 
 std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ranks) {
   return RanksCost(ranks) + NameCost(name) + Cost(160, 24);
+}
+
+std::uint64_t AddedRanksMetadata(std::uint64_t before, std::uint64_t after) {
+  return Excess(RanksCost(after), RanksCost(before));
 }
 
 std::uint64_t GroupSizeMetadata() { return kNote; }

@@ -64,6 +64,8 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] std::uint64_t AwaitedGroupMetadata();
 // One entry of GroupSizes.
 [[nodiscard]] std::uint64_t GroupSizeMetadata();
+// For one group of one step.
+[[nodiscard]] std::uint64_t AddedRanksMetadata(std::uint64_t before, std::uint64_t after);
 // A layout's place in a tiling, without its lists.
 [[nodiscard]] std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
                                           std::size_t axes);

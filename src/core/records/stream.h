@@ -152,7 +152,8 @@ struct GiveUps {
 struct StreamNews {
   // Those that subscribe or are owed news, and the kMaxGroupsNoted others that were named last.
   std::map<std::string, Group> groups{};
-  Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
+  std::map<std::string, Group> leavers{};  // Up to as many that have read, and then unsubscribed.
+  Step dropped_groups_reached = 0;         // They could not be told of a rewind to an earlier step.
   std::optional<Attempt> groups_lost_in{};  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed{};
   std::optional<std::uint64_t> learnt_from{};  // The source of the last record that was imported.
@@ -162,6 +163,7 @@ struct StreamNews {
 struct Readers {
   WithdrawnOpens withdrawn{};
   std::set<Retiree> retired{};
+  std::map<std::string, RankRuns<Step>> read_to{};  // By group. See streams/read_marks.h.
 };
 
 // streams/news.h begins each attempt, and streams/doubt.h each era.

@@ -53,7 +53,8 @@ struct Subscriptions {
   std::map<std::string, LogIndex> left;  // The last few groups that have, and when.
   LogIndex others_left_at = 0;           // The last of those that are not listed.
   GroupSizes
-      sizes{};  // Of all that ever subscribed, and of declared ones whose notes were dropped.
+      sizes{};        // Of all that ever subscribed, and of declared ones whose notes were dropped.
+  StepSet waiting{};  // See steps/waiting.h.
 
   [[nodiscard]] bool empty() const {
     return groups.empty() && left.empty() && others_left_at == 0 && sizes.by_hash.empty();

@@ -173,6 +173,10 @@ struct Tags<core::Stream> {
     field(560, stream.subscriptions.sizes);
     field(620, stream.claims);
     field(621, stream.beginning.written_from);
+    field(640, stream.subscriptions.waiting.intervals);
+    field(641, stream.news.leavers);
+    field(642, stream.readers.read_to);
+    field(643, stream.subscriptions.waiting.strides);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
   }

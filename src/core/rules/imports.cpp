@@ -9,11 +9,13 @@
 #include "core/records/metadata.h"
 #include "core/rules/import_guards.h"
 #include "core/rules/subscriptions.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/waiting.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
@@ -87,6 +89,7 @@ Status Apply(StreamContext& context, const ImportStream& import) {
       stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
     NoteRestoredTo(stream, EndOf(import));
   }
+  ImportWaits(stream, *record, import.steps);
   ImportSubscriptions(context.state, stream, *record, takes);
   context.Changed();
   return {};
@@ -95,7 +98,9 @@ Status Apply(StreamContext& context, const ImportStream& import) {
 Status CheckReleases(const StreamContext& context, const ImportStep& import,
                      const Declaration& declaration) {
   const auto fits = [](const GroupReleases& releases, const ConsumerGroup& group) {
-    return std::ranges::all_of(releases.ranks, [&](Rank rank) { return rank < group.ranks; });
+    const std::uint32_t ranks = std::max(group.ranks, releases.subscriber_ranks);
+    return ranks <= kMaxRanks &&
+           std::ranges::all_of(releases.ranks, [&](Rank rank) { return rank < ranks; });
   };
   auto of_declared = import.releases | std::views::take_while([](const GroupReleases& releases) {
                        return releases.subscriber.empty();
@@ -105,23 +110,26 @@ Status CheckReleases(const StreamContext& context, const ImportStep& import,
               NameOf(context.name, import.step));
 }
 
-// A subscriber that has another number of ranks here is due the step again, unless it was done.
+// A group that has another number of ranks here is due the step again, unless it was done.
 GroupReleases ReleasesOf(const ImportStep& import, const StagedStep& staged, std::size_t place) {
   const GroupProgress& group = staged.holders.groups[place];
-  if (group.subscriber.empty()) return import.releases[place];
+  const bool declared = group.subscriber.empty();
   const auto found =
-      std::ranges::find(import.releases, group.subscriber, &GroupReleases::subscriber);
+      declared ? import.releases.begin() + static_cast<std::ptrdiff_t>(place)
+               : std::ranges::find(import.releases, group.subscriber, &GroupReleases::subscriber);
   if (found == import.releases.end()) return {};
-  const bool done = found->ranks.size() == found->subscriber_ranks;
+  const std::uint32_t ranks =
+      std::max(found->subscriber_ranks, declared ? staged.declaration().consumers[place].ranks : 0);
+  const bool done = found->ranks.size() == ranks;
   RankSet released{std::vector<bool>(group.released.members.size())};
   if (done) released.AddAll();
-  if (found->subscriber_ranks == released.members.size()) {
+  if (ranks == released.members.size()) {
     for (const Rank rank : found->ranks) {
       if (released.Lacks(rank)) released.Add(rank);
     }
   }
   return {.ranks = released.Members(),
-          .gave_up = done && found->gave_up,
+          .gave_up = (declared || done) && found->gave_up,
           .deliveries = found->deliveries};
 }
 
@@ -151,6 +159,12 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   staged.fingerprint = import.fingerprint;
   staged.origin = {import.settings, DigestOfDeclaration(shown),
                    std::min(attempt, stream.epochs.attempt), import.export_may_fit};
+  for (std::size_t place = 0; place < shown.consumers.size(); ++place) {
+    const std::uint32_t ranks = import.releases[place].subscriber_ranks;
+    if (ranks > staged.holders.groups[place].released.members.size()) {
+      SetRanks(context.state, staged, place, ranks);
+    }
+  }
   for (const GroupReleases& group : import.releases) {
     if (group.ranks.size() < group.subscriber_ranks) {
       KeepForSubscriber(context.state, stream, staged, group.subscriber);

@@ -14,6 +14,7 @@
 #include "core/records/metadata.h"
 #include "core/rules/imports.h"
 #include "core/rules/rules.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
@@ -73,7 +74,9 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   FreeIfOnlyKept(context.state, context.stream, step);
   const std::uint64_t own = EmptyStepMetadata(*declaration) +
                             SubscribedGroupsMetadata(context.stream) + EmptyTilingMetadata();
-  const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
+  const std::uint64_t marks =
+      SealMarksMetadata(context.stream, *declaration) +
+      GrownGroupsMetadata(context.state, context.stream, step, *declaration);
   Status room;
   Growth growth;
   do {

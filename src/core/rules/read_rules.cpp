@@ -14,6 +14,7 @@
 #include "core/streams/early_pins.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
+#include "core/streams/read_marks.h"
 #include "core/windows/window.h"
 #include "protocol/declaration.h"
 
@@ -173,6 +174,7 @@ Status Apply(StreamContext& context, const Release& release) {
   const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
+  if (release.opened_at != 0) NoteReadAndReleased(context.stream, consumer, release.step);
 
   const bool gives_up = *verdict;
   if (!gives_up) SkipIfTooFarAhead(state, context.stream, *staged, consumer);

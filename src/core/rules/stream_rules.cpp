@@ -28,6 +28,7 @@ Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
   StagedStep* staged = context.state.FindLive(stream, abort.step);
   if (staged != nullptr && staged->declared_at <= abort.as_of) {
+    if (abort.unasked && (staged->complete() || IsFirmlyHeld(*staged))) return {};
     // The leader aborts such a step unasked, so those that would have read it must be told.
     if (!staged->complete() && !IsFirmlyHeld(*staged)) SkipForAll(context.state, stream, *staged);
     NoteEnding(stream, stream.history.aborted, abort.step);

@@ -11,6 +11,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/line.h"
 #include "core/steps/skips.h"
+#include "core/steps/waiting.h"
 #include "core/steps/workers.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
@@ -35,6 +36,13 @@ const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
   return nullptr;
 }
 
+// A rewind may have discarded every record of the steps that declare it.
+bool WasInLastDeclaration(const Stream& stream, const std::string& name) {
+  const auto group = stream.news.groups.find(name);
+  return group != stream.news.groups.end() && group->second.declared_at != 0 &&
+         group->second.declared_at == stream.newest.declared_at;
+}
+
 // The stream's end, if no live step is of that kind.
 Step OldestThat(const State& state, const Stream& stream, const auto& is_of_kind) {
   for (const auto& [step, generation] : stream.steps.live) {
@@ -54,12 +62,17 @@ bool HasRetirees(const Stream& stream, const std::string& name) {
 
 Result<Subscriber> Joining(const StreamContext& context, const Subscription& terms) {
   const Stream& stream = context.stream;
+  std::optional<Step> gap;
+  const auto is_past_all_gaps = [&](Step step) {
+    if (gap < step) gap = FirstReleasedFrom(stream, step, terms.every);
+    return !gap;
+  };
   const Step first =
       terms.first_step.value_or(OldestThat(context.state, stream, [&](const StagedStep& staged) {
         return staged.holders.awaits_subscriber ||
-               (terms.from_oldest && !FirstReleasedFrom(stream, staged.step));
+               (terms.from_oldest && is_past_all_gaps(staged.step));
       }));
-  const std::optional<Step> gone = FirstReleasedFrom(stream, first);
+  const std::optional<Step> gone = FirstReleasedFrom(stream, first, terms.every);
   if (gone && terms.first_step) {
     return Fail(Code::kAlreadyFreed,
                 "{} was already released and freed; a subscription can begin at step {} or later",
@@ -75,7 +88,7 @@ Subscriber Changing(const StreamContext& context, const std::string& name, Subsc
   Step from = OldestThat(context.state, stream,
                          [&](const StagedStep& staged) { return HoldsBack(staged, name); });
   const bool other_steps = terms.every != before.every || terms.arrays != before.arrays;
-  if (other_steps && FirstReleasedFrom(stream, from)) from = stream.history.freed.End();
+  if (other_steps && FirstReleasedFrom(stream, from, terms.every)) from = stream.history.freed.End();
   subscriber.terms_from = std::max(subscriber.terms_from, from);
   subscriber.terms = terms;
   return subscriber;
@@ -155,7 +168,7 @@ void NoteLeft(Subscriptions& subscriptions, const std::string& name, LogIndex no
 }
 
 LogIndex& ChangedAt(Subscriptions& subscriptions, const std::string& name) {
-  auto& [groups, left, others_left_at, sizes] = subscriptions;
+  auto& [groups, left, others_left_at, sizes, waiting] = subscriptions;
   if (groups.contains(name)) return groups.at(name).changed_at;
   return left.contains(name) ? left.at(name) : others_left_at;
 }
@@ -214,6 +227,10 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   Result<Subscriber> next =
       before != nullptr ? Changing(context, name, *before, terms) : Joining(context, terms);
   if (!next) return Fail(next.error());
+  const bool ends_waits = before == nullptr && NamesItsStart(terms);
+  if (before == nullptr && !ends_waits) {
+    if (Status safe = CheckSparesWaiting(context.state, stream, name, *next); !safe) return safe;
+  }
   if (Status room = MakeRoomForSubscriber(context, name, *next, before); !room) return room;
 
   GroupSizes& sizes = stream.subscriptions.sizes;
@@ -239,7 +256,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   stream.subscriptions.left.erase(name);
   groups[name] = *std::move(next);
   if (gains_workers) TurnIntoWorkers(context.state, stream, name);
-  DealAgain(context.state, stream, name);
+  DealAgain(context.state, stream, name, ends_waits);
   context.Changed();
   return {};
 }
@@ -249,7 +266,8 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
   Subscriptions& subscriptions = stream.subscriptions;
   const std::string& name = unsubscribe.group;
   if (Status named = CheckName("consumer group", name); !named) return named;
-  const bool declared = FindDeclared(context.state, stream, name) != nullptr;
+  const bool declared =
+      WasInLastDeclaration(stream, name) || FindDeclared(context.state, stream, name) != nullptr;
   if (!subscriptions.groups.contains(name)) {
     Reaffirm(context, name, unsubscribe.as_of);
     if (subscriptions.left.contains(name)) return {};

@@ -4,18 +4,15 @@
 #include <ranges>
 
 #include "core/budget/reckoning.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/line.h"
 #include "core/steps/skips.h"
+#include "core/steps/waiting.h"
+#include "core/streams/holders.h"
 
 namespace sluice::core {
 namespace {
-
-bool NobodyAnswersFor(const Stream& stream, const StagedStep& staged) {
-  const auto covers = [&](const Subscriber& one) { return one.first <= staged.step; };
-  return staged.holders.groups.empty() && !staged.declaration().keep_newest &&
-         std::ranges::none_of(std::views::values(stream.subscriptions.groups), covers);
-}
 
 std::size_t AddGroup(const State& state, StagedStep& staged, const std::string& name,
                      std::uint32_t ranks) {
@@ -42,13 +39,11 @@ void Deal(const State& state, StagedStep& staged, const std::string& name,
   }
   GroupProgress& group = staged.holders.groups[*place];
   if (group.subscriber.empty() || group.released.full()) return;
-  if (!Wants(subscriber, staged) && !group.begun()) return RemoveGroup(staged, *place);
+  if (!Wants(subscriber, staged) && !group.begun() && staged.step >= subscriber.terms_from) {
+    return RemoveGroup(staged, *place);
+  }
   group.may_skip = terms.max_lag.has_value();
-  if (group.released.members.size() == terms.ranks) return;
-  // Each rank has another part of the step now, so none has read its own.
-  group.released = {std::vector<bool>(terms.ranks)};
-  group.since = state.index;
-  EndPinsOf(staged, name, terms.ranks, kMaxRanks);
+  SetRanks(state, staged, *place, terms.ranks);
 }
 
 }  // namespace
@@ -65,7 +60,8 @@ bool Wants(const Subscriber& subscriber, const StagedStep& staged) {
 void FixGroups(State& state, Stream& stream, StagedStep& staged) {
   Subscriptions& subscriptions = stream.subscriptions;
   for (const ConsumerGroup& group : staged.declaration().consumers) {
-    staged.holders.groups.emplace_back().released.members.resize(group.ranks);
+    const std::uint32_t ranks = RanksDue(state, stream, staged, staged.holders.groups.size());
+    staged.holders.groups.emplace_back().released.members.resize(ranks);
     if (const auto left = subscriptions.left.extract(group.name)) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
     }
@@ -74,7 +70,7 @@ void FixGroups(State& state, Stream& stream, StagedStep& staged) {
     Deal(state, staged, name, subscriber, /*missed=*/false);
   }
   staged.holders.groups.shrink_to_fit();
-  staged.holders.awaits_subscriber = NobodyAnswersFor(stream, staged);
+  ReviewWait(stream, staged);
   ApplyRetirements(stream, staged);
 }
 
@@ -83,24 +79,30 @@ void KeepForSubscriber(State& state, Stream& stream, StagedStep& staged, const s
   if (found == stream.subscriptions.groups.end() || FindGroup(staged, name)) return;
   const std::size_t place = AddGroup(state, staged, name, found->second.terms.ranks);
   staged.holders.groups[place].may_skip = found->second.terms.max_lag.has_value();
-  staged.holders.awaits_subscriber = false;
+  ReviewWait(stream, staged);
   ApplyRetirements(stream, staged);
   staged.holders.groups[place].contact = Contact::kHanded;
 }
 
-void DealAgain(State& state, Stream& stream, const std::string& name) {
+void DealAgain(State& state, Stream& stream, const std::string& name, bool ends_waits) {
   const auto found = stream.subscriptions.groups.find(name);
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
     StagedStep& staged = state.steps.at(generation);
     const std::optional<std::size_t> had = FindGroup(staged, name);
-    if (found != stream.subscriptions.groups.end()) {
-      const bool missed = step < found->second.terms_from && !staged.holders.awaits_subscriber;
-      Deal(state, staged, name, found->second, missed);
-    } else if (had && !staged.holders.groups[*had].subscriber.empty()) {
+    const bool awaited = staged.holders.awaits_subscriber;
+    if (had && staged.holders.groups[*had].subscriber.empty()) {
+      if (StillHolds(staged.holders.groups[*had])) {
+        SetRanks(state, staged, *had, RanksDue(state, stream, staged, *had));
+      }
+    } else if (found != stream.subscriptions.groups.end()) {
+      const Subscriber& subscriber = found->second;
+      Deal(state, staged, name, subscriber, /*missed=*/step < subscriber.terms_from && !awaited);
+      if (ends_waits && subscriber.first <= step) EndWait(stream, staged);
+    } else if (had) {
+      NoteLeaving(stream, staged, staged.holders.groups[*had]);
       RemoveGroup(staged, *had);
     }
-    const bool awaited =
-        std::exchange(staged.holders.awaits_subscriber, NobodyAnswersFor(stream, staged));
+    ReviewWait(stream, staged);
     if (!had && !FindGroup(staged, name) && awaited == staged.holders.awaits_subscriber) continue;
     ApplyRetirements(stream, staged);
     ReckonStep(state, staged);

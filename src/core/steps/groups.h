@@ -1,7 +1,6 @@
 // Which groups a step has: those that its declaration names, and then its stream's subscribers.
 //
-// A subscriber becomes one of the step's groups, so no rule of reading tells the two apart. A step
-// that names no consumers, and comes before every subscriber's first, waits for one.
+// A subscriber becomes one of the step's groups, so no rule of reading tells the two apart.
 #pragma once
 
 #include "core/records/state.h"
@@ -16,7 +15,8 @@ void FixGroups(State& state, Stream& stream, StagedStep& staged);
 // the group's under any terms.
 void KeepForSubscriber(State& state, Stream& stream, StagedStep& staged, const std::string& name);
 
-// For the live steps, after the group has joined, changed its terms or left.
-void DealAgain(State& state, Stream& stream, const std::string& name);
+// For the live steps, after the group has joined, changed its terms or left. With `ends_waits`,
+// no step from its first on goes on waiting for another subscriber: see waiting.h.
+void DealAgain(State& state, Stream& stream, const std::string& name, bool ends_waits = false);
 
 }  // namespace sluice::core

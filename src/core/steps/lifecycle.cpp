@@ -13,6 +13,7 @@
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/line.h"
 #include "core/steps/skips.h"
@@ -46,6 +47,7 @@ StagedStep TakeOut(State& state, StagedStep& staged) {
   stream.steps.live.erase(staged.step);
   stream.steps.with_catalogs->erase(staged.step);
   stream.steps.unfinished.erase(staged.step);
+  stream.subscriptions.waiting.Erase(staged.step);
   NoteFreed(stream, staged.step);
   NoteNotHeld(stream, staged);
   staged.freed_as = ++stream.history.freed_steps;
@@ -123,6 +125,7 @@ StagedStep& CreateStep(State& state, const std::string& stream_name, Step step,
   staged.lists.room = std::min(stream.lists.table_bytes, staged.expected_bytes);
   staged.sealed.members.resize(staged.declaration().participants);
   FixGroups(state, stream, staged);
+  GrowGroupsBefore(state, stream, step, staged.declaration());
 
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);

@@ -38,11 +38,12 @@ void ForgetAllButAbortsFrom(Stream& stream, Step first) {
   stream.history.aborted = std::move(aborted);
 }
 
-std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step) {
-  std::optional<Step> freed = stream.history.freed.FirstFrom(step);
-  while (freed &&
-         (stream.history.aborted.contains(*freed) || stream.history.given_up.contains(*freed))) {
-    freed = stream.history.freed.FirstFrom(*freed + 1);
+std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step, Step every) {
+  const EndedSteps& ended = stream.history;
+  std::optional<Step> freed = ended.freed.FirstFrom(step);
+  while (freed && (*freed % every != 0 || ended.aborted.contains(*freed) ||
+                   ended.given_up.contains(*freed))) {
+    freed = ended.freed.FirstFrom(*freed - *freed % every + every);
   }
   return freed;
 }

@@ -21,7 +21,8 @@ void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most);
 void ForgetEndingsFrom(Stream& stream, Step first);
 void ForgetAllButAbortsFrom(Stream& stream, Step first);
 
-// The first from `step` on that was freed whole.
-[[nodiscard]] std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step);
+// The first multiple of `every` from `step` on that was freed whole.
+[[nodiscard]] std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step,
+                                                    Step every = 1);
 
 }  // namespace sluice::core

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/streams/origin.h"
+#include "core/streams/read_marks.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -31,10 +32,34 @@ Group UnnamedGroup(const Stream& stream) {
   return {.reached = FirstDiscardedSince(stream, since), .newcomers = Newcomers{since}};
 }
 
+// Null if it is neither among the groups nor among the leavers.
+auto* FindNoted(auto& news, const std::string& name) {
+  auto& groups = news.leavers.contains(name) ? news.leavers : news.groups;
+  const auto found = groups.find(name);
+  return found != groups.end() ? &found->second : nullptr;
+}
+
+void ForEachNoted(StreamNews& news, const auto& visit) {
+  std::ranges::for_each(std::views::values(news.groups), visit);
+  std::ranges::for_each(std::views::values(news.leavers), visit);
+}
+
 std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
-  const auto group = stream.news.groups.find(consumer.group);
-  if (group == stream.news.groups.end()) return WhereBehind(UnnamedGroup(stream), consumer.rank);
-  return WhereBehind(group->second, consumer.rank);
+  const Group* const group = FindNoted(stream.news, consumer.group);
+  if (group == nullptr) return WhereBehind(UnnamedGroup(stream), consumer.rank);
+  return WhereBehind(*group, consumer.rank);
+}
+
+// It may return, with its results of steps that a rewind has discarded meanwhile.
+void KeepAsLeaver(StreamNews& news, const std::string& name, Group group) {
+  if (group.reached == 0 && !group.IsOwedNews()) return;
+  if (news.leavers.size() >= kMaxGroupsNoted) {
+    news.leavers.erase(std::ranges::min_element(news.leavers, {}, [](const auto& entry) {
+      return std::pair(entry.second.IsOwedNews(), entry.second.reached);
+    }));
+  }
+  group.declared_at = 0;
+  news.leavers[name] = std::move(group);
 }
 
 void LeaveBehind(Group& group, Attempt ending) {
@@ -71,6 +96,7 @@ void MakeRoomForGroup(Stream& stream) {
   stream.news.dropped_groups_reached =
       std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
+  stream.readers.read_to.erase(oldest->first);
   stream.news.groups.erase(oldest);
 }
 
@@ -86,7 +112,7 @@ void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
 // So that its confirmation has a place.
 void NameIfOwedNews(Stream& stream, const Consumer& consumer) {
   Group group = UnnamedGroup(stream);
-  if (!group.IsOwedNews() || stream.news.groups.contains(consumer.group) ||
+  if (!group.IsOwedNews() || FindNoted(stream.news, consumer.group) != nullptr ||
       stream.news.groups.size() >= kMaxGroupsNoted || consumer.rank >= kMaxRanks ||
       !CheckName("group", consumer.group)) {
     return;
@@ -105,6 +131,10 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
 
 Group& NoteGroup(Stream& stream, const ConsumerGroup& named) {
   if (!stream.news.groups.contains(named.name)) MakeRoomForGroup(stream);
+  if (auto leaver = stream.news.leavers.extract(named.name)) {
+    stream.news.groups.insert(std::move(leaver));
+    ForgetNewsFromRank(stream, named.name, named.ranks);
+  }
   Group& group = stream.news.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
   Grow(group, named.ranks);
   return group;
@@ -141,9 +171,14 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
   }
   const auto group = stream.news.groups.find(name);
   if (group == stream.news.groups.end()) return;
-  group->second.behind.Set(end, kMaxRanks, std::nullopt);
-  group->second.ranks = std::min(group->second.ranks, end);
-  if (end == 0) stream.news.groups.erase(group);
+  if (end > 0) {
+    group->second.behind.Set(end, kMaxRanks, std::nullopt);
+    group->second.ranks = std::min(group->second.ranks, end);
+    return;
+  }
+  KeepAsLeaver(stream.news, name, std::move(group->second));
+  stream.readers.read_to.erase(name);
+  stream.news.groups.erase(group);
 }
 
 void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& staged) {
@@ -178,11 +213,12 @@ void NoteRead(Stream& stream, const Consumer& consumer, const StagedStep& staged
 }
 
 void NoteRewind(Stream& stream, const Rewind& rewind) {
-  for (Group& group : std::views::values(stream.news.groups)) {
-    if (group.reached <= rewind.first) continue;
+  ForEachNoted(stream.news, [&](Group& group) {
+    if (group.reached <= rewind.first) return;
     group.reached = rewind.first;
     LeaveBehind(group, stream.epochs.attempt);
-  }
+  });
+  ForgetReadFrom(stream, rewind.first);
   ++stream.epochs.attempt;
   std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
   // Who asks that no step be lost has not asked that saved results be discarded.
@@ -195,7 +231,7 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
 }
 
 void NoteUnknownProgress(Stream& stream) {
-  for (Group& group : std::views::values(stream.news.groups)) group.reached = kMaxStep + 1;
+  ForEachNoted(stream.news, [](Group& group) { group.reached = kMaxStep + 1; });
 }
 
 void NoteUnknownGroups(Stream& stream) {
@@ -235,9 +271,8 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
   }
   if (EraOf(epoch) != stream.epochs.era || epoch > stream.epoch()) return;
   NameIfOwedNews(stream, confirm.consumer);
-  if (const auto found = stream.news.groups.find(confirm.consumer.group);
-      found != stream.news.groups.end()) {
-    Group& group = found->second;
+  if (Group* const noted = FindNoted(stream.news, confirm.consumer.group)) {
+    Group& group = *noted;
     const Rank rank = confirm.consumer.rank;
     CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.epochs.attempt);
     if (group.newcomers && group.ranks <= rank && rank < kMaxRanks) {

@@ -12,7 +12,7 @@ namespace sluice::core {
 void NoteGroups(Stream& stream, const Declaration& declaration);
 // For a group that subscribes from `first` on. A new one is owed no word of what others lost.
 void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first);
-// A subscriber has no ranks from `end` on any more. With none at all, it is forgotten.
+// A subscriber has no ranks from `end` on any more. With none at all, it is a leaver.
 void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
 void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& staged);

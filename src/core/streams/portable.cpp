@@ -31,6 +31,9 @@ bool IsSound(const Stream& stream) {
   const auto sound_group = [&](const auto& entry) {
     return CheckName("group", entry.first) && IsSound(entry.second, stream.epochs.attempt);
   };
+  const auto sound_leaver = [&](const auto& entry) {
+    return sound_group(entry) && !stream.news.groups.contains(entry.first);
+  };
   const auto sound_untold = [](const auto& entry) {
     return entry.second.steps.Sound() && entry.second.from.Sound();
   };
@@ -45,7 +48,8 @@ bool IsSound(const Stream& stream) {
          stream.history.freed.Sound() && std::ranges::all_of(stream.give_ups.older, sound_untold) &&
          sound_ranks(stream.give_ups.newest) &&
          (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
-         std::ranges::all_of(stream.news.groups, sound_group) && CheckDeclaration(settings) &&
+         std::ranges::all_of(stream.news.groups, sound_group) &&
+         std::ranges::all_of(stream.news.leavers, sound_leaver) && CheckDeclaration(settings) &&
          core::IsSound(stream.subscriptions);
 }
 
@@ -71,6 +75,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.give_ups.older = from.give_ups.older;
   to.news.groups = from.news.groups;
   for (Group& group : std::views::values(to.news.groups)) group.declared_at = 0;
+  to.news.leavers = from.news.leavers;
   to.news.dropped_groups_reached = from.news.dropped_groups_reached;
   to.readers.retired = from.readers.retired;
   to.epochs.attempt = from.epochs.attempt;
@@ -115,6 +120,7 @@ void ForgetWhenChanged(Subscriptions& subscriptions) {
 
 Subscriptions Portable(const Subscriptions& subscriptions) {
   Subscriptions portable{.groups = subscriptions.groups, .left = {}, .sizes = subscriptions.sizes};
+  portable.waiting = subscriptions.waiting;
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
     if (subscriber.workers) subscriber.workers = Workers{};
@@ -124,13 +130,13 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
 }
 
 bool IsSound(const Subscriptions& portable) {
-  return std::ranges::all_of(portable.groups, [](const auto& entry) {
-    const auto& [terms, first, terms_from, changed_at, lag, workers, resized] = entry.second;
-    return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
-           first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
-           std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
-           (!workers || terms.ranks == 1);
-  });
+  return portable.waiting.Sound() && std::ranges::all_of(portable.groups, [](const auto& entry) {
+           const auto& [terms, first, terms_from, changed_at, lag, workers, resized] = entry.second;
+           return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
+                  first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
+                  std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
+                  (!workers || terms.ranks == 1);
+         });
 }
 
 }  // namespace sluice::core

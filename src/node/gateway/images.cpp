@@ -67,7 +67,9 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
       step.releases.back().deliveries =
           core::DeliveriesOf(state, staged, staged.GroupName(step.releases.size() - 1));
-      if (!group.subscriber.empty())
+      if (!group.subscriber.empty() ||
+          group.released.members.size() !=
+              staged.declaration().consumers[step.releases.size() - 1].ranks)
         step.releases.back().subscriber_ranks = group.released.members.size();
     }
   }

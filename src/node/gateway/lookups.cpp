@@ -16,6 +16,7 @@
 #include "core/streams/early_pins.h"
 #include "core/streams/order.h"
 #include "core/streams/origin.h"
+#include "core/streams/read_marks.h"
 #include "core/streams/roster.h"
 #include "core/windows/backlog.h"
 #include "core/windows/promise.h"
@@ -102,6 +103,9 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
         core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
     const bool is_worker = open.role != wire::ReaderRole::kRank && open.next_after;
     if (told) told = core::CheckRole(open.stream, stream, consumer.group, is_worker);
+    if (told && open.known_to) {
+      told = core::CheckSoleReader(open.stream, stream, consumer, *open.known_to);
+    }
     return told.and_then([&] {
       if (is_worker) {
         return core::NextToTake(

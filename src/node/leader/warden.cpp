@@ -169,7 +169,7 @@ void Warden::ReviewFills(Commands& commands) {
   for (const auto& [generation, staged] : state_.steps) {
     if (staged.fill.expired && !staged.complete() && IsPassedOver(state_, staged, step_of)) {
       commands.emplace_back(core::StreamCommand{staged.stream, staged.epoch,
-                                                core::Abort{staged.step, staged.declared_at}});
+                                                core::Abort{staged.step, staged.declared_at, /*unasked=*/true}});
     }
     if (staged.complete() || staged.fill.expired) continue;
     const auto known = fills_.find(generation);

@@ -1,22 +1,11 @@
-"""When a declared group has more ranks in the next job, its new rank silently skips the imported
-steps, so part of each is freed unread.
-
-Trigger: analysis fell behind, so the site gives it another rank in the next job, or at a restart.
-Each rank reads its band, as in examples/tidewater/analyse.py. The old ranks read their narrower
-bands of the backlog and free it, and the new rank begins after it and ends cleanly. Had it called
-before the model's first declaration, it would have got `invalid_argument`. Subscribed groups are
-protected from just this.
-Cause: src/core/steps/verdicts.cpp (NextToRead) passes over a step that names the group with fewer
-ranks, once any step has named the rank.
-"""
+"""A rank that a declared group gains in the next job gets the imported backlog."""
 
 from functools import partial
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.models import hours
 
 
-@open_bug("added_analysis_rank_skips_backlog")
 def test_added_analysis_rank_skips_backlog(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="job-1")
     hours(first, range(3), consumers={"analysis": 2}).detach()

@@ -1,19 +1,9 @@
-"""Two running programs that are the same consumer share its steps out at random, and each ends
-cleanly with a mean of only some.
+"""Two programs that read as one consumer do not share its steps out in silence."""
 
-Trigger: the recipe "Add analysis" is copied into a second program with its group's name unchanged,
-or a slow analysis is started again while the old one still runs. A writer in that position gets
-`fenced`. A reader gets an error only if the other happens to release the very step that it is about
-to read. docs/subscriptions.md says only that two jobs of one size "are the same consumers".
-Cause: src/core/steps/verdicts.cpp (NextToRead) passes over a step that this consumer has released,
-whichever client did so. A consumer's rank has no owner.
-"""
-
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.models import hours
 
 
-@open_bug("analysis_started_twice_splits_steps", "adios2_second_reader_ends_early")
 def test_analysis_started_twice_splits_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     groups = ["maps", "maps" if trigger else "means"]

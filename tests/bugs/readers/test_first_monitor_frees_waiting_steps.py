@@ -1,20 +1,8 @@
-"""A monitor that subscribes before the analysis frees the unread steps that were waiting for that.
+"""A monitor that subscribes before the analysis frees no step that waits for that."""
 
-Trigger: the model names no consumers, and somebody looks at the run with `max_lag`, `every` or
-`arrays` while the analysis is still in the queue. Acknowledged steps that nobody has read are freed
-at once. The analysis then subscribes without an error, and ends cleanly without them.
-Cause: `NobodyAnswersFor` in src/core/steps/groups.cpp. Any subscriber whose first step is early
-enough answers for a step, whether or not it takes the step, and whether or not it may skip it.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug(
-    "first_monitor_frees_waiting_steps",
-    "first_thin_subscriber_frees_unread_steps",
-    "thin_archive_frees_waiting_steps",
-)
 def test_first_monitor_frees_waiting_steps(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     with client.writer("s") as model:

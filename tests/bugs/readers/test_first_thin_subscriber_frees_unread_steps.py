@@ -1,26 +1,11 @@
-"""Subscribing a monitor deletes acknowledged steps that nobody has read, with no word, and the
-archive that starts next exits with 0.
-
-Trigger: a model that names no consumers has begun, and its readers start in the wrong order. The
-user follows docs/recipes.md from the top: "Add analysis" (every=6) comes before "Write daily
-means". `--max-lag 1`, which the manual offers as the way to watch without risk, and `--arrays` with
-a mistyped name do the same; the last deletes every step. Only docs/subscriptions.md warns of it.
-Cause: src/core/steps/groups.cpp (NobodyAnswersFor) counts a subscription as answering for steps
-that it does not take or may skip, and Joining (src/core/rules/subscriptions.cpp) begins it at the
-oldest waiting step by default.
-"""
+"""`sluice subscribe --every` deletes no step that waits for a subscriber."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug(
-    "first_thin_subscriber_frees_unread_steps",
-    "first_monitor_frees_waiting_steps",
-    "thin_archive_frees_waiting_steps",
-)
 def test_first_thin_subscriber_frees_unread_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     layout = sluice.Declaration([sluice.Array("temp", "float32", (4,))])

@@ -1,19 +1,9 @@
-"""The manual's cure for a mistyped group loses the group's whole backlog, if that group takes only
-every Nth step.
+"""The manual's cure for a mistyped group keeps the backlog of one with `every`."""
 
-Trigger: `sluice subscribe ocean mpas --every 6`, while the model and its analysis run.
-docs/subscriptions.md says to subscribe the right name with `from_oldest`, and then to unsubscribe
-the wrong one. The right name gets none of the held steps, though all that it would take are still
-there, and the second command frees them. All exit with 0. `--arrays` does the same.
-Cause: src/core/rules/subscriptions.cpp (Joining) takes any freed step for a gap, even one that the
-new terms do not take.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.models import hours
 
 
-@open_bug("mistyped_group_rescue_loses_backlog")
 def test_mistyped_group_rescue_loses_backlog(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

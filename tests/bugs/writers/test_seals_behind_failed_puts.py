@@ -8,7 +8,9 @@ from sluice.errors import CancelledError, RetryableError
 
 ONES = np.ones(4)
 LAYOUT = sluice.Declaration(
-    [sluice.Array(name, "float64", 4, fill=1e20) for name in "uv"], consumers={"g": 1}, queue_limit=1
+    [sluice.Array(name, "float64", 4, fill=1e20) for name in "uv"],
+    consumers={"g": 1},
+    queue_limit=1,
 )
 
 

@@ -44,12 +44,21 @@ class Subscriber {
 
   Status Subscribe() {
     terms_.ranks = process_.dice().Between(1, 3);
+    Status joined = Join(terms_.from_oldest);
+    // Steps are waiting for a group that wants them all.
+    return Failed(joined, Code::kConflict) ? Join(/*from_oldest=*/true) : joined;
+  }
+
+  Status Join(bool from_oldest) {
+    Subscription terms = terms_;
+    terms.from_oldest = from_oldest;
     const Json asked{{"every", terms_.every},
                      {"arrays", terms_.arrays},
+                     {"from_oldest", from_oldest},
                      {"may_skip", terms_.max_lag.has_value()}};
     const Result<Step> first = Persist([&] {
       const Result<Step> told =
-          client_.Subscribe(stream().name, group(), terms_, process_.Invoke("subscribe", asked));
+          client_.Subscribe(stream().name, group(), terms, process_.Invoke("subscribe", asked));
       return process_.Return(told, {{"first", told.value_or(0)}});
     });
     readers_.clear();

@@ -59,7 +59,7 @@ TEST_F(Subscriptions, MayBeginWithTheBacklogButNotBeforeIt) {
 TEST_F(Subscriptions, AStepWithNoConsumersWaitsForTheFirst) {
   ASSERT_TRUE(ocean_.Puts(0, 7));
   EXPECT_EQ(ocean_.Live().size(), 7);
-  EXPECT_EQ(ocean_.Subscribe("thirds", {.every = 3}), 0);
+  EXPECT_EQ(ocean_.Subscribe("thirds", {.every = 3, .from_oldest = true}), 0);
   ASSERT_TRUE(ocean_.Puts(7, 11));
   EXPECT_THAT(ocean_.Live(), ElementsAre(0, 3, 6, 9));
 }

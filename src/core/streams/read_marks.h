@@ -1,0 +1,23 @@
+// Two programs that read as one consumer would each get some of its steps, and both end cleanly.
+//
+// So the stream notes how far each consumer has read, which is one past the highest step that it
+// has opened and released. A reader knows how much of that is its own doing, or was done before it
+// began. If there is more, another reader has had its share. A release without an open, as a
+// script's or an operator's is, counts for nothing here.
+#pragma once
+
+#include "core/records/state.h"
+
+namespace sluice::core {
+
+void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step);
+void ForgetReadFrom(Stream& stream, Step first);
+
+// For a new reader. It counts what earlier ones have opened, since their releases may come late.
+[[nodiscard]] Step ReadByEarlierReaders(const State& state, const Stream& stream,
+                                        const Consumer& consumer);
+// Refuses a reader that can account only for the steps before `known_to`.
+[[nodiscard]] Status CheckSoleReader(const std::string& name, const Stream& stream,
+                                     const Consumer& consumer, Step known_to);
+
+}  // namespace sluice::core
