@@ -31,6 +31,25 @@ may stand for many ranks.
 Pings used to report only puts that were running at that instant. A rank that catches up with quick puts was never seen, and the steps ahead of it expired. They now
 report every put since the last ping.
 
+## A clock for each rank
+
+Later testers hid a dead rank in two ways: [behind other ranks' puts](bugs/other_ranks_puts_hide_dead_rank.md), if it had no lease, and [behind its client's puts to another stream](bugs/busy_stream_hides_dead_rank.md).
+A third wanted [more excuses](bugs/full_stream_blames_ranks_in_lockstep.md), not fewer. All three hold only if a clock stands still where it used to start again. These options were weighed by reading, and those in bold were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How is one rank's lateness recorded? | Expire the step | The next put undoes that, and among thousands of ranks one always comes before a reader is told |
+| | **The ledger names one late rank** | Only that rank's return undoes it. One is enough, since the leader then finds the next |
+| How does the leader learn of a rank's last put? | From pings | A `sluice put` may exit before it sends any |
+| | From a stored field for each rank | Every node would pay for what only the leader reads |
+| | **From each entry's unsaved list of changes, and from pings** | A new leader finds who has begun among the step's puts, and inherits their times |
+| What does a held-up client say? | Its free time since its last put | A step's clock may start long after that put, as when steps are hours apart |
+| | A running total | A new leader has nothing to subtract it from |
+| | **How much of a recent window it was held up for** | Reports can be lost or repeated, and thousands of ranks that tell of one wait count once |
+| Which puts hold a rank up? | All | A thread that makes quick puts without pause would hide a stopped one, which it did not before |
+| | Those of the same thread | A non-blocking put has none, and threads wait for each other |
+| | **Those of 100 ms or more, and refused ones, as before** | A refused put counts only for its own time, or until it is tried again |
+
 ## What was left
 
 A rank that never opened a writer is still judged by the whole step's silence. Judging it from the step's start would report a program that puts its ranks one after another.

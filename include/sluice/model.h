@@ -106,7 +106,7 @@ struct Declaration {
   // With none, the step is for its stream's subscribers, and waits for the first.
   std::vector<ConsumerGroup> consumers{};
   // Readers get kIncomplete once the step has had room but received nothing for this long, or a
-  // missing rank's process has been silent for this long.
+  // missing rank's process has been silent for this long, as has one that began the step or closed.
   Timeout fill_timeout = std::chrono::seconds(30);
   // The most that all participants will put, where holes make that less than the arrays' size.
   std::optional<std::uint64_t> expected_bytes{};

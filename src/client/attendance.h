@@ -1,21 +1,21 @@
 // Which of a session's writers are not late, because they are putting or are kept waiting by the
-// cluster. Each ping tells the leader, which starts their fill timeouts again.
+// cluster. Each ping tells the leader.
 //
-// A writer that has been in a put since the last ping is not late for that step or for later ones.
-// While a put is held up, neither are the session's writers of other streams, from the step that
-// each put last. A rank that has passed over a step stays late for it.
+// A writer that has been in a put since the last ping starts its fill timeout again, for that step
+// and later ones. While a put is held up, the clocks of the session's writers of other streams
+// stand still, from the step that each put last. A rank that has passed over a step stays late for
+// it.
 #pragma once
 
 #include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "io/loop.h"
-#include "protocol/terms.h"
+#include "wire/client_messages.h"
 
 namespace sluice::client {
 
@@ -23,14 +23,21 @@ class Attendance {
   struct Writer {
     std::string stream;
     Step last = 0;
-    std::optional<Step> lowest{};  // Since the last ping.
-    bool removed = false;
+    std::optional<Step> lowest{};         // Since the last ping.
+    std::optional<Instant> refused_at{};  // If its last put ended for lack of room.
   };
   struct Running {
     std::shared_ptr<Writer> writer;  // Null if it has no lease.
     Step step = 0;
     Instant since;
     bool refused = false;
+    bool saved = false;
+  };
+  // A put began or ceased to hold the session up.
+  struct Edge {
+    Instant at;
+    bool begins = false;
+    std::shared_ptr<const Writer> writer;
   };
 
  public:
@@ -44,6 +51,7 @@ class Attendance {
 
     // It counts as held up, however short its timeout is.
     void NoteRefused() { place_->refused = true; }
+    void NoteSaved() { place_->saved = true; }
 
    private:
     Attendance& attendance_;
@@ -54,17 +62,18 @@ class Attendance {
 
   void Add(Token writer, const std::string& stream);
   void Remove(Token writer);
-  // Each writer with the first step that it is not late for.
-  [[nodiscard]] std::vector<std::pair<Token, Step>> Take();
+  [[nodiscard]] wire::Ping TakePing(SessionId session);
 
  private:
   [[nodiscard]] std::shared_ptr<Writer> Find(Token writer) const;
-  void Note(const Running& call);
+  // True if the call is held up.
+  bool Note(const Running& call);
+  [[nodiscard]] std::vector<wire::HoldUp> TakeHoldUps();
 
   io::Loop& loop_;
   std::map<Token, std::shared_ptr<Writer>> writers_;
   std::list<Running> running_;
-  std::set<std::string> held_up_;  // Streams, since the last ping.
+  std::vector<Edge> edges_;  // Since the last ping.
 };
 
 }  // namespace sluice::client

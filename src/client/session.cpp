@@ -65,10 +65,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
       gateway_(loop, std::move(source),
                {.on_map = [this](const ClusterMap& map) { OnMap(map); },
                 .on_tick = [this](Duration late) { OnTick(late); },
-                .ping =
-                    [this] {
-                      return wire::Ping{id_, attendance_.Take()};
-                    },
+                .ping = [this] { return attendance_.TakePing(id_); },
                 .on_silent = [this](NodeId node) { data_->Suspect(node); },
                 .suspected = [this](NodeId node) { return data_->Suspected(node); },
                 .on_doubt = [this](NodeId node) { AskAbout(node); },

@@ -169,6 +169,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     co_await told;
   }
   saving.End(stored);
+  if (stored) attending.NoteSaved();
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))
     writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);

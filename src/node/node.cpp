@@ -180,6 +180,7 @@ class StagingNode final : public Node {
     }
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
     if (applied.changes.on_disk) gateway_.OnDiskProgress();
+    if (leader_) leader_->OnChanges(applied.changes);
     if (leader_) leader_->FlushSoon();
   }
 

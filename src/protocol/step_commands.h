@@ -13,6 +13,12 @@ namespace sluice::core {
 struct Expire {
   std::uint64_t progress = 0;
 };
+// The rank's own time for the step has run out. Does nothing if any has come back since the leader
+// looked.
+struct SetLate {
+  Rank rank = 0;
+  std::uint32_t returns = 0;
+};
 struct EndPins {
   SessionId session{};
 };
@@ -91,7 +97,7 @@ struct StepCommand {
   using Action =
       std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff,
                    AskAfterPut, StillReceiving, Unspilled, Shed, Searched, NoneInMemory, CopyGone,
-                   CutCatalog, ReportPages, PutCatalogAway, WantCatalog, ReturnPage>;
+                   CutCatalog, ReportPages, PutCatalogAway, WantCatalog, ReturnPage, SetLate>;
   Generation generation{};
   Action action;
 };

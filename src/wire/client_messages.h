@@ -11,6 +11,7 @@
 #include "wire/commands.h"
 #include "wire/export_messages.h"
 #include "wire/history_messages.h"
+#include "wire/hold_up.h"
 #include "wire/lifeline.h"
 #include "wire/put_messages.h"
 #include "wire/read_messages.h"
@@ -26,6 +27,7 @@ struct Ping {
   std::vector<std::pair<Token, Step>> putting;
   bool attached = false;  // A node of the cluster has taken it as a client before.
   core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.
+  std::vector<HoldUp> held_up{};
 };
 struct Pong {
   using Growable = void;

@@ -13,6 +13,9 @@ struct Clocks {
     Generation generation{};
     std::uint64_t progress = 0;
     Duration quiet{};
+    Duration age{};
+    Duration awaited{};
+    std::vector<std::pair<Rank, Duration>> quiet_ranks{};
   };
   struct Lease {
     SessionId session{};

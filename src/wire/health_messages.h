@@ -11,6 +11,7 @@
 #include "base/striping.h"
 #include "protocol/terms.h"
 #include "sluice/cluster_status.h"
+#include "wire/hold_up.h"
 
 namespace sluice::wire {
 
@@ -30,6 +31,7 @@ struct Heartbeat {
   // Since the last one:
   std::vector<SessionId> sessions{};
   std::vector<std::pair<Token, Step>> putting{};
+  std::vector<HoldUp> held_up{};
   std::vector<Generation> receiving{};
   // How much longer the puts that wait for each step's room can safely be kept waiting.
   std::vector<std::pair<Generation, Timeout>> patience{};

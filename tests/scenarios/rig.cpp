@@ -115,6 +115,7 @@ core::Outcome Rig::Apply(std::vector<core::Command> commands) {
     const std::string wrong = core::WrongSums(state());
     Check(wrong.empty(), wrong);
   }
+  warden_.OnChanges(applied.changes);
   if (on_applied) on_applied(batch.commands, entry, applied);
   return applied.answered.at(0).outcomes.back();
 }

@@ -220,7 +220,7 @@ std::string Waits::WithHolders(const std::string& why) {
 }
 
 Error WhyUnfinished(const State& state, const StagedStep& staged) {
-  if (staged.has_room() || IsOverdue(state.streams.at(staged.stream), staged)) {
+  if (staged.has_room() || IsOverdue(staged)) {
     return WhyUnsealed(state, staged);
   }
   return {Code::kNotYet,

@@ -36,6 +36,7 @@ void NoteCommitted(State& state, const StagedStep& staged, const Commit& commit)
   if (!progress.longest_put || put.spent_ms > progress.longest_put->spent_ms) {
     progress.longest_put = put;
   }
+  progress.ranks.push_back(commit.participant);
   if (commit.seal) progress.last_seal = put;
 }
 

@@ -34,6 +34,7 @@ struct StepProgress {
 
   std::uint64_t raw_bytes = 0;
   std::uint64_t packed_bytes = 0;  // Without parity.
+  std::vector<Rank> ranks;         // That have put, for the leader's clocks.
   std::optional<TimedPut> longest_put;
   std::optional<TimedPut> last_seal;
   std::optional<StepStanding> freed;  // As it was then.

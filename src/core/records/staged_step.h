@@ -95,6 +95,8 @@ struct StepRoom {
 struct FillTimeout {
   bool expired = false;
   std::uint64_t progress = 0;  // Counts the events that restart it.
+  std::optional<Rank> late;    // A missing rank that is overdue, whatever the others put.
+  std::uint32_t returns = 0;   // Counts the missing ranks that have come back.
 };
 
 // What has been put. steps/lifecycle.h records it, and catalogs/contents.h takes it away and back.

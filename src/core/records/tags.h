@@ -236,6 +236,8 @@ struct Tags<core::StagedStep> {
     field(310, staged.holders.awaits_subscriber);
     field(361, staged.room.gave_way);
     field(410, staged.metadata.settled);
+    field(640, staged.fill.late);
+    field(641, staged.fill.returns);
   }
 };
 

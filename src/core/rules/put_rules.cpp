@@ -289,10 +289,9 @@ void WakeNextStep(StreamContext& context, const Commit& seal) {
   const auto step = stream.steps.unfinished.upper_bound(seal.step);
   if (step == stream.steps.unfinished.end()) return;
   StagedStep& next = *context.state.FindLive(stream, *step);
-  if (next.epoch == stream.epoch() && next.sealed.Lacks(seal.participant) &&
-      !LacksLostRank(stream, next)) {
-    Wake(context.state, next);
-  }
+  if (next.epoch != stream.epoch() || !next.sealed.Lacks(seal.participant)) return;
+  NoteBack(context.state, next, seal.participant);
+  if (!next.fill.late) Wake(context.state, next);
 }
 
 SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
@@ -366,6 +365,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     WakeNextStep(context, commit);
     context.stream.writers.last_seals.at(commit.participant) = MarkOf(commit, staged.declared.low);
   }
+  NoteBack(state, staged, commit.participant);
   NoteCommitted(state, staged, commit);
   NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
   if (!staged.complete()) return {};
@@ -402,8 +402,9 @@ Status Apply(StreamContext& context, Declare& declare) {
                 Difference(staged.declaration(), *other));
   }
   StagedStep* live = state.FindLive(context.stream, declare.step);
-  if (live != nullptr && live->fill.expired && live->epoch == context.stream.epoch())
-    Wake(state, *live);
+  if (live == nullptr || live->epoch != context.stream.epoch()) return {};
+  NoteBack(state, *live, declare.participant);
+  if (live->fill.expired) Wake(state, *live);
   return {};
 }
 

@@ -57,10 +57,9 @@ bool SawIncomplete(const Release& release, const StagedStep& staged) {
 }
 
 // A group's ranks stay in step: either all of them give a step up, or none does.
-Result<bool> GivesUp(const Stream& stream, const Release& release, const StagedStep& staged,
-                     std::size_t group) {
+Result<bool> GivesUp(const Release& release, const StagedStep& staged, std::size_t group) {
   const bool saw_incomplete = SawIncomplete(release, staged);
-  if (!staged.complete()) return saw_incomplete || IsOverdue(stream, staged);
+  if (!staged.complete()) return saw_incomplete || IsOverdue(staged);
   if (!saw_incomplete || staged.holders.groups[group].released.members.size() == 1) return false;
   if (staged.holders.groups[group].contact != Contact::kHanded) return true;
   return Fail(Code::kConflict,
@@ -171,7 +170,7 @@ Status Apply(StreamContext& context, const Release& release) {
   if (group.released.Has(consumer.rank)) return {};
   if (Status own = CheckOfPresentRanks(context, *staged, group, release); !own) return own;
   if (Status current = CheckNotOutdated(context, release, *staged); !current) return current;
-  const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
+  const Result<bool> verdict = GivesUp(release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
   if (release.opened_at != 0) NoteReadAndReleased(context.stream, consumer, release.step);

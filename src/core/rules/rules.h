@@ -51,6 +51,7 @@ struct StreamContext {
 
 // upkeep_rules.cpp. Their senders watch the state, so these do nothing rather than fail.
 void Apply(State& state, StagedStep& staged, const Expire& expire);
+void Apply(State& state, StagedStep& staged, const SetLate& late);
 void Apply(State& state, StagedStep& staged, const EndPins& end);
 void Apply(State& state, StagedStep& staged, const StartSpill& start);
 void Apply(State& state, StagedStep& staged, const CopyAhead& copy);

@@ -22,6 +22,12 @@ void Apply(State& state, StagedStep& staged, const Expire& expire) {
   FreeIfReleased(state, staged);
 }
 
+void Apply(State& state, StagedStep& staged, const SetLate& late) {
+  if (!staged.sealed.Lacks(late.rank) || staged.fill.returns != late.returns) return;
+  staged.fill.late = late.rank;
+  state.Touch(staged);
+}
+
 void Apply(State& state, StagedStep& staged, const EndPins& end) {
   for (const auto& [key, holder] : staged.opens.pins) {
     if (holder.session == end.session) staged.opens.unpinned_at[key.first] = state.index;

@@ -6,7 +6,6 @@
 #include "core/rules/rules.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/runs.h"
-#include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
 #include "protocol/declaration.h"
@@ -22,15 +21,16 @@ bool StepsMayNeedTheMemory(const State& state, const Stream& stream) {
   return stream.metadata_bytes > budget / 8 || state.metadata_bytes > budget - budget / 16;
 }
 
-// For a rank that was lost, and is back. The steps that lack it wait for it anew.
-void WelcomeBack(StreamContext& context, Rank rank) {
+// The steps that lack the rank wait for it anew, if it was lost or late for them.
+void WelcomeBack(StreamContext& context, Rank rank, bool was_lost) {
   const Stream& stream = context.stream;
   for (const Step step : stream.steps.unfinished) {
     StagedStep& staged = *context.state.FindLive(stream, step);
-    if (staged.epoch == stream.epoch() && staged.sealed.Lacks(rank) &&
-        !LacksLostRank(stream, staged)) {
-      Wake(context.state, staged);
-    }
+    if (staged.epoch != stream.epoch() || !staged.sealed.Lacks(rank)) continue;
+    if (!was_lost && staged.fill.late != rank) continue;
+    ++staged.fill.returns;
+    NoteBack(context.state, staged, rank);
+    if (!staged.fill.late) Wake(context.state, staged);
   }
 }
 
@@ -64,7 +64,7 @@ void Attach(StreamContext& context, Rank rank, const WriterLease& lease, bool te
     stream.ending.StopCountingReopeners();
   }
   SetLease(stream, rank, lease);
-  if (was_lost) WelcomeBack(context, rank);
+  WelcomeBack(context, rank, was_lost);
 }
 
 Status OpenRank(StreamContext& context, const SetWriter& open) {
@@ -184,7 +184,7 @@ Status Apply(StreamContext& context, const SetLost& change) {
   if (writer->state != Attachment::kAttached) return {};
   const bool was_lost = stream.writers.lost.contains(rank);
   MarkLost(stream, rank, lost);
-  if (was_lost && !lost) WelcomeBack(context, rank);
+  if (was_lost && !lost) WelcomeBack(context, rank, was_lost);
   context.Changed();
   return {};
 }

@@ -17,6 +17,7 @@
 #include "core/steps/groups.h"
 #include "core/steps/line.h"
 #include "core/steps/skips.h"
+#include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
@@ -201,6 +202,13 @@ void ApplyRetirements(const Stream& stream, StagedStep& staged) {
 void Wake(State& state, StagedStep& staged) {
   ++staged.fill.progress;
   if (std::exchange(staged.fill.expired, false)) state.Touch(staged);
+}
+
+void NoteBack(State& state, StagedStep& staged, Rank rank) {
+  if (staged.fill.late != rank) return;
+  staged.fill.late = FirstLostRank(state.streams.at(staged.stream), staged);
+  ++staged.fill.returns;
+  state.Touch(staged);
 }
 
 // Gateways hand it to the readers that wait, with no further command.

@@ -19,6 +19,8 @@ void ApplyRetirements(const Stream& stream, StagedStep& staged);
 
 // Restarts the fill timeout.
 void Wake(State& state, StagedStep& staged);
+// The rank has put, or is about to. It is no longer late, unless it is lost and has yet to seal.
+void NoteBack(State& state, StagedStep& staged, Rank rank);
 // For a step that has just become complete.
 void NoteComplete(State& state, Stream& stream, StagedStep& staged);
 

@@ -111,9 +111,10 @@ auto LostRanksOf(const Stream& stream, const StagedStep& staged) {
 }
 
 // Thousands of ranks may be missing only because they are still putting.
-std::string WhichAreLost(const Stream& stream, const StagedStep& staged) {
+std::string WhichAreSilent(const Stream& stream, const StagedStep& staged) {
   std::vector<Rank> ranks;
   std::ranges::copy(LostRanksOf(stream, staged), std::back_inserter(ranks));
+  if (ranks.empty() && staged.fill.late) ranks = {*staged.fill.late};
   const std::size_t lost = ranks.size();
   if (lost == 0 || lost == staged.sealed.absent()) return {};
   ranks.resize(std::min(lost, kMaxListedRanks));
@@ -299,7 +300,7 @@ Result<const StagedStep*> NewestToObserve(const State& state, const std::string&
     const StagedStep& staged = state.steps.at(generation);
     if (after >= std::pair(staged.epoch, step)) break;
     if (staged.complete()) return &staged;
-    if (coming == nullptr || !IsOverdue(stream, staged)) coming = &staged;
+    if (coming == nullptr || !IsOverdue(staged)) coming = &staged;
   }
   if (coming != nullptr) return coming;
   if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
@@ -309,13 +310,16 @@ Result<const StagedStep*> NewestToObserve(const State& state, const std::string&
   return Fail(std::move(error));
 }
 
-bool LacksLostRank(const Stream& stream, const StagedStep& staged) {
-  return !LostRanksOf(stream, staged).empty();
+std::optional<Rank> FirstLostRank(const Stream& stream, const StagedStep& staged) {
+  auto lost = LostRanksOf(stream, staged);
+  return lost.empty() ? std::nullopt : std::optional(lost.front());
 }
 
-bool IsOverdue(const Stream& stream, const StagedStep& staged) {
-  return staged.fill.expired || LacksLostRank(stream, staged);
+bool IsBackFromLateness(const Stream& stream, const StagedStep& staged, Rank rank) {
+  return staged.fill.late == rank && !stream.writers.lost.contains(rank);
 }
+
+bool IsOverdue(const StagedStep& staged) { return staged.fill.expired || staged.fill.late; }
 
 bool IsCutOffByRewind(const Stream& stream, const StagedStep& staged) {
   return staged.fill.expired && AttemptOf(staged.epoch) < stream.epochs.attempt;
@@ -337,12 +341,12 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
                         staged.Name(), missing),
             staged.step};
   }
-  if (IsOverdue(stream, staged)) {
+  if (IsOverdue(staged)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
                         "restart what is missing, or release the step to give it up",
                         staged.Name(), missing, staged.declaration().fill_timeout.count(),
-                        WhichAreLost(stream, staged)),
+                        WhichAreSilent(stream, staged)),
             staged.step};
   }
   return {Code::kNotYet,

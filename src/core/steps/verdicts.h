@@ -48,10 +48,12 @@ namespace sluice::core {
     const State& state, const std::string& name, const Stream& stream,
     std::optional<std::pair<Epoch, Step>> after);
 
-// Whether one of the ranks that have yet to seal is lost.
-[[nodiscard]] bool LacksLostRank(const Stream& stream, const StagedStep& staged);
+// Of those that have yet to seal.
+[[nodiscard]] std::optional<Rank> FirstLostRank(const Stream& stream, const StagedStep& staged);
+// Whether a put of that rank should first tell the ledger that the rank is back.
+[[nodiscard]] bool IsBackFromLateness(const Stream& stream, const StagedStep& staged, Rank rank);
 // Whether an unfinished step is kIncomplete to its readers. Other ranks may still be filling it.
-[[nodiscard]] bool IsOverdue(const Stream& stream, const StagedStep& staged);
+[[nodiscard]] bool IsOverdue(const StagedStep& staged);
 // Whether a rewind to a later step has left an unfinished one that no rank can put to.
 [[nodiscard]] bool IsCutOffByRewind(const Stream& stream, const StagedStep& staged);
 // Whether the ledger must hear of it when the consumer gets this complete step.

@@ -373,6 +373,7 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 void ControlPort::NoteRenewal(const wire::Ping& ping) {
   leases_.sessions.push_back(ping.session);
   leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
+  leases_.held_up.insert(leases_.held_up.end(), ping.held_up.begin(), ping.held_up.end());
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }

@@ -60,9 +60,10 @@ bool IsRefusalOfPin(const core::Outcome& outcome) {
 
 // Whether a put that must wait for room should first make its step `filling` again. Only a step
 // that has been admitted can expire while the put waits, and then for another rank's sake.
-bool Revives(const core::Stream& stream, const core::StagedStep& staged, bool asked_ledger) {
-  return staged.fill.expired && !core::LacksLostRank(stream, staged) &&
-         !(staged.room.reservation && asked_ledger);
+bool Revives(const core::Stream& stream, const core::StagedStep& staged, Rank rank,
+             bool asked_ledger) {
+  return core::IsBackFromLateness(stream, staged, rank) ||
+         (staged.fill.expired && !staged.fill.late && !(staged.room.reservation && asked_ledger));
 }
 
 }  // namespace
@@ -245,7 +246,8 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
 
     const bool waits = agreed ? core::PutsWait(**found)
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
-    if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
+    if (waits && !(agreed &&
+                   Revives(lookups_.StreamOf(**found), **found, begin.participant, asked_ledger))) {
       const Instant last_chance = deadline - kLastChance;
       if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
@@ -345,7 +347,7 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
       if (staged.complete()) {
         give_up_at = began;
         current = true;
-      } else if (core::IsOverdue(lookups_.StreamOf(staged), staged)) {
+      } else if (core::IsOverdue(staged)) {
         const bool again = open.known_incomplete.contains(staged.step);
         const Timeout timeout = SecondWaitFor(lookups_.StreamOf(staged), staged);
         const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);

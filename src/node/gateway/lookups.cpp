@@ -194,7 +194,9 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   }
   const bool waits = core::PutsWait(staged);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
-  if (!closed && (waits ? !grant.repeat_only : staged.fill.expired)) return std::nullopt;
+  const bool wakes =
+      staged.fill.expired || (staged.fill.late && core::IsBackFromLateness(StreamOf(staged), staged, begin.participant));
+  if (!closed && (waits ? !grant.repeat_only : wakes)) return std::nullopt;
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
                         core::LacksLease(StreamOf(staged), begin.participant);
   grant.backlogged = !grant.repeat_only && !begin.parcel && core::JoinsBacklog(state_, staged);

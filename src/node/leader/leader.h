@@ -28,6 +28,7 @@ class Leader {
   void Receive(NodeId watcher, wire::Complaints complaints);
   // An entry was committed, so there may be room for another.
   void FlushSoon();
+  void OnChanges(const core::Changes& changes) { warden_.OnChanges(changes); }
   // Before the first Tick. See Warden::Inherit.
   void Inherit(const wire::Clocks& clocks, Duration age) { warden_.Inherit(clocks, age); }
   void Tick();

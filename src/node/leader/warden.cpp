@@ -4,10 +4,7 @@
 #include <ranges>
 
 #include "core/cluster/disk_copies.h"
-#include "core/steps/lifecycle.h"
 #include "core/steps/moves.h"
-#include "core/steps/verdicts.h"
-#include "node/leader/passed_over.h"
 
 namespace sluice::node {
 namespace {
@@ -26,18 +23,24 @@ constexpr Duration kForgetAfter = 10s;
 // So that a voter gets at most 5,000 renewals a second, even if every gateway fails.
 constexpr Duration kSpreadPerClient = 200us;
 
-// Longer than a live client is silent, so that the voters usually hear of no clock at all.
-constexpr Duration kWorthTelling = 2 * kLongestLeaseGap;
 constexpr Duration kClocksGoStale = 60s;
-// A new leader first gives the ranks time to reach it, but leaders may follow each other for ever.
-constexpr Duration kLongOverdue = 6s;
 // Time enough for a rewind's caller to look again.
 constexpr Duration kHoldLasts = 2s;
 
-// A step that misses a lost rank expires once the other ranks' puts have paused for this long.
-constexpr Duration kLullWithLostRank = 500ms;
 // Room is kept for an idle stream this long, or for its fill timeout if that is longer.
 constexpr Duration kIdleClaimLasts = 30s;
+
+// The unfinished steps that have a shorter fill timeout than the newest.
+std::vector<const core::StagedStep*> HastySteps(const core::State& state,
+                                                const core::Stream& stream) {
+  std::vector<const core::StagedStep*> hasty;
+  for (const Step step : stream.steps.unfinished) {
+    const core::StagedStep* const staged = state.FindLive(stream, step);
+    if (staged->origin || staged->epoch != stream.epoch()) continue;
+    if (staged->declaration().fill_timeout < stream.newest.fill_timeout) hasty.push_back(staged);
+  }
+  return hasty;
+}
 
 }  // namespace
 
@@ -45,9 +48,7 @@ constexpr Duration kIdleClaimLasts = 30s;
 void Warden::Inherit(const wire::Clocks& clocks, Duration age) {
   if (age > kClocksGoStale) return;
   const Duration read_at = now_ - std::min(age, Timeouts(state_).in_touch);
-  for (const auto& [generation, progress, quiet] : clocks.fills) {
-    fills_[generation] = {progress, read_at - quiet};
-  }
+  fills_.Inherit(clocks.fills, read_at);
   for (const auto& [session, newest_open, silence] : clocks.leases) {
     leases_[session] = {.since = read_at - silence, .newest_open = newest_open};
   }
@@ -65,11 +66,9 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
     Lease& lease = leases_[session];
     lease.since = now_;
     lease.heard = true;
+    lease.heard_in = state_.index;
   }
-  for (const auto& [writer, step] : heartbeat.putting) putting_[writer] = {step, now_};
-  for (const Generation generation : heartbeat.receiving) {
-    if (const auto fill = fills_.find(generation); fill != fills_.end()) fill->second.since = now_;
-  }
+  fills_.Hear(heartbeat);
   spill_policy_.Hear(heartbeat, now_);
 }
 
@@ -81,12 +80,15 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   if (now_ < next_step_review_) return commands;
   next_step_review_ = now_ + std::min<Duration>(kStepReviewPeriodPerStep * state_.steps.size(),
                                                 kLongestStepReviewPeriod);
-  ReviewFills(commands);
+  fills_.ReviewSteps(commands);
   for (core::StepCommand& spill : spill_policy_.Review(now_)) {
     commands.emplace_back(std::move(spill));
   }
   if (now_ < next_lease_review_) return commands;
-  ReviewWriters(commands);
+  const auto could_be_heard = [this](Duration since) {
+    return HasWriterLapsed({since}, {}, Timeouts(state_));
+  };
+  fills_.ReviewRanks(ReviewWriters(commands), could_be_heard, commands);
   ReviewFenced(commands);
   ReviewPins(commands);
   ReviewIdleStreams(commands);
@@ -96,14 +98,11 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
   ReviewSpread();
-  Duration longest = Timeouts(state_).suspect;
   Duration period{};
   for (const auto& [name, stream] : state_.streams) {
-    longest = std::max<Duration>(longest, stream.newest.fill_timeout);
     period += kLeaseReviewPeriodPerWriter * stream.writers.leases.size();
   }
   next_lease_review_ = now_ + std::max(period, kLeaseReviewPeriod);
-  erase_if(putting_, [&](const auto& entry) { return now_ - entry.second.heard_at > longest; });
   return commands;
 }
 
@@ -160,73 +159,8 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
   std::ranges::sort(absences_);
 }
 
-void Warden::ReviewFills(Commands& commands) {
-  std::map<Generation, Fill> watched;
-  const auto step_of = [this](Token writer) {
-    const auto heard = putting_.find(writer);
-    return heard != putting_.end() ? heard->second.step : 0;
-  };
-  for (const auto& [generation, staged] : state_.steps) {
-    if (staged.fill.expired && !staged.complete() && IsPassedOver(state_, staged, step_of)) {
-      commands.emplace_back(core::StreamCommand{staged.stream, staged.epoch,
-                                                core::Abort{staged.step, staged.declared_at, /*unasked=*/true}});
-    }
-    if (staged.complete() || staged.fill.expired) continue;
-    const auto known = fills_.find(generation);
-    const bool stalled = known != fills_.end() && known->second.progress == staged.fill.progress;
-    Fill& fill = watched[generation] = stalled ? known->second : Fill{staged.fill.progress, now_};
-    if (!reviewed_fills_) fill.not_before = now_ + Timeouts(state_).writer_lease;
-    if (Overdue(staged, fill)) {
-      commands.emplace_back(core::StepCommand{generation, core::Expire{staged.fill.progress}});
-    }
-  }
-  fills_ = std::move(watched);
-  reviewed_fills_ = true;
-}
-
-bool Warden::Overdue(const core::StagedStep& staged, Fill& fill) const {
-  const auto quiet = [&] { return now_ - fill.since; };
-  const Duration timeout = staged.declaration().fill_timeout;
-  if (quiet() >= kLullWithLostRank &&
-      core::LacksLostRank(state_.streams.at(staged.stream), staged)) {
-    return true;
-  }
-  if (!staged.room.reservation || quiet() < timeout) return false;
-  if (now_ < fill.not_before && quiet() < timeout + kLongOverdue + Timeouts(state_).slack)
-    return false;
-  return !Excuse(staged, fill, std::max(timeout, Timeouts(state_).suspect));
-}
-
-// A rank is not late while it puts this step or an earlier one, or is held up in another stream.
-// But that is no excuse for another rank.
-bool Warden::Excuse(const core::StagedStep& staged, Fill& fill, Duration lately) const {
-  const core::Leases& writers = state_.streams.at(staged.stream).writers.leases;
-  Duration earliest = now_;
-  for (Rank rank = 0; rank < staged.sealed.members.size(); ++rank) {
-    if (staged.sealed.Has(rank)) continue;
-    const std::optional<core::WriterLease> writer = writers.Find(rank);
-    const bool attached = writer && writer->state == core::Attachment::kAttached;
-    auto heard = attached ? putting_.find(writer->token) : putting_.end();
-    if (heard == putting_.end())
-      heard = putting_.find(core::TokenWithoutLease(staged.stream, rank));
-    if (heard == putting_.end() || heard->second.step > staged.step ||
-        now_ - heard->second.heard_at >= lately) {
-      return false;
-    }
-    earliest = std::min(earliest, heard->second.heard_at);
-  }
-  fill.since = std::max(fill.since, earliest);
-  return true;
-}
-
 wire::Clocks Warden::ReadClocks() {
-  wire::Clocks clocks;
-  for (auto& [generation, fill] : fills_) {
-    const core::StagedStep& staged = state_.steps.at(generation);
-    if (!staged.room.reservation || now_ - fill.since < kWorthTelling) continue;
-    Excuse(staged, fill, now_ - fill.since);
-    clocks.fills.push_back({generation, fill.progress, now_ - fill.since});
-  }
+  wire::Clocks clocks{fills_.Read()};
   for (auto& [session, lease] : leases_) {
     if (!std::exchange(lease.awaited, false) || now_ - lease.since < kWorthTelling) continue;
     clocks.leases.push_back({session, lease.newest_open, now_ - lease.since});
@@ -234,10 +168,12 @@ wire::Clocks Warden::ReadClocks() {
   return clocks;
 }
 
-void Warden::ReviewWriters(Commands& commands) {
+FillClocks::LostRanks Warden::ReviewWriters(Commands& commands) {
+  FillClocks::LostRanks lost_ranks;
   const Timeouts timeouts(state_);
   for (const auto& entry : state_.streams) {
     const core::Stream& stream = entry.second;
+    const std::vector<const core::StagedStep*> hasty = HastySteps(state_, stream);
     stream.writers.leases.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
       Lease& lease = LeaseOf(session);
       // An open is a sign of life too, and may overtake the renewal that went before it.
@@ -252,18 +188,21 @@ void Warden::ReviewWriters(Commands& commands) {
       }
       const Duration silence = now_ - lease.since;
       const bool was_lost = stream.writers.lost.contains(rank);
-      lease.awaited = lease.awaited || !was_lost;
-      const Duration timeout = stream.newest.fill_timeout;
-      const bool lapsed = HasLapsed(lease, timeouts.writer_lease, timeouts) ||
-                          silence > std::max(timeout, timeouts.writer_lease) + kLongOverdue +
-                                        timeouts.slack + spread_;
-      const bool lost =
-          was_lost ? !lease.heard || silence > timeouts.in_touch : silence > timeout && lapsed;
+      lease.awaited = lease.awaited || !was_lost || !stream.steps.unfinished.empty();
+      Timeout timeout = stream.newest.fill_timeout;
+      for (const core::StagedStep* staged : hasty) {
+        if (staged->sealed.Lacks(rank))
+          timeout = std::min(timeout, staged->declaration().fill_timeout);
+      }
+      const bool lost = was_lost ? !lease.heard || silence > timeouts.in_touch
+                                 : HasWriterLapsed(lease, timeout, timeouts);
+      if (lost) lost_ranks[entry.first].push_back({rank, lease.since, lease.heard_in});
       if (lost == was_lost) return;
       commands.emplace_back(core::StreamCommand{entry.first, stream.epoch(),
                                                 core::SetLost{rank, writer.token, lost}});
     });
   }
+  return lost_ranks;
 }
 
 // Their successors wait for this. See core/steps/runs.h.
@@ -327,6 +266,13 @@ void Warden::ReviewSpread() {
   if (needed < spread_ && now_ - spread_needed_at_ < kForgetAfter + spread_) return;
   spread_ = needed;
   spread_needed_at_ = now_;
+}
+
+bool Warden::HasWriterLapsed(const Lease& lease, Duration timeout, const Timeouts& timeouts) const {
+  const Duration silence = now_ - lease.since;
+  return silence > timeout && (HasLapsed(lease, timeouts.writer_lease, timeouts) ||
+                               silence > std::max(timeout, timeouts.writer_lease) + kLongOverdue +
+                                             timeouts.slack + spread_);
 }
 
 // A client's silence proves nothing until it has had a working way to be heard. It needs the time

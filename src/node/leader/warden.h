@@ -9,6 +9,7 @@
 
 #include "consensus/member.h"
 #include "core/records/state.h"
+#include "node/leader/fill_clocks.h"
 #include "node/leader/spill_policy.h"
 #include "node/timeouts.h"
 #include "wire/control_messages.h"
@@ -20,6 +21,8 @@ class Warden {
   // `spread` is the last that clients were told: see wire/lifeline.h.
   explicit Warden(const core::State& state, Timeout spread = {})
       : state_(state), spread_(spread), spill_policy_(state) {}
+  Warden(const Warden&) = delete;
+  Warden& operator=(const Warden&) = delete;
 
   // Before anything else. `age` is how long ago they were read.
   void Inherit(const wire::Clocks& clocks, Duration age);
@@ -27,6 +30,7 @@ class Warden {
   [[nodiscard]] std::optional<wire::Clocks> TakeClocks() { return std::exchange(clocks_, {}); }
 
   void Hear(const wire::Heartbeat& heartbeat);
+  void OnChanges(const core::Changes& changes) { fills_.OnChanges(changes); }
   // Time in which the leader itself did not run is not held against anyone.
   void Advance(Duration elapsed);
 
@@ -55,30 +59,21 @@ class Warden {
     LogIndex newest_open = 0;  // Of its writers.
     bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
-    bool awaited = false;  // It has a writer that is not lost.
-  };
-  struct Putting {
-    Step step = 0;
-    Duration heard_at{};
-  };
-  struct Fill {
-    std::uint64_t progress = 0;
-    Duration since{};
-    Duration not_before{};  // Its ranks need that long to find a new leader.
+    bool awaited = false;  // It has a writer that is not lost, or that a step may lack.
+    LogIndex heard_in = 0;
   };
 
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
-  void ReviewFills(Commands& commands);
-  void ReviewWriters(Commands& commands);
+  FillClocks::LostRanks ReviewWriters(Commands& commands);
   void ReviewFenced(Commands& commands);
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   void ReviewHolds(Commands& commands);
   void ReviewSpread();
   [[nodiscard]] wire::Clocks ReadClocks();
-  // Whether every missing rank has been putting `lately`. If so, the clock starts when they were.
-  bool Excuse(const core::StagedStep& staged, Fill& fill, Duration lately) const;
-  [[nodiscard]] bool Overdue(const core::StagedStep& staged, Fill& fill) const;
+  // Also if leaders have been following each other for long.
+  [[nodiscard]] bool HasWriterLapsed(const Lease& lease, Duration timeout,
+                                     const Timeouts& timeouts) const;
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
   [[nodiscard]] Duration TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const;
   Lease& LeaseOf(SessionId session);
@@ -92,13 +87,11 @@ class Warden {
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
-  std::map<Generation, Fill> fills_;
+  FillClocks fills_{state_, now_};
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
   std::optional<wire::Clocks> clocks_;
-  bool reviewed_fills_ = false;
   boost::unordered_flat_map<SessionId, Lease> leases_;
-  boost::unordered_flat_map<Token, Putting> putting_;
   SpillPolicy spill_policy_;
 };
 

@@ -1,26 +1,15 @@
-"""Readers never get `incomplete` for a rank that has stopped, while its client goes on putting to
-another stream.
-
-Trigger: plain use. One client writes two streams, as an output server or a pool of threads does.
-The thread of one stream dies of an exception, and its writer lives on in the traceback; or the rank
-simply leaves that step out. The other stream's puts take 100 ms or more, as any large one does, at
-least once in each fill timeout. Here they take a sixth of the time, yet the reader hangs for good.
-Cause: `Take` and `Note` in src/client/attendance.cpp report every writer of the client as present
-after any put of 100 ms, and `Excuse` in src/node/leader/warden.cpp then starts the whole fill
-timeout again. Nothing counts the time in which the rank was free.
-"""
+"""A rank that has stopped is reported while its client puts to another stream."""
 
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 2
 
 
-@open_bug("busy_stream_hides_dead_rank")
 def test_busy_stream_hides_dead_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     model, analysis = cluster.connect(), cluster.connect()

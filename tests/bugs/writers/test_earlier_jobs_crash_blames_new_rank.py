@@ -1,17 +1,8 @@
-"""A new job's first step is incomplete at once, whatever its fill timeout, if the job before it
-crashed and one rank is slower to open.
-
-Trigger: a model dies between steps, and is started again at the next step, which needs no rewind.
-Closing the stream in between does not help. Rank 0 puts a moment before rank 1 has opened. Readers
-are told that rank 1 "did not seal within the fill timeout of 15000 ms", 2 ms after the declaration.
-One that gives such steps up discards a healthy step, and the new model ends with `aborted`.
-Cause: LacksLostRank (src/core/steps/verdicts.cpp) counts a loss against steps that were declared
-after it, by writers that opened after it.
-"""
+"""A new job's rank has its whole fill timeout, although the last job crashed."""
 
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import EndOfStreamError, NotYetError, ProducerLostError
 
 FIRST_JOB = """
@@ -24,7 +15,6 @@ FIRST_JOB = """
 """
 
 
-@open_bug("earlier_jobs_crash_blames_new_rank")
 def test_earlier_jobs_crash_blames_new_rank(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     lab.rank(FIRST_JOB.format(ends_well=not trigger)).wait()

@@ -1,25 +1,14 @@
-"""Backpressure on one stream makes a step of another incomplete, in a model whose ranks wait for
-each other.
-
-Trigger: plain use under MPI, with one client for each rank. All ranks have begun a step, or it was
-declared ahead. Rank 0 alone then puts diagnostics to a second stream, whose reader is slower than
-the fill timeout. The others wait for rank 0 in their next exchange, so they cannot seal. Readers
-are told to restart ranks that are healthy, and one that gives the step up ends the model with
-`aborted`.
-Cause: Warden::Excuse (src/node/leader/warden.cpp) excuses a step only if every missing rank is
-itself held up. The manual's "never" assumes ranks that do not wait for each other.
-"""
+"""Ranks are not late while they wait for one that a full stream holds up."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 3
 
 
-@open_bug("full_stream_blames_ranks_in_lockstep")
 def test_full_stream_blames_ranks_in_lockstep(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     exchange = threading.Barrier(2)

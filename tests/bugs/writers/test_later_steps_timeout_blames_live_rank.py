@@ -1,21 +1,11 @@
-"""A step with a long fill timeout is called incomplete after the short one of a later step, and the
-error quotes the long one.
-
-Trigger: a slow step, such as a checkpoint, has a longer fill timeout than the usual ones. A fast
-rank has gone on to the next step, and a slow one is stopped or cut off for a few seconds. A reader
-that gives up on `incomplete` then discards a healthy step.
-Cause: `ReviewWriters` in src/node/leader/warden.cpp judges every lease by the timeout of the
-stream's newest declaration, and a lost rank makes each step that lacks it overdue
-(src/core/steps/verdicts.cpp, IsOverdue).
-"""
+"""A step goes by its own fill timeout, and not by a later step's."""
 
 import signal
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import NotYetError
 
 
-@open_bug("later_steps_timeout_blames_live_rank")
 def test_later_steps_timeout_blames_live_rank(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     slow = lab.rank("writer = client.writer('s', 1); print(); input()")

@@ -1,26 +1,14 @@
-"""A rank that died without a lease is not reported for as long as another rank goes on putting to
-the step.
-
-Trigger: plain use. A rank crashes at start-up before it has opened its writer, or is a script whose
-`sluice put` was killed, or ends with `close` or `detach` before its seal. The other ranks fill the
-step in many puts, as with one array at a time. The error is late by all the time that they take,
-which has no bound. A closed rank can never seal, and the cluster knows it.
-Cause: a step has one clock, which every commit starts again (`CommitPut` in
-src/core/rules/put_rules.cpp). A rank has a clock of its own only through a lease that is still
-attached (`ReviewWriters` in src/node/leader/warden.cpp). journal/fill-clocks.md leaves this, but no
-known issue has it.
-"""
+"""A rank that died without a lease is reported while another rank goes on putting."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 2
 
 
-@open_bug("other_ranks_puts_hide_dead_rank")
 def test_other_ranks_puts_hide_dead_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     terms = ["--participants", 2, "--consumers", 1, "--fill-timeout", FILL_TIMEOUT]

@@ -1,18 +1,9 @@
-"""Readers are not told that a step's only rank has ended without it, for as long as that step waits
-behind a queue limit.
-
-Trigger: a slow group holds the queue full, the model's put gets `backpressure`, and the model
-closes its writer and ends. Another group gets `not_yet`, and "waiting for room", for a step that
-nobody will put. With no timeout it hangs until the slow group releases.
-Cause: src/node/leader/warden.cpp (Overdue) never judges a step without room, unless its rank is
-lost. One that closed is not.
-"""
+"""A rank that has closed is reported, although its step waits behind a queue limit."""
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("queue_limit_hides_dead_rank")
 def test_queue_limit_hides_dead_rank(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     layout = declaration(

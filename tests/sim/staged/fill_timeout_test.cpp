@@ -86,6 +86,14 @@ class FillTimeout : public Ranks, public testing::WithParamInterface<std::tuple<
       users_.Pass(100ms);
     }
   }
+  void RunWhileRankZeroPuts() {
+    Call<void> put;
+    std::uint64_t level = kLevelBytes;
+    Run(2 * kFill, [&] {
+      if (put.operation && !put.done()) return;
+      put = StartPut(prompt_, prompt_writer_, 0, StepOf(2), false, {{level++}, {1}});
+    });
+  }
   void ExpectReportedOnTime(const char* words) {
     ASSERT_TRUE(next_.done());
     EXPECT_TRUE(FailsWith(next_.result->value(), Code::kIncomplete, words));
@@ -145,12 +153,22 @@ TEST_P(FillTimeout, ReportsADeadRankWhileAnotherGoesOnPutting) {
   const User::WriterPtr writer = late_.OpenWriter("s", 1);
   Begin();
   late_.Pause();
-  Call<void> put;
-  std::uint64_t level = kLevelBytes;
-  Run(2 * kFill, [&] {
-    if (put.operation && !put.done()) return;
-    put = StartPut(prompt_, prompt_writer_, 0, StepOf(2), false, {{level++}, {1}});
-  });
+  RunWhileRankZeroPuts();
+  ExpectReportedOnTime("rank 1 (on 'late') went silent");
+}
+
+TEST_P(FillTimeout, ReportsAScriptThatStopsWhileAnotherRankGoesOnPutting) {
+  Put(late_, late_.OpenWithoutLease("s", 1), 0, StepOf(2), false,
+      {{kLevelBytes + kLevels - 1}, {1}});
+  Begin();
+  RunWhileRankZeroPuts();
+  ExpectReportedOnTime("rank 1 went silent");
+}
+
+TEST_P(FillTimeout, ReportsARankThatHasClosedWhileAnotherGoesOnPutting) {
+  late_.Close(late_.OpenWriter("s", 1));
+  Begin();
+  RunWhileRankZeroPuts();
   ExpectReportedOnTime("rank 1 (on 'late') went silent");
 }
 
@@ -184,6 +202,57 @@ INSTANTIATE_TEST_SUITE_P(
                                      Fault::kLeaderIsCutOff, Fault::kEveryLeaderRestarts,
                                      Fault::kOtherNodeDies, Fault::kGatewayIsPaused),
                      testing::Values(2'000, 7'300)));
+
+TEST_F(Ranks, ThatAreHeldUpNowAndThenAreLateByTheirFreeTime) {
+  const User::WriterPtr stopped = late_.OpenWriter("s", 1);
+  const User::WriterPtr busy = late_.OpenWriter("other");
+  Put(late_, busy, 0, StepOf(1, 1));
+  Put(prompt_, prompt_writer_, 0, StepOf(2));
+  const Call<User::StepPtr> next = StartNext();
+  Duration free{};
+  for (Step step = 1; !next.done() && free < 2 * kFill; ++step, free += 500ms) {
+    const Call<void> held = StartPut(late_, busy, step, StepOf(1, 1));
+    users_.Pass(500ms);
+    consumer_.Administer("other", wire::Abort{step - 1});
+    users_.Pass(500ms);
+  }
+  EXPECT_GE(free, kFill);
+  EXPECT_LE(free, kFill + kSlack);
+}
+
+TEST_F(Ranks, ThatHangAreReportedThoughTheirStepHoldsTheOthersUp) {
+  const User::WriterPtr hung = late_.OpenWriter("s", 1);
+  Put(prompt_, prompt_writer_, 0, StepOf(2, 1));
+  const Call<void> ahead = StartPut(prompt_, prompt_writer_, 1, StepOf(2, 1));
+  const Call<void> beside = HoldUp(prompt_, prompt_.OpenWriter("other"));
+  EXPECT_TRUE(FailsWith(consumer_.Wait(consumer_.StartOpen(reader_, 0, kFill + 1s)),
+                        Code::kIncomplete, "rank 1"));
+}
+
+TEST_F(Ranks, ThatArePutInTurnAreNotLate) {
+  constexpr Rank kRanks = 5;
+  const Call<User::StepPtr> next = StartNext();
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    users_.Pass(kFill / 2);
+    Put(prompt_, prompt_.OpenWriter("s", rank), 0, StepOf(kRanks), true, {{rank}, {1}});
+  }
+  EXPECT_TRUE(test::Ok(consumer_.Wait(next)));
+}
+
+TEST_F(Ranks, ThatWereLateHaveTheirWholeTimeAgainOnceTheyPut) {
+  const User::WriterPtr writer = late_.OpenWithoutLease("s", 1);
+  std::uint64_t level = 0;
+  for (int turn = 0; turn < 2; ++turn) {
+    Put(late_, writer, 0, StepOf(2), false, {{level++}, {1}});
+    const Instant began = users_.world.Now();
+    const auto next = consumer_.StartOpen(User::OpenReader("s"));
+    for (; !next.done(); users_.Pass(250ms)) {
+      Put(prompt_, prompt_writer_, 0, StepOf(2), false, {{level++}, {1}});
+    }
+    EXPECT_TRUE(FailsWith(next.result->value(), Code::kIncomplete, "rank 1 went silent"));
+    EXPECT_GE(users_.world.Now() - began, kFill);
+  }
+}
 
 TEST_F(Ranks, ThatCatchUpAreNotLateForTheStepsAhead) {
   constexpr Step kAhead = 6;

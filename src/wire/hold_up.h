@@ -1,0 +1,16 @@
+// Time that does not count against a writer. See client/attendance.h.
+#pragma once
+
+#include "protocol/terms.h"
+
+namespace sluice::wire {
+
+struct HoldUp {
+  Token writer{};
+  Step step = 0;     // It excuses no earlier one.
+  Timeout window{};  // In so much time up to now,
+  Timeout held{};    // puts to other streams have held the writer up for so long.
+  bool goes_on = false;
+};
+
+}  // namespace sluice::wire
