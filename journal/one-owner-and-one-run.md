@@ -66,6 +66,22 @@ its slack, and the rest is not traced. The check now allows the 2 s, and up to 6
 
 **What no rule can see.** Unnamed copies whose different ranks complete a step before either opens a rank of the other make the same calls as one model that was started by hand.
 
+## Finishing another run's step
+
+A dead run's step used to be open to any other, which [mixed two runs](bugs/mistyped_rewind_mixes_two_runs.md) whenever a rewind was forgotten. These options were weighed by reading, and the last was built.
+
+| Option | Verdict |
+|---|---|
+| Guess better whether the first run lives | A dead run's values differ just as much |
+| Bar the step once a repeat has conflicted | The rank that finishes the step may come before the one that conflicts |
+| Never let a second run in | A restart with the same values needed no rewind before |
+| Hold the last seal until the old puts have been repeated | A thread or a script that puts its ranks in turn would wait for itself |
+| **Take that seal, and count the ranks with unrepeated puts as missing again** | Any order works, and readers are told of the ranks that matter |
+
+The ledger counts for each run apart, since a repeat may come while the first run still seems alive, and must not take the step from it.
+
+A complete step of unnamed copies is still served after they are found out. Its history is also that of a sound model whose second copy came later, and withholding it would deny that model's only results.
+
 ## What came before
 
 [new_stream_called_lost](bugs/new_stream_called_lost.md). A writer may say its stream's first step. The step that it follows would say no more, and a restarted

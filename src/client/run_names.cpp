@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
 #include <optional>
 
 namespace sluice::client {
@@ -13,6 +14,15 @@ namespace {
 std::string_view Variable(const char* name) {
   const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   return value != nullptr ? value : "";
+}
+
+// MPI_Init sets a launcher's variables in a process that no launcher has started.
+bool WasStartedWith(const std::string& name) {
+  std::ifstream environment("/proc/self/environ");
+  for (std::string setting; std::getline(environment, setting, '\0');) {
+    if (setting.starts_with(name + "=")) return true;
+  }
+  return false;
 }
 
 std::optional<std::uint32_t> CountIn(const char* name) {
@@ -28,14 +38,14 @@ core::RunName Launch(std::string name, std::optional<std::uint32_t> size) {
   return {std::move(name), size.value_or(kMaxRanks)};
 }
 
-// mpiexec starts its helpers as a step, which its ranks inherit, but not on every host.
+// mpiexec starts its helpers as a step, which its ranks inherit, but not on every host. So the
+// ledger lets a name without a step match every step of its job.
 core::RunName SlurmLaunch(std::string_view job, std::optional<std::uint32_t> mpi_size) {
   const std::string_view step = Variable("SLURM_STEP_ID");
   const std::optional<std::uint32_t> tasks = CountIn("SLURM_STEP_NUM_TASKS");
   std::string name = fmt::format("slurm-{}", job);
-  if (mpi_size && tasks && mpi_size != tasks) return Launch(std::move(name), mpi_size);
   if (!step.empty()) name += fmt::format(".{}", step);
-  for (const std::optional<std::uint32_t> size : {tasks, mpi_size, CountIn("SLURM_NTASKS")}) {
+  for (const std::optional<std::uint32_t> size : {mpi_size, tasks, CountIn("SLURM_NTASKS")}) {
     if (size) return Launch(std::move(name), size);
   }
   // Each job of an array may be one rank.
@@ -59,7 +69,8 @@ core::RunName InnermostLaunch() {
   if (const std::string_view application = Variable("PALS_APID"); !application.empty()) {
     return Launch(fmt::format("pals-{}", application), mpi_size);
   }
-  if (!pmix.empty()) return Launch(fmt::format("mpi-{}", pmix), mpi_size);
+  if (!pmix.empty() && WasStartedWith("PMIX_NAMESPACE"))
+    return Launch(fmt::format("mpi-{}", pmix), mpi_size);
   const std::string_view job = Variable("PBS_JOBID");
   return job.empty() ? core::RunName{} : Launch(fmt::format("pbs-{}", job), mpi_size);
 }

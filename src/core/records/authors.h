@@ -1,6 +1,10 @@
 // Whom an unfinished step has puts from. core/steps/runs.h owns it.
 #pragma once
 
+#include <string>
+#include <vector>
+
+#include "core/records/sets.h"
 #include "protocol/writer_commands.h"
 
 namespace sluice::core {
@@ -12,6 +16,16 @@ struct Authors {
   LogIndex newest_open = 0;  // 0 if there is none.
   SessionId session{};       // If all are from one client.
   bool all_of_run = false;
+};
+
+// For a step to which several runs have come. core/steps/repeats.h owns it.
+struct Repeats {
+  struct Run {
+    std::string name;
+    StepSet puts;  // That it has made or repeated, by their places in the step.
+  };
+  std::vector<Run> runs;
+  bool awaited = false;  // Every rank has sealed, but no run has all the puts.
 };
 
 }  // namespace sluice::core

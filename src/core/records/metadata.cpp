@@ -184,7 +184,11 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
-  return LeastStepMetadata(staged) + subscribed + NameCost(staged.authors.run.name) +
+  std::uint64_t runs = NameCost(staged.authors.run.name);
+  for (const auto& [name, puts] : staged.repeats.runs) {
+    runs += NameCost(name) + (4 + puts.notes()) * kNote;
+  }
+  return LeastStepMetadata(staged) + subscribed + runs +
          staged.contents.placements.moves.size() * kMovedPut +
          staged.contents.placements.moved * kMove + CostOf(staged.contents.shared) +
          (staged.storage.shares.size() + staged.flash.owed.size() + staged.storage.shedding.size() +

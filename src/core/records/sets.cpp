@@ -60,6 +60,11 @@ void RankSet::AddAll() {
   count = members.size();
 }
 
+void RankSet::Erase(Rank rank) {
+  if (members[rank]) --count;
+  members[rank] = false;
+}
+
 std::vector<Rank> RankSet::Members() const {
   std::vector<Rank> ranks;
   for (Rank rank = 0; ranks.size() < count; ++rank) {

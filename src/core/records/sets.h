@@ -22,6 +22,7 @@ struct RankSet {
   [[nodiscard]] bool full() const { return absent() == 0; }
   void Add(Rank rank);
   void AddAll();
+  void Erase(Rank rank);
   // It then takes no memory, and nothing may be added.
   void ShrinkIfFull() {
     if (full()) members = std::vector<bool>();

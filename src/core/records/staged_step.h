@@ -192,6 +192,7 @@ struct StagedStep {
   Fences fences;
   RankSet sealed;
   Authors authors;
+  Repeats repeats;
   StepStorage storage;
   FlashRecord flash;
   StepHolders holders;

@@ -238,6 +238,7 @@ struct Tags<core::StagedStep> {
     field(410, staged.metadata.settled);
     field(640, staged.fill.late);
     field(641, staged.fill.returns);
+    field(642, staged.repeats);
   }
 };
 

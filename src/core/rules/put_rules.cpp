@@ -19,6 +19,7 @@
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
 #include "core/steps/overlaps.h"
+#include "core/steps/repeats.h"
 #include "core/steps/runs.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/skips.h"
@@ -262,13 +263,17 @@ Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, Cut cu
   return {};
 }
 
+bool HasSealed(const StagedStep& staged, Rank rank) {
+  return staged.sealed.Has(rank) || staged.repeats.awaited;
+}
+
 // Whether the step already holds this very put. An error if it holds another in its place.
 Result<bool> IsRepeat(const StagedStep& staged, const Commit& commit,
                       const std::optional<Tiling::Tile>& tile) {
   if (!commit.layout) return true;
   const std::optional<std::uint32_t> found = tile ? staged.PutAt(tile->slot) : std::nullopt;
   if (!found) {
-    if (!staged.sealed.Has(commit.participant)) return false;
+    if (!HasSealed(staged, commit.participant)) return false;
     return Fail(Conflict(staged, commit.participant, "has sealed, with other boxes"));
   }
   const Put& earlier = staged.contents.puts[*found];
@@ -294,11 +299,52 @@ void WakeNextStep(StreamContext& context, const Commit& seal) {
   if (!next.fill.late) Wake(context.state, next);
 }
 
+Status GaveRoomAway(const StagedStep& staged) {
+  return Fail(Code::kBackpressure, "{} gave its room to an older step", staged.Name());
+}
+
 SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
   const Digest layout = commit.layout ? commit.layout->digest : Digest{};
   if (!commit.shared.empty()) declared ^= DigestOf(Encode(commit.shared)).low;
   return HashOf(commit.step, declared, layout.low, layout.high, commit.contents.low,
                 commit.contents.high);
+}
+
+// After a put that has counted for something.
+void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commit) {
+  State& state = context.state;
+  const std::optional<Rank> late = staged.fill.late;
+  NoteBack(state, staged, late && !staged.sealed.Lacks(*late) ? *late : commit.participant);
+  if (!staged.complete()) return;
+  std::ignore = std::exchange(staged.authors, {});
+  staged.fences.puts.clear();
+  NoteCut(state, context.stream, staged);
+  NoteImported(context.stream, staged);
+  RememberCut(context.stream, staged, commit);
+  ReckonStep(state, staged);
+  NoteComplete(state, context.stream, staged);
+  state.Touch(staged);
+  FreeIfReleased(state, staged);
+}
+
+// For a put that adds nothing, but may show that a second run has the same values.
+Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
+                   std::uint32_t put) {
+  const Stream& stream = context.stream;
+  if (staged.complete() || staged.epoch != stream.epoch()) return {};
+  if (Status named = CheckRunName(commit.author.run); !named) return named;
+  const std::string_view run = RunThatCounts(stream, staged, commit.participant, commit.author);
+  if (IsLastRepeat(staged, run, put)) {
+    if (!staged.room.reservation) return GaveRoomAway(staged);
+    context.to_check = UncheckedCut(stream, staged, commit, std::nullopt);
+    if (context.to_check) return {};
+  }
+  NoteRunHas(context.state, staged, run, put, /*is_new=*/false);
+  if (!staged.repeats.awaited) return {};
+  Wake(context.state, staged);
+  AwaitRepeats(staged);
+  OpenIfWhole(context, staged, commit);
+  return {};
 }
 
 // `owns` is asked only of a put that would add something.
@@ -329,7 +375,13 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
       return held;
     }
   }
-  if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
+  if (*repeat && !*shares && (!commit.seal || HasSealed(**found, commit.participant))) {
+    if (!tile || !owns || live == nullptr) return {};
+    return CountRepeat(context, *live, commit, live->PutAt(tile->slot).value());
+  }
+  if ((*found)->repeats.awaited) {
+    return Fail(Conflict(**found, commit.participant, "has sealed, with other values"));
+  }
 
   if (!owns) return owns;
   Check(live != nullptr, "only complete steps are remembered");
@@ -342,9 +394,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     return CheckOneRun(context.stream, staged, commit.participant, commit.author);
   });
   if (!one_run) return one_run;
-  if (!staged.room.reservation) {
-    return Fail(Code::kBackpressure, "{} gave its room to an older step", staged.Name());
-  }
+  if (!staged.room.reservation) return GaveRoomAway(staged);
   if (!*repeat) {
     Status added = AddPut(context, staged, commit, {tile});
     if (!added || context.needs_body) return added;
@@ -357,26 +407,24 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     ReckonStep(state, staged);
   }
   Wake(state, staged);
+  std::optional<std::uint32_t> put;
+  if (commit.layout)
+    put = *repeat ? staged.PutAt(tile.value().slot) : staged.contents.puts.size() - 1;
+  NoteRunHas(state, staged,
+             RunThatCounts(context.stream, staged, commit.participant, commit.author), put,
+             /*is_new=*/!*repeat);
+  NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);
+    if (staged.complete()) AwaitRepeats(staged);
     // What is foreseen for the other ranks goes by those that have sealed.
     ReckonPromise(state, staged);
     if (!staged.complete()) SpendPromise(state, context.stream, staged, 0);
     WakeNextStep(context, commit);
     context.stream.writers.last_seals.at(commit.participant) = MarkOf(commit, staged.declared.low);
   }
-  NoteBack(state, staged, commit.participant);
   NoteCommitted(state, staged, commit);
-  NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
-  if (!staged.complete()) return {};
-  staged.fences.puts.clear();
-  NoteCut(state, context.stream, staged);
-  NoteImported(context.stream, staged);
-  RememberCut(context.stream, staged, commit);
-  ReckonStep(state, staged);
-  NoteComplete(state, context.stream, staged);
-  state.Touch(staged);
-  FreeIfReleased(state, staged);
+  OpenIfWhole(context, staged, commit);
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "core/budget/reckoning.h"
+#include "core/steps/repeats.h"
 #include "core/streams/roster.h"
 #include "protocol/declaration.h"
 
@@ -90,18 +91,38 @@ bool NeedsNoVerdict(const WriterLease& fenced, const StagedStep& staged, const P
          (IsUntouched(staged) || (authors.all_of_run && authors.run.name == putter.run));
 }
 
+Status AwaitEndOf(const WriterLease& fenced, Rank disputed, const StagedStep& staged, Rank rank) {
+  return Fail(Code::kNotYet,
+              "{}: rank {} waits until {}, {}, has ended, since {} may be of a second copy of the "
+              "model. If it replaces that one, end that process, or give both the same $SLUICE_RUN",
+              staged.Name(), rank,
+              rank == disputed ? "its earlier writer"
+                               : fmt::format("the earlier writer of rank {}", disputed),
+              Describe(fenced), rank == disputed ? "this one" : "the new one");
+}
+
+// Every rank's put is judged as if the fenced writers had proved to be alive.
+Status CheckSafeWithoutVerdict(const Leases& fenced, const StagedStep& staged, Rank rank,
+                               const Putter& putter) {
+  if (fenced.empty() || IsUntouched(staged)) return {};
+  std::pair<LogIndex, Rank> first(kWhenApplied, 0);
+  fenced.ForEachAttached([&](Rank place, const Leases::Entry& writer, SessionId /*session*/) {
+    first = std::min(first, std::pair(writer.opened_at, place));
+  });
+  const WriterLease earliest = fenced.at(first.second);
+  Clash feared{earliest.opened_at, {}, earliest.run.name, {}};
+  feared.ranks.Add(RankAt(first.second));
+  if (IsSafeInClash(feared, staged, putter)) return {};
+  return AwaitEndOf(earliest, RankAt(first.second), staged, rank);
+}
+
 Status CheckNoRival(const Writers& writers, const StagedStep& staged, Rank rank,
                     const Putter& putter) {
   for (const auto& [place, fenced] : FencedOf(writers, rank)) {
-    if (NeedsNoVerdict(fenced, staged, putter)) continue;
-    return Fail(Code::kNotYet,
-                "{}: rank {} waits until its earlier writer, {}, has ended, since this one may be "
-                "of a second copy of the model. If it replaces that one, end that process, or give "
-                "both the same $SLUICE_RUN",
-                staged.Name(), rank, Describe(fenced));
+    if (!NeedsNoVerdict(fenced, staged, putter)) return AwaitEndOf(fenced, rank, staged, rank);
   }
   if (!writers.clash || IsUntouched(staged) || IsSafeInClash(*writers.clash, staged, putter)) {
-    return {};
+    return CheckSafeWithoutVerdict(writers.fenced, staged, rank, putter);
   }
   return Fail(Code::kConflict,
               "{}: rank {} is refused, since the step could be half of each of two copies of a "
@@ -126,7 +147,7 @@ std::optional<std::pair<Rank, WriterLease>> FindRunning(const Leases& leases, co
 
 Status CheckSameName(const Writers& writers, const StagedStep& staged, const Putter& putter) {
   const RunName& first = staged.authors.run;
-  if (putter.run.empty() || first.name.empty() || putter.run == first.name) return {};
+  if (putter.run.empty() || first.name.empty() || IsSameRun(putter.run, first.name)) return {};
   const auto refuse = [&](Code code, const std::string& why) {
     return Fail(code,
                 "{} is being filled by run {}, {}, so run {} cannot put to it. Give each copy of a "
@@ -150,24 +171,6 @@ void NoteDeath(State& state, const Stream& stream, const RunName& run) {
   for (const Step step : stream.steps.unfinished) {
     Authors& authors = state.FindLive(stream, step)->authors;
     authors.run_died = authors.run_died || authors.run.name == run.name;
-  }
-}
-
-// A step that one copy has filled alone shows that it has all the ranks that were fought over.
-void EndClashIfWon(const State& state, Stream& stream, const StagedStep& complete) {
-  const Clash& clash = stream.writers.clash.value();
-  const Authors& winner = complete.authors;
-  const auto may_be_anothers = [&](Step step) {
-    const StagedStep& staged = *state.FindLive(stream, step);
-    const Authors& own = staged.authors;
-    const bool of_run = winner.all_of_run && own.all_of_run && own.run == winner.run;
-    const bool of_client = winner.session != SessionId{} && own.session == winner.session;
-    return !staged.complete() && !IsUntouched(staged) && !of_run && !of_client;
-  };
-  if (winner.newest_open >= clash.fenced_at &&
-      complete.declaration().participants >= clash.ranks.End() &&
-      std::ranges::none_of(stream.steps.unfinished, may_be_anothers)) {
-    stream.writers.clash.reset();
   }
 }
 
@@ -237,7 +240,13 @@ Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
   return unrivalled ? CheckSameName(stream.writers, staged, putter) : unrivalled;
 }
 
-void NoteAuthor(State& state, Stream& stream, StagedStep& staged, Rank rank, const Author& author) {
+std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, Rank rank,
+                               const Author& author) {
+  return PutterOf(stream, staged, rank, author).run;
+}
+
+void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
+                const Author& author) {
   const Putter putter = PutterOf(stream, staged, rank, author);
   Authors& authors = staged.authors;
   const bool same_run = putter.run == authors.run.name;
@@ -248,13 +257,13 @@ void NoteAuthor(State& state, Stream& stream, StagedStep& staged, Rank rank, con
     authors.newest_open = std::max(authors.newest_open, putter.opened_at);
   }
   if (!putter.run.empty()) authors.run_died = false;
-  if (!putter.run.empty() && !same_run) {
+  // A job's name does not replace that of one of its steps, which tells more runs apart.
+  const bool says_less =
+      putter.run.size() <= authors.run.name.size() && IsSameRun(putter.run, authors.run.name);
+  if (!putter.run.empty() && !says_less) {
     authors.run = {std::string(putter.run), putter.launched};
     ReckonStep(state, staged);
   }
-  if (!staged.complete()) return;
-  if (stream.writers.clash) EndClashIfWon(state, stream, staged);
-  std::ignore = std::exchange(authors, {});
 }
 
 }  // namespace sluice::core

@@ -12,10 +12,13 @@
 // | The put is from                            | The step has puts of             | The put   |
 // |--------------------------------------------|----------------------------------|-----------|
 // | A writer whose fenced one may be alive     | Others, or awaits other ranks    | Waits     |
+// | Any writer, while such a one may be alive  | Writers that may be another copy | Waits     |
 // | Any writer, in a clash                     | Writers that may be another copy | Conflict  |
 // | A named run                                | Another, which has a live writer | Waits     |
 // | A named run                                | Another, given by the user, that | Conflict  |
 // |                                            | has neither died nor been late   |           |
+//
+// A run that is let into another's step must still repeat that one's puts: see repeats.h.
 #pragma once
 
 #include <string>
@@ -35,7 +38,11 @@ void NoteFencedAlive(Stream& stream, Rank rank, Token token);
 // For a put of the rank's owner, or one that takes no rank, that would add to the step.
 [[nodiscard]] Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
                                  const Author& author);
-// Once it has, and its seal is counted.
-void NoteAuthor(State& state, Stream& stream, StagedStep& staged, Rank rank, const Author& author);
+// The name of the put's run, or none if that does not count for the step.
+[[nodiscard]] std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged,
+                                             Rank rank, const Author& author);
+// Once the put has added to the step.
+void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
+                const Author& author);
 
 }  // namespace sluice::core

@@ -341,6 +341,13 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
                         staged.Name(), missing),
             staged.step};
   }
+  if (staged.repeats.awaited) {
+    return {IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
+            fmt::format("{} has puts of two runs, and opens once run {} has repeated those of {}; "
+                        "if its values differ, rewind the stream to this step and put it again",
+                        staged.Name(), Quoted(staged.authors.run.name), missing),
+            IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
+  }
   if (IsOverdue(staged)) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "

@@ -71,7 +71,8 @@ Status Lookups::CheckAuthor(const wire::Begin& begin) const {
   const auto judge = [&](const core::Stream& stream) -> Result<const core::StagedStep*> {
     may = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure);
     const core::StagedStep* const staged = state_.FindLive(stream, begin.declare.step);
-    if (may && staged != nullptr && staged->epoch == begin.epoch && staged->sealed.Lacks(rank)) {
+    if (may && staged != nullptr && staged->epoch == begin.epoch && staged->sealed.Lacks(rank) &&
+        !staged->repeats.awaited) {
       may = core::CheckOneRun(stream, *staged, rank, begin.author);
     }
     return staged;
@@ -195,7 +196,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   const bool waits = core::PutsWait(staged);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
   const bool wakes =
-      staged.fill.expired || (staged.fill.late && core::IsBackFromLateness(StreamOf(staged), staged, begin.participant));
+      staged.fill.expired ||
+      (staged.fill.late && core::IsBackFromLateness(StreamOf(staged), staged, begin.participant));
   if (!closed && (waits ? !grant.repeat_only : wakes)) return std::nullopt;
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
                         core::LacksLease(StreamOf(staged), begin.participant);

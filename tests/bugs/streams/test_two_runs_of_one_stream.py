@@ -209,7 +209,7 @@ def test_one_model_may_be_launched_in_parts(lab: Lab, parts: list[Environment]) 
 
 
 def test_two_scripts_mix_in_one_step(lab: Lab) -> None:
-    """The second may finish the step only once the first is overdue."""
+    """The second may finish the step only once the first is overdue, by repeating its put."""
     cluster = lab.up()
     shape = "--bytes", 2, "--participants", 2, "--consumers", 1, "--fill-timeout", "5s"
     cluster.sluice("declare", "s", 0, *shape).must()
@@ -221,4 +221,6 @@ def test_two_scripts_mix_in_one_step(lab: Lab) -> None:
     assert script("a", 0) == 0
     expect(script("b", 1) == 1, "the step has taken a second run")
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
-    expect(script("b", 1) == 0, "a restarted script cannot finish its step")
+    expect(script("b", 1) == 0, "a restarted script is refused")
+    expect(cluster.status()["buffers"][0]["state"] != "ready", "the step has two runs")
+    expect(script("b", 0) == 0 and cluster.gives(0, b"xx"), "it cannot finish its step")

@@ -1,18 +1,8 @@
-"""Two live copies of a model, each with its launcher's name, complete a step that is half of each,
-if their ranks detach after each put.
-
-Trigger: two jobs use one stream by mistake, and their output routine opens a writer, puts and
-detaches, or closes. Rank 0 of the first job puts a step. Rank 0 of the second gets `conflict`,
-which proves that they differ, but its rank 1 completes the step. Both jobs run, both are named, and
-both have opened rank 0. docs/runs.md warns only of a rank that puts "before any other has opened".
-Cause: `CheckSameName` in src/core/steps/runs.cpp takes a launch that has no attached writer for one
-that has ended, although its clients still renew their sessions. NoteSuccession likewise forgets a
-detached holder, so the second copy fences nobody.
-"""
+"""Two named jobs do not mix a step, although their ranks detach after each put."""
 
 import numpy as np
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     rank, value = {rank}, {value}
@@ -31,7 +21,6 @@ RANK = """
 """
 
 
-@open_bug("detached_writers_let_named_copies_mix")
 def test_detached_writers_let_named_copies_mix(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     ranks = {

@@ -1,13 +1,4 @@
-"""After a rewind of a mistyped stream, which succeeds, the restarted model completes the crashed
-run's step, and readers get half of each.
-
-Trigger: the model crashes in the first step after its checkpoint, and the rewind is mistyped or
-forgotten. `sluice rewind ocaen` prints attempt 1 and exits with 0. The new launch has another name
-and other values. Its rank 1 gets `conflict`, which proves that the runs differ, yet its rank 0
-still finishes the step. Readers get it with no error, and nothing marks it afterwards.
-Cause: `CheckSameName` in src/core/steps/runs.cpp lets any run finish the step of one that has died,
-and a refused put leaves no mark on the step.
-"""
+"""With no rewind, a new run with other values does not finish a crashed run's step."""
 
 from functools import partial
 from typing import Any
@@ -15,12 +6,11 @@ from typing import Any
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT: dict[str, Any] = {"participants": 2, "consumers": {"analysis": 1}, "fill_timeout": 2}
 
 
-@open_bug("mistyped_rewind_mixes_two_runs")
 def test_mistyped_rewind_mixes_two_runs(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     crashed = lab.rank(f"""

@@ -1,14 +1,6 @@
-"""A rank that a Slurm job's script starts again by itself is taken for a second copy of the model,
-and never finishes its step.
+"""A rank that a Slurm job's script starts again finishes its step."""
 
-Trigger: the model runs under `srun`, one rank dies, and the script runs it again as a plain
-process, where `srun -n 1` would have worked. Its puts wait for as long as the other ranks live, and
-theirs wait for it in any step that it begins. The message does advise $SLUICE_RUN.
-Cause: `SlurmLaunch` in src/client/run_names.cpp takes the job's $SLURM_NTASKS for the size of a
-launch, also for a process that is in no step of the job.
-"""
-
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     writer = client.writer("s", {rank})
@@ -20,7 +12,6 @@ RANK = """
 JOB = ["env", "SLURM_JOB_ID=7", "SLURM_NTASKS=2"]
 
 
-@open_bug("rank_restarted_by_job_script_waits")
 def test_rank_restarted_by_job_script_waits(lab: Lab, trigger: bool) -> None:
     reader = lab.up("--nodes", 3).connect().reader("s", "g", timeout=15)
     survivor = lab.rank(RANK.format(rank=0), *JOB, "SLURM_STEP_ID=0", "SLURM_STEP_NUM_TASKS=2")

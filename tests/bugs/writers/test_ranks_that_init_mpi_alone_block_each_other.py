@@ -1,19 +1,8 @@
-"""Ranks that are started with no launcher, and that initialize Open MPI 4, are taken for copies of
-the model, and no step completes.
-
-Trigger: one process for each rank, from a shell, a pool or pods, outside Slurm. Each calls
-MPI_Init, as `from mpi4py import MPI` does, also within another library. The second rank's put then
-waits, and fails with `not_yet`, for as long as the first is running. The user made no launch, so
-nothing in docs/runs.md seems to apply. The message does advise $SLUICE_RUN.
-Cause: MPI_Init with no launcher puts a PMIX_NAMESPACE of its own into the process's environment,
-and no size. `InnermostLaunch` in src/client/run_names.cpp takes that for a launch of unknown size,
-which counts for every step, although it is of one process. Elsewhere, by reading: a rank that is
-restarted alone in this way beside the ranks of an mpiexec.
-"""
+"""Ranks that initialize MPI with no launcher are not taken for copies of the model."""
 
 import ctypes.util
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     import ctypes
@@ -26,7 +15,6 @@ RANK = """
 """
 
 
-@open_bug("ranks_that_init_mpi_alone_block_each_other")
 def test_ranks_that_init_mpi_alone_block_each_other(lab: Lab, trigger: bool) -> None:
     library = ctypes.util.find_library("mpi")
     assert library, "it needs Open MPI"

@@ -1,20 +1,11 @@
-"""Two copies of a model that have been found out mix their steps again, once a step with fewer
-participants has completed.
-
-Trigger: two unnamed copies on one stream, whose first step, such as the grid, is put by rank 0
-alone. The second copy has so far opened only rank 0. The first copy's rank 0 gets `fenced`, while
-its rank 1 runs on. Readers then get a step that is half of each, with no error.
-Cause: EndClashIfWon (src/core/steps/runs.cpp) takes any step that covers the disputed ranks for
-proof that one copy has won, though writers from before the clash still own other ranks.
-"""
+"""A step with fewer participants does not end a clash of two copies."""
 
 import numpy as np
 
-from lab import Lab, declaration, error_of, expect, open_bug
+from lab import Lab, declaration, error_of, expect
 from sluice.errors import FencedError
 
 
-@open_bug("small_step_ends_clash_of_copies")
 def test_small_step_ends_clash_of_copies(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     ones, twos = ({"a": np.full(1, value, "uint8")} for value in (1, 2))

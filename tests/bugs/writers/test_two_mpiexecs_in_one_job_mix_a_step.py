@@ -1,19 +1,9 @@
-"""Two copies of a model that MPICH's mpiexec starts in one Slurm job get the same run name, and
-complete a step that is half of each.
-
-Trigger: `mpiexec -n 2 ./model & mpiexec -n 2 ./model` in one job, with one stream by mistake, while
-a rank of each is slow to open. Under srun or Open MPI the second copy waits. The table of cases in
-docs/runs.md lacks this one. The variables here are those that the real programs set: mpiexec starts
-one proxy a host as a step of its own, which the ranks inherit.
-Cause: `SlurmLaunch` in src/client/run_names.cpp drops the step's number whenever the proxies are
-fewer than the ranks, which is the usual case, so both are `slurm-JOB`. Equal names then pass for
-one run in src/core/steps/runs.cpp (CheckSameName). Elsewhere, by reading: the same mpiexec under
-PBS, where both are `pbs-JOB`.
-"""
+"""Two launches of MPICH's mpiexec in one Slurm job do not mix a step. It starts one proxy a host as
+a step of its own, whose variables the ranks inherit."""
 
 import numpy as np
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     rank, copy = int(os.environ["PMI_RANK"]), int(os.environ["SLURM_STEP_ID"]) + 1
@@ -25,7 +15,6 @@ RANK = """
 """
 
 
-@open_bug("two_mpiexecs_in_one_job_mix_a_step")
 def test_two_mpiexecs_in_one_job_mix_a_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     tasks = 1 if trigger else 2  # One proxy for both ranks, or one task for each, as from srun.

@@ -205,5 +205,49 @@ TEST_F(ReplacedRank, ThatWasASecondCopyIsForgottenByARewind) {
   EXPECT_TRUE(Finish(next_, next_.OpenWriter("s", 1), 100ms));
 }
 
+// A launch has put ranks 1 and 2 of a step, and has ended.
+class SecondRun : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const Rank rank : {1, 2}) test::Must(Put("old", rank));
+  }
+  Status Put(const std::string& run, Rank rank, std::uint8_t value = 1) {
+    Declaration declaration = User::EmptyStep(kRanksOfACopy);
+    declaration.arrays[0].shape = {kRanksOfACopy};
+    const client::PutCall call{
+        0, client::Schema::Of(declaration).value(), {{"a", {{rank}, {1}}, DType::kUint8, &value}}};
+    const User::WriterPtr writer = model_.OpenWriter("s", rank, {{run, kRanksOfACopy}});
+    Status put = model_.Wait(model_.Start(1s, &client::Session::Put, writer, call));
+    model_.Detach(writer);
+    return put;
+  }
+  Result<User::StepPtr> Open() { return model_.Wait(model_.StartOpen(User::OpenReader("s"))); }
+
+  Users users_;
+  User model_ = users_.Connect("model");
+};
+
+TEST_F(SecondRun, FinishesTheStepByRepeatingItInAnyOrder) {
+  ASSERT_TRUE(Put("new", 2));
+  ASSERT_TRUE(Put("new", 0));
+  EXPECT_TRUE(FailsWith(Open(), Code::kIncomplete, "run 'new' has repeated those of rank 1"));
+  ASSERT_TRUE(Put("new", 1));
+  EXPECT_TRUE(Open());
+}
+
+TEST_F(SecondRun, NeverFinishesItWithOtherValues) {
+  ASSERT_TRUE(Put("new", 0, 2));
+  EXPECT_TRUE(FailsWith(Put("new", 1, 2), Code::kConflict));
+  ASSERT_TRUE(Put("new", 2));
+  ASSERT_TRUE(Put("old", 1));
+  EXPECT_TRUE(FailsWith(Open(), Code::kIncomplete, "rewind"));
+}
+
+TEST_F(SecondRun, ThatWasOneRankMayBeRunAgainUnderTheOldName) {
+  ASSERT_TRUE(Put("new", 0));
+  ASSERT_TRUE(Put("old", 0));
+  EXPECT_TRUE(Open());
+}
+
 }  // namespace
 }  // namespace sluice::sim
