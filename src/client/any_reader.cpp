@@ -47,6 +47,9 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
     if (!ready) co_return Fail(ready.error());
   }
   for (;;) {
+    const auto rewound =
+        std::ranges::find_if(readers, [](const ReaderPtr& one) { return one->rewind->offered(); });
+    if (rewound != readers.end()) co_return rewound - readers.begin();
     io::Signal<Result<std::size_t>> first;
     std::size_t not_ended = readers.size();
     const bool has_a_step = std::ranges::any_of(

@@ -90,11 +90,24 @@ Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mo
     driver.Tell(
         [state = handle->state, error](Session& session) { session.NoteTaken(*state, error); });
   };
-  return Call<OpenStep>::Start(reader, mode, timeout,
-                               [state = reader->state, step](Session& session, Tries& tries) {
-                                 return session.Open(tries, state, step);
-                               },
-                               {undo, on_error});
+  Call<OpenStep>::Hooks hooks{undo, on_error};
+  std::shared_ptr<std::atomic<bool>> awaited;
+  if (mode == Mode::kBackground) {
+    awaited = std::make_shared<std::atomic<bool>>(false);
+    hooks.ends_if_awaited = [handle = reader.get()] { return handle->state->rewind->offered(); };
+    hooks.on_wait = [handle = reader.get(), awaited] {
+      *awaited = true;
+      if (!handle->state->rewind->offered()) return;
+      handle->driver->Tell(
+          [state = handle->state](Session& /*session*/) { Session::NoteAwaited(*state); });
+    };
+  }
+  return Call<OpenStep>::Start(
+      reader, mode, timeout,
+      [state = reader->state, step, awaited](Session& session, Tries& tries) {
+        return session.OpenAhead(tries, state, step, awaited);
+      },
+      std::move(hooks));
 }
 
 Result<OpenStep> Observe(const ReaderHandle& observer, std::optional<Step> step, bool unseen,

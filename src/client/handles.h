@@ -78,6 +78,9 @@ class Call {
     // For a put with a buffer, and to make that again.
     std::shared_ptr<PutBuffer> buffer{};
     std::function<Status(Timeout)> repeat{};
+    // For an open that does not block. Both run on the caller's thread.
+    std::function<void()> on_wait{};
+    std::function<bool()> ends_if_awaited{};
   };
 
   template <class Owner, class Make>
@@ -104,7 +107,9 @@ class Call {
     if (hooks_.undo && !published_) Retract();
   }
 
-  bool Done() { return driver_->Done(*slot_); }
+  bool Done() {
+    return driver_->Done(*slot_) || (hooks_.ends_if_awaited && hooks_.ends_if_awaited());
+  }
   Result<T> Wait() {
     const bool interrupted = !AwaitEnd();
     if constexpr (std::is_void_v<T>) {
@@ -139,6 +144,7 @@ class Call {
   // False if interrupted.
   bool AwaitEnd() {
     if (hooks_.buffer) hooks_.buffer->NoteAwaited();
+    if (hooks_.on_wait) hooks_.on_wait();
     const bool ended = driver_->Wait(slot_);
     if (hooks_.buffer) hooks_.buffer->NoteEndSeen();
     return ended;

@@ -5,6 +5,7 @@
 
 #include "client/plan_pages.h"
 #include "client/session.h"
+#include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {
@@ -82,6 +83,21 @@ void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
     found->second.refused = true;
 }
 
+// The caller has been told of the rewind that discarded the step. If it were told again, it would
+// discard its results of the new attempt.
+bool IsOldNews(const StepState& step, const Error& error) {
+  const ReaderState& reader = *step.reader;
+  if (error.code != Code::kRewound || reader.taken.epoch <= step.epoch) return false;
+  const auto kept = reader.opened.find(step.pin.step);
+  return kept == reader.opened.end() || kept->second.epoch > step.epoch;
+}
+
+Error ErrorOfGet(const StepState& step, const Error& error) {
+  if (!IsOldNews(step, error)) return error;
+  return {Code::kAborted, fmt::format("{} was discarded by a rewind that this reader has reported",
+                                      core::NameOf(step.reader->stream, step.pin.step))};
+}
+
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
 void RestartOpens(const ReaderState& reader) {
   for (const Opening& opening : std::list(reader.opening)) opening.restart();
@@ -90,8 +106,10 @@ void RestartOpens(const ReaderState& reader) {
 // A place among a reader's opens.
 class Place {
  public:
-  Place(io::Loop& loop, ReaderState& reader, bool next)
-      : loop_(loop), reader_(reader), own_(reader.opening.insert(reader.opening.end(), {next})) {}
+  Place(io::Loop& loop, ReaderState& reader, Opening opening)
+      : loop_(loop),
+        reader_(reader),
+        own_(reader.opening.insert(reader.opening.end(), std::move(opening))) {}
   Place(const Place&) = delete;
   Place& operator=(const Place&) = delete;
   ~Place() {
@@ -105,19 +123,24 @@ class Place {
   // the end of the stream after them.
   [[nodiscard]] bool MustWait() const { return own_->next && own_ != FirstNext(); }
 
+  [[nodiscard]] bool IsFirstAwaited() const {
+    return own_ == std::ranges::find_if(reader_.opening, [](const Opening& opening) {
+             return !opening.news && (!opening.awaited || *opening.awaited);
+           });
+  }
+
   void OnRestart(std::function<void()> restart) { own_->restart = std::move(restart); }
 
   [[nodiscard]] const std::optional<Error>& news() const { return own_->news; }
 
-  // News goes to the oldest call, so that results which are taken in order have it before any step
-  // of the new attempt. Only Next could pass over a lost step in silence.
+  // Only Next could pass over a lost step in silence. A rewind waits for a caller.
   void HandOut(Error news) {
-    auto oldest = reader_.opening.begin();
-    if (news.code == Code::kDataLost) {
-      oldest = own_->next ? FirstNext() : own_;
-    }
-    oldest->news = std::move(news);
     ++reader_.news_in_calls;
+    if (news.code == Code::kRewound) {
+      reader_.rewind->Offer(std::move(news));
+    } else {
+      (own_->next ? FirstNext() : own_)->news = std::move(news);
+    }
     RestartOpens(reader_);
   }
 
@@ -230,19 +253,32 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
 
 Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
+  return OpenAhead(tries, std::move(reader), step, nullptr);
+}
+
+void Session::NoteAwaited(const ReaderState& reader) {
+  if (reader.rewind->offered()) RestartOpens(reader);
+}
+
+Session::Steps<Session::StepPtr> Session::OpenAhead(Tries& tries, ReaderPtr reader,
+                                                    std::optional<Step> step, Flag awaited) {
   tries.Concern(reader->stream, step);
   if (step && reader->is_worker()) {
     co_return Fail(Code::kInvalidArgument, "a worker cannot choose its step; take the next one");
   }
   reader->blind = false;
-  Place place(loop_, *reader, !step);
+  Place place(loop_, *reader, {!step, std::move(awaited)});
   while (!place.news()) {
+    if (reader->rewind->offered() && place.IsFirstAwaited()) co_return Fail(reader->rewind->Hand());
     io::Signal<std::optional<Result<StepPtr>>> ended;
     place.OnRestart([end = ended.Setter()] { end(std::nullopt); });
-    if (place.MustWait()) {
+    if (place.MustWait() || reader->rewind->untaken()) {
       const Timeout left = std::max(tries.Left(), kLeastWaitForTurn - tries.Spent());
       if (left <= Timeout()) {
-        co_return Fail(Code::kNotYet, "an earlier Next of this reader is still waiting for a step");
+        co_return Fail(Code::kNotYet, "{}",
+                       place.MustWait()
+                           ? "an earlier Next of this reader is still waiting for a step"
+                           : "this reader has a rewind to report first; call again");
       }
       loop_.After(std::min<Timeout>(left, 1s), [end = ended.Setter()] { end(std::nullopt); });
       co_await ended;
@@ -432,7 +468,7 @@ Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
   }
   // What the handle has of a released step is still what was put.
   if (plan || plan.error().code == Code::kAlreadyFreed) co_return Status();
-  co_return Fail(plan.error());
+  co_return Fail(ErrorOfGet(step, plan.error()));
 }
 
 Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
@@ -456,7 +492,7 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
     if (!page && page.error().code == Code::kConflict) {
       NoteRefused(*step.reader, step.pin.step, step.index);
     }
-    if (!page) co_return page;
+    if (!page) co_return Fail(ErrorOfGet(step, page.error()));
     if (Status added = pages.Add(*std::move(page)); !added) co_return Fail(added.error());
   }
   co_return pages.Take();
@@ -490,7 +526,8 @@ Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
   tries.Concern(step->reader->stream, step->pin.step);
   const wire::Release release{
       .step = step->pin.step, .as_of = step->open_index, .opened_at = step->open_index};
-  const Status released = co_await ReleaseIn(tries, *step->reader, step->epoch, release);
+  Status released = co_await ReleaseIn(tries, *step->reader, step->epoch, release);
+  if (!released && IsOldNews(*step, released.error())) released = {};
   if (released) step->pinned = false;
   co_return released;
 }
@@ -503,7 +540,8 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.blind = reader.blind;
   release.ranks = reader.ranks;
   release.subscribed_ranks = reader.subscribed_ranks;
-  if (release.opened_at != 0 && (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
+  if (release.opened_at != 0 &&
+      (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
     reader.releases.AccountFor(step + 1);
   }
   // A consumer that was told of the rewind again would throw away a step that never comes back.
@@ -534,9 +572,14 @@ void Session::Abandon(StepState& step) {
 }
 
 void Session::NoteTaken(ReaderState& reader, const Error& error) {
-  if (!IsNews(error) || --reader.news_in_calls != 0) return;
-  reader.taken = reader.heard.value();
-  if (reader.taken != reader.confirmed) unconfirmed_.push_back(NewsTakenBy(reader));
+  if (!IsNews(error)) return;
+  if (--reader.news_in_calls == 0) {
+    reader.taken = reader.heard.value();
+    if (reader.taken != reader.confirmed) unconfirmed_.push_back(NewsTakenBy(reader));
+  }
+  if (error.code != Code::kRewound) return;
+  reader.rewind->Clear();
+  RestartOpens(reader);
 }
 
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
@@ -549,6 +592,7 @@ void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   } else if (IsNews(error)) {
     --reader.news_in_calls;
     reader.heard = reader.taken;
+    if (error.code == Code::kRewound) reader.rewind->Clear();
   } else {
     return;
   }

@@ -91,6 +91,11 @@ class Session {
 
   // reading.cpp. With no step, Open is Reader::Next.
   Steps<StepPtr> Open(Tries& tries, ReaderPtr reader, std::optional<Step> step);
+  // For a caller that does not wait yet. When it begins to, it sets `awaited` and calls
+  // NoteAwaited.
+  using Flag = std::shared_ptr<const std::atomic<bool>>;
+  Steps<StepPtr> OpenAhead(Tries& tries, ReaderPtr reader, std::optional<Step> step, Flag awaited);
+  static void NoteAwaited(const ReaderState& reader);
   Steps<void> Release(Tries& tries, ReaderPtr reader, Step step);
   Steps<void> Release(Tries& tries, StepPtr step);
   Steps<void> Unpin(Tries& tries, StepPtr step);

@@ -15,6 +15,7 @@
 #include "client/past_put.h"
 #include "client/pieces.h"
 #include "client/unsaved_puts.h"
+#include "client/untaken_rewind.h"
 #include "wire/commands.h"
 #include "wire/read_messages.h"
 
@@ -72,6 +73,7 @@ struct WriterState {
 // An Open or a Next in progress.
 struct Opening {
   bool next = false;
+  std::shared_ptr<const std::atomic<bool>> awaited{};  // By its caller. Null if the call blocks.
   std::function<void()> restart{};
   std::optional<Error> news{};  // It ends with this instead.
 };
@@ -123,6 +125,7 @@ struct ReaderState {
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};  // When a wait for any of many readers last chose it.
   OwnReleases releases{};
+  std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
   // The steps that it has opened, and may still release.

@@ -113,8 +113,7 @@ def test_a_new_loop_is_told_of_a_rewind_once(client: Client, stream: str) -> Non
     steps = iter(reader)
     fresh = next(steps)
     assert (fresh.number, fresh.attempt) == (0, 1)
-    with pytest.raises(errors.RewoundError):
-        stale.release()
+    stale.release()
     with pytest.raises(errors.InvalidArgumentError, match="is not released"):
         next(steps)
     assert read_all(reader) == [0, 1]

@@ -1,23 +1,12 @@
-"""A reader with two opens under way gets the new attempt's step before it hears of the rewind, and
-then discards that step for good.
-
-Trigger: a C++ reader has a StartOpen waiting for a later step, and meanwhile reads with Next. The
-model is rewound. Next goes straight on to the new step, which the program reads and releases. Only
-then does it find `rewound` in the other call, and drops its results from that step on, as the
-manual says. The step is freed, so it never comes again, and the stream ends cleanly without it.
-Cause: Place::HandOut (src/client/reading.cpp) gives the news to the oldest call, and restarts the
-others in the new attempt at once. That is safe only if results are taken in the order of their
-calls, which nothing asks for.
-"""
+"""A reader with two opens under way hears of a rewind before it gets a step of the new attempt."""
 
 import subprocess
 import time
 from pathlib import Path
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("new_step_overtakes_news_of_rewind")
 def test_new_step_overtakes_news_of_rewind(lab: Lab, trigger: bool) -> None:
     program = lab.compile(Path(__file__).with_name("waiting_open.cpp"))
     cluster = lab.up("--nodes", 3)

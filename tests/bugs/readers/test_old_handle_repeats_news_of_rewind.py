@@ -1,19 +1,9 @@
-"""The release of a discarded step's handle gives `rewound` for ever, so a reader that obeys it
-drops results of the new attempt for good.
+"""Releasing a discarded step's handle does not report its rewind again."""
 
-Trigger: a reader keeps a step, as a reference or for a pool, across a rewind that Next has
-reported. It reads and releases new steps, and then releases the kept one. The error has the same
-class, step and words as the news, for which docs/model.md says to discard the results from that
-step on. Those steps are freed, and never come again. A loop that repeats the release never ends.
-Cause: Session::Release(StepPtr) (src/client/reading.cpp) always sends the handle's epoch, and
-passes the ledger's refusal on.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import RewoundError
 
 
-@open_bug("old_handle_repeats_news_of_rewind")
 def test_old_handle_repeats_news_of_rewind(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     reader = client.reader("s", "g")

@@ -30,5 +30,6 @@ int main(int words, char**) {
   while (take(reader.Next())) {
     if (last && last->Done()) take(std::exchange(last, std::nullopt)->Wait());
   }
+  if (last) take(last->Wait());  // Next passes over a step that this call has opened.
   for (const Step step : results) std::printf("%d ", static_cast<int>(step));
 }

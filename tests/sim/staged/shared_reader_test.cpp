@@ -31,6 +31,12 @@ class SharedReader : public testing::Test {
   Call<User::StepPtr> StartNext(Timeout timeout = User::kPatience) {
     return user_.StartOpen(reader_, std::nullopt, timeout);
   }
+  // As a caller takes a result through its handle.
+  Result<User::StepPtr> Take(const Call<User::StepPtr>& call, const User::ReaderPtr& reader = {}) {
+    Result<User::StepPtr> result = user_.Wait(call);
+    if (!result) user_.session().NoteTaken(reader ? *reader : *reader_, result.error());
+    return result;
+  }
   Step StepOf(const Call<User::StepPtr>& call) { return Must(user_.Wait(call))->pin.step; }
 
   Users users_;
@@ -47,7 +53,7 @@ TEST_F(SharedReader, HearsOfARewindOnce) {
   RestartModel();
   model_.Put(model_.OpenWriter("s"), 1);
 
-  EXPECT_TRUE(FailsWith(user_.Wait(first), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(first), Code::kRewound));
   EXPECT_EQ(StepOf(second), 0);
   EXPECT_EQ(StepOf(third), 1);
 }
@@ -65,7 +71,7 @@ TEST_F(SharedReader, HearsOfARewindInItsOldestCall) {
   users_.world.network().Heal();
   const auto second = StartNext();
 
-  EXPECT_TRUE(FailsWith(user_.Wait(first), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(first), Code::kRewound));
   EXPECT_EQ(StepOf(second), 0);
 }
 
@@ -106,7 +112,7 @@ TEST_F(SharedReader, HearsOfARewindThatADroppedCallKeptFromAWaitingOne) {
   user_.session().UndoOpen(*reader_, user_.Wait(dropped));
   model_.Put(model_.OpenWriter("s"), 0);
 
-  EXPECT_TRUE(FailsWith(user_.Wait(waiting), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(waiting), Code::kRewound));
   EXPECT_EQ(StepOf(StartNext()), 0);
 }
 
@@ -121,7 +127,7 @@ TEST_F(SharedReader, OffersADroppedCallsStepToAWaitingOne) {
 
 TEST_F(SharedReader, OffersNoStepTwiceWhenACallFromBeforeARewindIsDropped) {
   RestartModel();
-  ASSERT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kRewound));
+  ASSERT_TRUE(FailsWith(Take(StartNext()), Code::kRewound));
   ASSERT_EQ(StepOf(StartNext()), 0);
   user_.session().UndoOpen(*reader_, first_);
 
@@ -136,7 +142,7 @@ TEST_F(SharedReader, ReleasesNothingOfANewAttemptInACallFromBeforeItHeard) {
   RestartModel();
   users_.world.network().Heal();
 
-  EXPECT_TRUE(FailsWith(user_.Wait(next), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(next), Code::kRewound));
   EXPECT_TRUE(FailsWith(user_.Wait(release), Code::kRewound));
   EXPECT_EQ(StepOf(StartNext(1s)), 0);
 }
@@ -159,10 +165,10 @@ TEST_F(SharedReader, HearsOfASalvageOnce) {
   LoseTheLedger();
   const auto first = StartNext();
   const auto second = StartNext();
-  EXPECT_TRUE(FailsWith(user_.Wait(first), Code::kDataLost));
+  EXPECT_TRUE(FailsWith(Take(first), Code::kDataLost));
   RestartModel();
 
-  EXPECT_TRUE(FailsWith(user_.Wait(second), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(second), Code::kRewound));
   EXPECT_EQ(StepOf(StartNext()), 0);
 }
 
@@ -174,8 +180,8 @@ TEST_F(SharedReader, HearsOfALossBeforeTheRewindPastItThoughItsFirstCallWasDropp
   dropped.operation.reset();
   user_.Administer("s", wire::Rewind{5, Token{5}});
 
-  EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kDataLost));
-  EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(user_.StartOpen(reader), reader), Code::kDataLost));
+  EXPECT_TRUE(FailsWith(Take(user_.StartOpen(reader), reader), Code::kRewound));
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader, std::nullopt, 1s)), Code::kNotYet));
 }
 
@@ -185,8 +191,8 @@ TEST_F(SharedReader, HearsOfALossBeforeAnEarlierRewindThatADroppedCallHadLearntO
   users_.Pass(1s);
   LoseTheLedger();
 
-  EXPECT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kDataLost));
-  EXPECT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kRewound));
+  EXPECT_TRUE(FailsWith(Take(StartNext()), Code::kDataLost));
+  EXPECT_TRUE(FailsWith(Take(StartNext()), Code::kRewound));
 }
 
 TEST_F(SharedReader, LeavesARewindToItsSuccessorUntilItsCallerHasActedOnIt) {
@@ -197,21 +203,21 @@ TEST_F(SharedReader, LeavesARewindToItsSuccessorUntilItsCallerHasActedOnIt) {
   };
   const Result<User::StepPtr> told = user_.Wait(StartNext());
   ASSERT_TRUE(FailsWith(told, Code::kRewound));
-  const User::StepPtr overlapping = Must(user_.Wait(StartNext()));
+  EXPECT_TRUE(FailsWith(user_.Wait(StartNext(1s)), Code::kNotYet));
   EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
   user_.session().NoteTaken(*reader_, told.error());
   EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
 
-  user_.Release(overlapping);
+  user_.Release(Must(user_.Wait(StartNext())));
   model_.Put(model_.OpenWriter("s"), 1);
   EXPECT_EQ(Must(next_of_successor())->pin.step, 1);
 }
 
 TEST_F(SharedReader, OffersNoStepTwiceWhenOneFromBeforeASalvageIsReleased) {
   LoseTheLedger();
-  ASSERT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kDataLost));
+  ASSERT_TRUE(FailsWith(Take(StartNext()), Code::kDataLost));
   RestartModel();
-  ASSERT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kRewound));
+  ASSERT_TRUE(FailsWith(Take(StartNext()), Code::kRewound));
   ASSERT_EQ(StepOf(StartNext()), 0);
   user_.Release(Must(first_));
 
