@@ -124,15 +124,36 @@ class Put {
                                                            connection_.Remaining());
     });
     if (!writer) return connection_.ExplainAttempt(Fail(writer.error()));
+    const Status put = DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); });
     return connection_.ExplainAttempt(
-        DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); }));
+        put.map_error([&](const Error& why) { return GiveBack(inputs, why); }));
   }
 
  private:
-  // Holds no more than the step can take, plus what is too little to ask about.
+  // A script may try again only if the same command would put the same bytes.
+  static Error GiveBack(std::span<const InputFile> inputs, Error why) {
+    for (const InputFile& input : inputs) {
+      if (input.GiveBack() || !IsRetryable(why.code)) continue;
+      why = {Code::kSystem,
+             fmt::format(
+                 "{}. The pipe {} has been read, so repeat the put only with the same bytes anew",
+                 why.message, Quoted(input.path.native()))};
+    }
+    return why;
+  }
+
+  // Takes nothing from a pipe before the step has room. Holds no more than the step can take, plus
+  // what is too little to ask about.
   [[nodiscard]] Status DrainPipes(const Writer& writer, std::span<InputFile> inputs) {
     constexpr std::uint64_t kUnaskedBytes = 16 * kMiB;
     std::optional<Result<std::uint64_t>> size;
+    const auto pipe =
+        std::ranges::find_if(inputs, [](const InputFile& each) { return !each.opened_as; });
+    if (pipe != inputs.end()) {
+      connection_.Excuse(pipe->AwaitBytes());
+      size = DeclaredBytes(writer);
+      if (!*size && IsRetryable(size->error().code)) return Fail(size->error());
+    }
     std::uint64_t earlier = 0;
     for (InputFile& input : inputs) {
       Status drained = input.Drain([&](std::uint64_t bytes, Duration waited) -> Status {

@@ -1,6 +1,7 @@
 #include "data_files.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/stat.h>
@@ -122,6 +123,22 @@ Status InputFile::Drain(const std::function<Status(std::uint64_t, Duration)>& ma
   return Map(::fileno(copy.get()), *this);
 }
 
+Duration InputFile::AwaitBytes() const {
+  const Instant since = std::chrono::steady_clock::now();
+  if (const auto descriptor = path == "-" ? STDIN_FILENO : DescriptorNamed(path)) {
+    pollfd input{*descriptor, POLLIN};
+    while (!launch::Interrupted() && ::poll(&input, 1, 100) == 0) {
+    }
+  }
+  return std::chrono::steady_clock::now() - since;
+}
+
+bool InputFile::GiveBack() const {
+  if (!opened_as) return bytes == 0;
+  return path != "-" ||
+         (::fseeko(stdin, -static_cast<off_t>(bytes), SEEK_CUR) == 0 && std::fflush(stdin) == 0);
+}
+
 bool InputFile::Changed() const {
   // Unlike the time of the last write, that of the last change cannot be set back.
   const auto identity = [](const struct stat& info) {
@@ -192,16 +209,24 @@ Status OutputFile::Write(ByteView bytes) {
   return {};
 }
 
+// The step may be released next, and this is then its only copy.
 Status OutputFile::Close() {
+  if (!draft_.empty() && ::fsync(::fileno(file_.get())) != 0)
+    return Fail(FileError("write", path_, errno));
   if (std::fclose(file_.release()) != 0) return Fail(FileError("write", path_, errno));
   return {};
 }
 
 Status OutputFile::Publish() {
-  if (!draft_.empty() && std::rename(draft_.c_str(), path_.c_str()) != 0) {
+  if (draft_.empty()) return {};
+  if (std::rename(draft_.c_str(), path_.c_str()) != 0) {
     return Fail(FileError("write", path_, errno));
   }
   draft_.clear();
+  // A folder may be writable and not readable, and some file systems sync none.
+  const io::Descriptor folder(::open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (folder && ::fsync(folder.get()) != 0 && errno != EINVAL)
+    return Fail(FileError("write", path_, errno));
   return {};
 }
 

@@ -51,6 +51,7 @@ int Main(int count, char** arguments) {
   HoldClosedStandardStreams();
   io::UseOwnStackSize();
   std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, and the message names the file.
+  std::signal(SIGCHLD, SIG_DFL);  // While it is ignored, no child can be waited for.
   CLI::App program("Staging buffers between a simulation and its analysis.", "sluice");
   program.formatter(std::make_shared<HelpFormatter>());
   program.set_version_flag("--version", fmt::format("sluice {}", Version()));

@@ -97,22 +97,45 @@ Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::strin
   return picked;
 }
 
-// Without its comment. A spreadsheet's #N/A or #REF! begins none, or a point would be dropped.
-std::vector<std::string> IndicesOnLine(std::string line) {
-  const std::size_t hash = std::min(line.find('#'), line.size());
-  const std::string word = line.substr(hash, line.find_first_of(" \t,;\"", hash) - hash);
-  constexpr std::array kErrors{"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"};
-  if (std::ranges::count(kErrors, word) == 0) line.resize(hash);
-  // Beside semicolons, a comma is a decimal sign.
-  std::ranges::replace(line, line.find(';') != std::string::npos ? ';' : ',', ' ');
+// Beside semicolons, a comma is a decimal sign. With neither, spaces part the cells.
+std::vector<std::string> CellsOf(std::string line) {
   std::ranges::replace(line, '"', ' ');
+  if (line.find(';') != std::string::npos) return FieldsOf(line, ';');
+  if (line.find(',') != std::string::npos) return FieldsOf(line, ',');
   std::istringstream words(line);
   return {std::istream_iterator<std::string>(words), {}};
 }
 
+// Such as #NV, #N/D or ###, in any language.
+bool MayBeErrorCell(const std::string& cell) {
+  return cell.starts_with('#') && cell.size() > 2 && !IntegerIn(cell.substr(1)) &&
+         std::ranges::none_of(cell, boost::is_lower() || boost::is_space());
+}
+
+// A spreadsheet's error cell begins no comment, or a point would be dropped.
+std::string WithoutComment(const std::string& line) {
+  const std::size_t hash = std::min(line.find('#'), line.size());
+  const std::string word = line.substr(hash, line.find_first_of(" \t,;\"", hash) - hash);
+  if (!MayBeErrorCell(word)) return line.substr(0, hash);
+  const std::vector<std::string> cells = CellsOf(line);
+  const bool is_row = cells.size() > 1 && std::ranges::all_of(cells, [](const std::string& cell) {
+                        return MayBeErrorCell(cell) || IntegerIn(cell);
+                      });
+  const bool is_error = word == "#NV" || word.find_first_of("/!?") != std::string::npos;
+  return is_row || is_error ? line : line.substr(0, hash);
+}
+
+// Where a comma is the decimal sign, a point groups thousands.
+bool MayGroupThousands(const std::string& cell, std::int64_t length) {
+  const auto grouped = IntegerIn(boost::replace_all_copy(cell, ".", ""));
+  return cell.ends_with(".000") && grouped && *grouped != 0 && *grouped >= -length &&
+         *grouped < length;
+}
+
 Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, Picked& picked) {
-  const std::vector<std::string> indices = IndicesOnLine(line);
-  if (indices.empty()) return {};
+  const std::string row = WithoutComment(line);
+  const std::vector<std::string> indices = CellsOf(row);
+  if (std::ranges::all_of(indices, &std::string::empty)) return {};
   if (picked.points.empty()) picked.point_axes = std::min(indices.size(), shape.size());
   if (indices.size() != picked.point_axes) {
     return Fail(Code::kInvalidArgument, "it has {} indices, not {}", indices.size(),
@@ -123,6 +146,11 @@ Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, P
     const auto length = static_cast<std::int64_t>(shape.last(indices.size())[axis]);
     const Result<std::int64_t> index = IndexIn(indices[axis], length);
     if (!index) return Fail(index.error());
+    if (row.find(',') == std::string::npos && MayGroupThousands(indices[axis], length)) {
+      return Fail(Code::kInvalidArgument,
+                  "{} may be {} or a thousand times that: leave out its point",
+                  Quoted(indices[axis]), *index);
+    }
     point = point * length + *index;
   }
   return {};

@@ -46,6 +46,7 @@ Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> en
   if (child < 0) return Fail(Code::kSystem, "cannot start a process for {}", Quoted(command[0]));
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    std::signal(SIGXFSZ, SIG_DFL);
     if (::getppid() == parent) ::execvpe(arguments[0], arguments.data(), variables.data());
     ::_exit(kCannotRun);
   }

@@ -1,16 +1,9 @@
-"""`get --points` takes a file with an empty column for one of fewer axes, and writes other elements
-with exit code 0.
+"""`get --points` refuses an empty cell."""
 
-Trigger: a table whose second column was not filled in, as pandas writes a column of NaN: "14," on
-every line.
-Cause: apps/picking.cpp (IndicesOnLine) turns separators into spaces, so an empty cell vanishes.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.points import get_points, profiles, up_with_places
 
 
-@open_bug("points_empty_column_reads_other_axis")
 def test_points_empty_column_reads_other_axis(lab: Lab, trigger: bool) -> None:
     cluster = up_with_places(lab)
 

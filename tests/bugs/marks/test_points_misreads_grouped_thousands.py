@@ -1,17 +1,9 @@
-"""`get --points` reads the index 1.000 of a table with semicolons as 1, and writes that element
-with exit code 0.
+"""`get --points` refuses an index that may have its thousands grouped."""
 
-Trigger: a continental spreadsheet whose cells group thousands, and stations on round rows. "1.024"
-is refused.
-Cause: `IndicesOnLine` in apps/picking.cpp knows that a comma beside semicolons is a decimal sign,
-but IntegerIn takes the point for one too.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.points import get_points, profiles, up_with_places
 
 
-@open_bug("points_misreads_grouped_thousands")
 def test_points_misreads_grouped_thousands(lab: Lab, trigger: bool) -> None:
     cluster = up_with_places(lab)
 
