@@ -75,8 +75,6 @@ sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
     } else {
       spec.attributes = std::move(edited.arrays[index].attributes);
       spec.shared = edited.arrays[index].shared;
-      spec.convertible = edited.arrays[index].convertible;
-      spec.keep_bits = edited.arrays[index].keep_bits;
       edited.arrays[index] = std::move(spec);
     }
   });
