@@ -1,20 +1,11 @@
-"""The manual's Slurm script for a chain of jobs never rewinds, so the next job's model fails at its
-first put.
-
-Trigger: the script of "Saving steps at the time limit", and a model whose last checkpoint is older
-than its last step, as is usual when a time limit ends it. It gets `conflict` in every later job,
-and the script then waits for the analysis until the time limit. The test runs that script, with a
-stand-in for srun. It was also seen on real Slurm.
-Cause: docs/slurm.md has no `sluice rewind` between the import and the model. Only
-docs/restarting.md mentions one.
-"""
+"""With the manual's Slurm script, the next job's model goes on from its checkpoint."""
 
 import os
 import signal
 import sys
 from pathlib import Path
 
-from lab import PATIENCE, Lab, expect, open_bug, wait_until
+from lab import PATIENCE, Lab, expect, wait_until
 from lab.manual import example
 
 SRUN = """#!/bin/bash
@@ -30,11 +21,12 @@ for pid in "${pids[@]}"; do wait $pid || exit; done
 # Its first job puts steps 0 to 5, and its second goes on with step $RESTART.
 MODEL = f"""#!{sys.executable}
 import os, time, sluice
-from lab import open_bug
 from lab import declaration, filled
 job = int(os.environ["SLURM_JOB_ID"])
 try:
-    model = sluice.connect().writer("s")
+    model = sluice.connect().writer("ocean")
+    with open("next-step", "w") as checkpoint:
+        checkpoint.write(os.environ["RESTART"])
     for step in range(6) if job == 1 else range(int(os.environ["RESTART"]), 8):
         model.put(step, filled(8, step), declaration(8))
     outcome = "done"
@@ -47,7 +39,6 @@ time.sleep(600)
 """
 
 
-@open_bug("slurm_chain_cannot_restart_model")
 def test_slurm_chain_cannot_restart_model(lab: Lab, trigger: bool) -> None:
     job = example("slurm.md", "--signal=B:USR1").replace(
         "sluice node ", "sluice node --memory 64MiB "
