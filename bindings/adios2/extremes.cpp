@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "packing/plain_arithmetic.h"
+
 namespace sluice::adios {
 namespace {
 
@@ -53,6 +55,7 @@ void Widen(Range& range, const Range& by) {
 }
 
 Range RangeOf(const std::string& type, const std::byte* data, const geometry::Strided& pattern) {
+  const PlainArithmetic arithmetic;
   return WithType(type, [&]<class T> {
     Range range(kInfinity, kInfinity);
     if constexpr (std::is_arithmetic_v<T>) {

@@ -245,6 +245,10 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
       .queue_limit = settings_.queue_limit,
       .open_steps = settings_.open_steps};
   declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening)};
+  // Only a local array has no meaning without its blocks, which an archive must then keep.
+  if (std::ranges::count(header.catalog.variables, Kind::kLocalArray, &Variable::kind) == 0) {
+    declaration.arrays.back().attributes = {sluice::Attribute::Of("dispensable", 1)};
+  }
   for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
   if (settings_.subscription) declaration.consumers.clear();
   std::vector<Source> pieces = {BytesAt(kBlocksArray, before.back(), blocks_bytes)};

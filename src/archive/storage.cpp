@@ -9,7 +9,7 @@
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
-#include "packing/short_conversion.h"
+#include "packing/conversion.h"
 
 namespace sluice::archive {
 namespace {
@@ -38,9 +38,10 @@ void SetElement(ByteSpan chunk, std::size_t index, T value) {
   std::memcpy(&chunk[index * sizeof value], &value, sizeof value);
 }
 
-// One beyond the range of float32 stays as it is, since zeros or infinities would pass for it.
-double MarkAsHeld(DType dtype, double mark) {
-  if (IsShortFloat(dtype)) return packing::ShortMark(dtype, mark);
+// Unless puts narrow it, one beyond the range of float32 stays as it is, since zeros or infinities
+// would pass for it.
+double MarkAsHeld(const ArraySpec& spec, double mark) {
+  if (IsShortFloat(spec.dtype) || spec.convertible) return packing::NarrowedMark(spec.dtype, mark);
   const auto rounded = static_cast<float>(mark);
   return rounded == 0 || std::isinf(rounded) ? mark : rounded;
 }
@@ -57,6 +58,24 @@ Bytes IntegerElement(DType dtype, long double number) {
   });
 }
 
+// It stays as it is unless `element_for` gives an element of that type for each number.
+void ConvertNumbers(Attribute& attribute, DType dtype, auto element_for) {
+  Bytes elements;
+  const std::size_t count = attribute.numbers.size() / SizeOf(attribute.dtype);
+  WithType(attribute.dtype, [&]<class T>(T) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      for (std::size_t index = 0; index < count; ++index) {
+        std::ranges::copy(element_for(ElementOf<T>(attribute.numbers, index)),
+                          std::back_inserter(elements));
+      }
+    }
+    return true;
+  });
+  if (elements.size() != count * SizeOf(dtype)) return;
+  attribute.dtype = dtype;
+  attribute.numbers = std::move(elements);
+}
+
 }  // namespace
 
 std::uint64_t DrawMark(std::uint64_t fingerprint) {
@@ -64,29 +83,39 @@ std::uint64_t DrawMark(std::uint64_t fingerprint) {
   return kLeast + HashOf(fingerprint) % kLeast;
 }
 
-bool IsMarkedUnsigned(const ArraySpec& spec) {
-  return std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
-    return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
-  });
+// Each unsigned type follows the signed one of its width.
+DType TypeAsRead(const ArraySpec& spec) {
+  const Attribute* const said = FindAttribute(spec.attributes, "_Unsigned");
+  if (said == nullptr || said->texts.size() != 1 || !IsInteger(spec.dtype)) return spec.dtype;
+  const auto number = static_cast<unsigned>(spec.dtype);
+  if (said->texts.front() == "true") return DType(number | 1U);
+  return said->texts.front() == "false" ? DType(number & ~1U) : spec.dtype;
 }
 
-std::vector<Attribute> StoredAttributes(const ArraySpec& spec) {
+std::vector<Attribute> AttributesAsRead(const ArraySpec& spec) {
   std::vector<Attribute> attributes = spec.attributes;
-  if (!IsShortFloat(spec.dtype) && spec.dtype != DType::kFloat32) return attributes;
+  const DType read = TypeAsRead(spec);
   for (Attribute& each : attributes) {
     if (each.is_text || (each.name != "_FillValue" && each.name != "missing_value")) continue;
-    WithType(each.dtype, [&]<class T>(T) {
-      if constexpr (std::is_arithmetic_v<T>) {
-        Bytes marks(each.numbers.size() / sizeof(T) * sizeof(double));
-        for (std::size_t index = 0; index < marks.size() / sizeof(double); ++index) {
-          const auto given = static_cast<double>(ElementOf<T>(each.numbers, index));
-          SetElement(marks, index, MarkAsHeld(spec.dtype, given));
-        }
-        each.dtype = DType::kFloat64;
-        each.numbers = std::move(marks);
-      }
-      return true;
-    });
+    if (IsShortFloat(spec.dtype) || spec.dtype == DType::kFloat32) {
+      ConvertNumbers(each, DType::kFloat64, [&](long double mark) {
+        return FillValue(MarkAsHeld(spec, static_cast<double>(mark)));
+      });
+    } else if (read != spec.dtype) {
+      ConvertNumbers(each, read, [&](long double mark) {
+        const Bytes element = IntegerElement(read, mark);
+        return element.empty() ? IntegerElement(spec.dtype, mark) : element;
+      });
+    }
+  }
+  return attributes;
+}
+
+std::vector<Attribute> StoredAttributes(const ArraySpec& spec, const Bytes& fill) {
+  std::vector<Attribute> attributes = AttributesAsRead(spec);
+  const auto own = std::ranges::find(attributes, "_FillValue", &Attribute::name);
+  if (own != attributes.end() && IsInteger(spec.dtype) && (fill.empty() || fill == own->numbers)) {
+    *own = *FindAttribute(spec.attributes, own->name);
   }
   return attributes;
 }
@@ -125,7 +154,7 @@ Storage::Storage(const Manifest& manifest, std::size_t array)
 }
 
 Storage::Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark)
-    : declared_(spec.dtype), stored_(declared_), is_unsigned_(IsMarkedUnsigned(spec)) {
+    : declared_(spec.dtype), stored_(declared_), is_unsigned_(TypeAsRead(spec) > spec.dtype) {
   // A declared fill value marks what is missing, unless it is zero or true, which may well be data.
   if (declared_ != DType::kBool &&
       std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {

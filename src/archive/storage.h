@@ -17,11 +17,13 @@ namespace sluice::archive {
 // holds one step's mark, perhaps from an export, does not hold the next one's.
 [[nodiscard]] std::uint64_t DrawMark(std::uint64_t fingerprint);
 
-// By netCDF's attribute, whatever its type says.
-[[nodiscard]] bool IsMarkedUnsigned(const ArraySpec& spec);
+// The type that readers give its elements. netCDF's `_Unsigned` may change an integer's sign.
+[[nodiscard]] DType TypeAsRead(const ArraySpec& spec);
 
-// Its attributes, with the marks of missing data rounded as its elements are.
-[[nodiscard]] std::vector<Attribute> StoredAttributes(const ArraySpec& spec);
+// Its attributes, with the marks of missing data as readers will find them among its elements.
+[[nodiscard]] std::vector<Attribute> AttributesAsRead(const ArraySpec& spec);
+// The same, but for a `_FillValue` that readers convert themselves. `fill` is Zarr's.
+[[nodiscard]] std::vector<Attribute> StoredAttributes(const ArraySpec& spec, const Bytes& fill);
 
 // For an integer array: an element that its `_FillValue` or `missing_value` names, or none.
 [[nodiscard]] Bytes MarkInAttributes(const ArraySpec& spec);

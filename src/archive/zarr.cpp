@@ -41,14 +41,6 @@ Json NumbersJson(DType dtype, ByteView packed) {
   });
 }
 
-// Zarr spells the fill values that JSON lacks as texts.
-Json SpellNonFinite(Json number) {
-  if (number.is_array()) std::ranges::transform(number, number.begin(), SpellNonFinite);
-  if (!number.is_number_float() || std::isfinite(number.get<double>())) return number;
-  if (std::isnan(number.get<double>())) return "NaN";
-  return number > 0 ? "Infinity" : "-Infinity";
-}
-
 bool IsNan(const Json& value) { return value.is_number_float() && std::isnan(value.get<double>()); }
 
 // As NumPy writes it: "<f4". Its kind is the first letter of its name.
@@ -69,6 +61,13 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
 }
 
 }  // namespace
+
+Json SpellNonFinite(Json number) {
+  if (number.is_structured()) std::ranges::transform(number, number.begin(), SpellNonFinite);
+  if (!number.is_number_float() || std::isfinite(number.get<double>())) return number;
+  if (std::isnan(number.get<double>())) return "NaN";
+  return number > 0 ? "Infinity" : "-Infinity";
+}
 
 // In an attribute a text would stay one. Zarr's own writer leaves such numbers bare.
 std::string JsonText(const Json& json) {
@@ -153,7 +152,7 @@ Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes)
 ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
   ArraySpec stored = manifest.declaration.arrays[array];
   const Storage storage(manifest, array);
-  stored.attributes = StoredAttributes(stored);
+  stored.attributes = StoredAttributes(stored, storage.fill());
   stored.dtype = storage.dtype();
   stored.fill = storage.fill();
   return DescribeArray(stored, ChunkShapeOf(manifest, array),

@@ -24,6 +24,8 @@ struct ZarrNode {
 // A name for each axis, also if the array declares none.
 [[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
 [[nodiscard]] Json AttributesJson(std::span<const Attribute> attributes);
+// As Zarr does for a fill value, gives texts for the numbers that JSON lacks.
+[[nodiscard]] Json SpellNonFinite(Json number);
 [[nodiscard]] std::string JsonText(const Json& json);
 
 // Each creates the folder if need be, and syncs it.

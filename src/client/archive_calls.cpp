@@ -59,6 +59,14 @@ Result<std::vector<Covering>> ArchiveCalls::CoveringsFrom(const OpenStep& step, 
       });
 }
 
+std::function<void()> ArchiveCalls::LaterPutBack(const OpenStep& step) {
+  return [client = std::weak_ptr(step.handle_->driver), state = step.handle_->state] {
+    if (const auto driver = client.lock()) {
+      driver->Tell([state](Session& session) { session.UndoOpen(*state->reader, state); });
+    }
+  };
+}
+
 Result<bool> ArchiveCalls::RewoundSince(const OpenStep& step, Timeout timeout) const {
   const StepState& opened = *step.handle_->state;
   return LookAt(*driver_, opened.reader->stream, timeout).map([&](const wire::Outcome& now) {

@@ -1,6 +1,7 @@
 // The calls that only an export, an import, the command or the ADIOS2 engine makes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -27,6 +28,8 @@ class ArchiveCalls {
                                                     Timeout timeout) const;
   [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
+  // Gives a call that does as PutBack. It keeps neither the step's pin nor its client alive.
+  [[nodiscard]] static std::function<void()> LaterPutBack(const OpenStep& step);
   // Whether its stream has been rewound since the step was opened.
   [[nodiscard]] Result<bool> RewoundSince(const OpenStep& step, Timeout timeout) const;
   // Gives the stream's epoch afterwards. It does not wait for room.

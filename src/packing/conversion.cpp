@@ -7,6 +7,7 @@
 
 #include "packing/float_bits.h"
 #include "packing/marks.h"
+#include "packing/plain_arithmetic.h"
 #include "packing/short_conversion.h"
 #include "packing/unaligned.h"
 
@@ -75,6 +76,14 @@ std::uint32_t NarrowedIfUsual(const std::byte* value) {
 
 }  // namespace
 
+float NarrowedMark(DType dtype, double mark) {
+  if (IsShortFloat(dtype)) return ShortMark(dtype, mark);
+  const auto wide = std::bit_cast<std::uint64_t>(mark);
+  const std::uint32_t nearest = Narrowed(wide);
+  const bool vanishes = nearest << 1U == 0 && wide << 1U != 0;  // Zeros would pass for it.
+  return std::bit_cast<float>(vanishes ? nearest + 1 : nearest);
+}
+
 std::optional<Conversion> Conversion::ToStore(const ArraySpec& array, DType given) {
   const bool rounds = array.keep_bits > 0 && array.keep_bits < MantissaBits(array.dtype);
   if (given == array.dtype && !rounds) return std::nullopt;
@@ -89,11 +98,11 @@ Conversion Conversion::ToRead(const ArraySpec& array, DType wanted) {
 
 Conversion::Conversion(const ArraySpec& array, DType from, DType to, std::uint32_t keep_bits)
     : from_(from), to_(to), dropped_bits_(keep_bits > 0 ? MantissaBits(to) - keep_bits : 0) {
+  const PlainArithmetic arithmetic;
   for (const std::uint64_t mark : DeclaredMarks(array)) {
     if ((mark & ~Float64::kSign) >= Float64::kInfinity) continue;  // Nothing else becomes that.
-    const std::uint32_t nearest = Narrowed(mark);
-    const bool vanishes = nearest << 1U == 0 && mark << 1U != 0;  // Zeros would pass for it.
-    marks_.push_back({mark, vanishes ? nearest + 1 : nearest});
+    const float narrow = NarrowedMark(DType::kFloat32, std::bit_cast<double>(mark));
+    marks_.push_back({mark, std::bit_cast<std::uint32_t>(narrow)});
   }
   // A float32 becomes its first mark, which must be the one that was declared in float64.
   std::ranges::stable_partition(marks_,

@@ -11,6 +11,9 @@
 
 namespace sluice::packing {
 
+// What a put that narrows it stores for a mark, in an array of float32 or of 16-bit floats.
+[[nodiscard]] float NarrowedMark(DType dtype, double mark);
+
 class Conversion {
  public:
   // From a producer's memory to what is stored. Nothing if those are the same bytes.

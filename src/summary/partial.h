@@ -3,7 +3,6 @@
 
 #include <array>
 #include <bit>
-#include <cfenv>
 #include <cstdint>
 #include <limits>
 #include <type_traits>
@@ -57,20 +56,5 @@ bool WithRealType(DType dtype, Visit visit) {
   operator()<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t,
              std::int64_t, std::uint64_t, float, double, Float16, Bfloat16, bool>();
 }
-
-// While it lives, its thread has no traps and the usual rounding. A model may have chosen others.
-class PlainArithmetic {
- public:
-  PlainArithmetic() {
-    std::fegetenv(&callers_);
-    std::fesetenv(FE_DFL_ENV);
-  }
-  PlainArithmetic(const PlainArithmetic&) = delete;
-  PlainArithmetic& operator=(const PlainArithmetic&) = delete;
-  ~PlainArithmetic() { std::fesetenv(&callers_); }
-
- private:
-  std::fenv_t callers_{};
-};
 
 }  // namespace sluice::summary

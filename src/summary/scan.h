@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "packing/plain_arithmetic.h"
 #include "summary/partial.h"
 
 namespace sluice::summary {

@@ -4,8 +4,9 @@
 #include <cmath>
 #include <optional>
 
+#include "packing/conversion.h"
 #include "packing/marks.h"
-#include "packing/short_conversion.h"
+#include "packing/plain_arithmetic.h"
 #include "packing/unaligned.h"
 #include "summary/scan.h"
 
@@ -27,14 +28,14 @@ long double RealOf(DType dtype, ByteView element) {
 
 // An attribute may have another type than its array. Floats take the nearest, as a put does.
 template <class T>
-std::optional<T> AsMark(long double mark) {
+std::optional<T> AsMark(long double mark, bool is_convertible) {
   if constexpr (std::is_integral_v<T>) {
     const bool fits = mark >= std::numeric_limits<T>::lowest() &&
                       mark <= std::numeric_limits<T>::max() && mark == std::trunc(mark);
     return fits ? std::optional(static_cast<T>(mark)) : std::nullopt;
   } else {
-    if constexpr (IsShortFloat(DTypeOf<T>())) {
-      mark = packing::ShortMark(DTypeOf<T>(), static_cast<double>(mark));
+    if (IsShortFloat(DTypeOf<T>()) || (is_convertible && std::is_same_v<T, float>)) {
+      mark = packing::NarrowedMark(DTypeOf<T>(), static_cast<double>(mark));
     }
     const auto nearest = static_cast<T>(static_cast<double>(mark));
     const double became = nearest;
@@ -49,7 +50,7 @@ Bytes MarksOf(const ArraySpec& array) {
   std::vector<long double> seen;
   const auto add = [&](DType dtype, ByteView element) {
     WithRealType(array.dtype, [&]<class T> {
-      const std::optional<T> mark = AsMark<T>(RealOf(dtype, element));
+      const std::optional<T> mark = AsMark<T>(RealOf(dtype, element), array.convertible);
       if (!mark || std::ranges::count(seen, static_cast<long double>(*mark)) > 0) return;
       seen.push_back(*mark);
       std::ranges::copy(std::as_bytes(std::span(&*mark, 1)), std::back_inserter(marks));

@@ -7,8 +7,9 @@
 #include <utility>
 
 #include "calls.h"
+#include "client/archive_calls.h"
 #include "convert.h"
-#include "packing/short_conversion.h"
+#include "packing/conversion.h"
 #include "pieces.h"
 #include "sluice/client.h"
 
@@ -155,7 +156,10 @@ void BindReader(const py::module_& module) {
       .def("holes", &Holes)
       .def("release", Timed(&OpenStep::Release))
       .def("unpin", Timed(&OpenStep::Unpin))
-      .def("put_back", &OpenStep::PutBack);
+      .def("put_back", &OpenStep::PutBack)
+      .def("later_put_back", [](const OpenStep& step) {
+        return py::cpp_function(client::ArchiveCalls::LaterPutBack(step));
+      });
 
   py::class_<Reader>(module, "Reader")
       .def("next", Timed(&Reader::Next))
@@ -282,8 +286,9 @@ void BindClient(const py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
   module.def("nearest_bfloat16", [](double value) -> float { return Bfloat16(value); });
-  module.def("short_mark",
-             [](Arg dtype, double mark) { return packing::ShortMark(ToDType(dtype, ""), mark); });
+  module.def("narrowed_mark", [](Arg dtype, double mark) {
+    return packing::NarrowedMark(ToDType(dtype, ""), mark);
+  });
   module.def("check_timeout",
              [](Arg timeout) { return std::chrono::duration<double>(ToTimeout(timeout)).count(); });
   py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));

@@ -39,7 +39,7 @@ class AnyOf:
 
     def next(self) -> Step:
         """The next step of whichever reader has one first. Ended streams are passed over."""
-        return self._next(Reader._hold)
+        return self._next(Reader._look)
 
     def _next(self, hold: Callable[[Reader, _native.Step], Hold]) -> Step:
         natives = [reader._prepare() for reader in self._readers]

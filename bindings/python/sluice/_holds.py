@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from . import _native
 from ._access import Opened
@@ -141,6 +142,18 @@ def release_all(holds: Iterable[Hold], release: Callable[[], None]) -> None:
             hold.become(outcome)
 
 
+class Look(NamedTuple):
+    hold: weakref.ref[Hold]
+    thread: threading.Thread
+    put_back: Callable[[], None]
+
+    @property
+    def is_another_threads(self) -> bool:
+        hold = self.hold()
+        is_open = hold is not None and hold.state is State.OPEN
+        return is_open and self.thread is not threading.current_thread() and self.thread.is_alive()
+
+
 class Holds:
     """One reader's steps that are not released."""
 
@@ -148,6 +161,17 @@ class Holds:
         # By step. A WeakValueDictionary has callbacks, in which Ctrl-C would be ignored.
         self._openings: dict[int, list[weakref.ref[Hold]]] = {}
         self._due: dict[int, Hold] = {}  # Owed or unfinished, even if the program has dropped them.
+        # The steps that `next` or `open` gave, and that are neither released nor kept. Unlike a
+        # Hold, a look lets the pin end when the program drops the step.
+        self._looks: dict[int, tuple[Look, ...]] = {}
+
+    def note_look(self, hold: Hold, native: _native.Step) -> None:
+        number = hold.place.number
+        look = Look(weakref.ref(hold), threading.current_thread(), native.later_put_back())
+        self._looks[number] = (*self._looks.get(number, ()), look)
+
+    def forget_looks(self, number: int) -> None:
+        self._looks.pop(number, None)
 
     def note(self, hold: Hold) -> None:
         """It is new, or its state has changed."""
@@ -156,6 +180,8 @@ class Holds:
         else:
             self._due.pop(id(hold), None)
         number = hold.place.number
+        if hold.state not in (State.OPEN, State.LEFT):
+            self.forget_looks(number)
         openings = [each for each in {hold, *self.of(number)} if each.state is not State.RELEASED]
         if openings:
             self._openings[number] = [weakref.ref(each) for each in openings]
@@ -172,7 +198,12 @@ class Holds:
                 hold.repeat_release(timeout)
 
     def put_back_unfinished(self) -> None:
-        """A new loop begins with what earlier loops have left unreleased."""
+        """A new loop begins with what the program has neither released nor kept."""
+        for number, looks in self._looks.copy().items():
+            if not any(look.is_another_threads for look in looks):
+                for look in looks:
+                    look.put_back()
+                self.forget_looks(number)
         for key, hold in self._due.copy().items():
             if hold.is_unfinished and not hold.is_in_another_threads_loop:
                 try:
@@ -186,3 +217,4 @@ class Holds:
     def drop_due(self) -> None:
         """The reader is closed, so the steps that only it has lose their pins."""
         self._due.clear()
+        self._looks.clear()

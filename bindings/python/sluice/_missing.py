@@ -37,9 +37,9 @@ def marks_as_read(array: Array) -> dict[str, Any]:
         for name, given in array.attrs.items()
         if name in ("_FillValue", "missing_value") and np.asarray(given).dtype.kind in "iuf"
     }
-    is_widened = array.element_type == "bfloat16" and not array.convertible
-    if array.element_type == "float16" or is_widened:
-        as_read = np.vectorize(partial(_native.short_mark, array.element_type), [array.dtype])
+    held = array.dtype.name if array.convertible else array.element_type
+    if held in ("float16", "bfloat16") or (held == "float32" and array.convertible):
+        as_read = np.vectorize(partial(_native.narrowed_mark, held), [array.dtype])
         return {name: as_read(given)[()] for name, given in marks.items()}
     if array.dtype != np.float32:
         return {}

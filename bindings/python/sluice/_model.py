@@ -49,11 +49,16 @@ def require_list(given: object, what: str, forms: str) -> None:
         )
 
 
-def flatten(pieces: Sources, start: Start | None) -> Sequence[_native.Piece]:
+def flatten(
+    pieces: Sources, start: Start | None, declared: Sequence[Array] = ()
+) -> Sequence[_native.Piece]:
     """Lists pieces in the one form that the extension takes."""
     require_list(pieces, "pieces", 'a dict such as {"temp": array}, or a list of sluice.Piece')
     if isinstance(pieces, Mapping):
-        return [(array, data, start) for array, data in pieces.items()]
+        # The items of an xarray.Dataset leave out its coordinates.
+        coordinates = getattr(pieces, "coords", ())
+        more = [each.name for each in declared if each.name in coordinates] if coordinates else []
+        return [(array, pieces[array], start) for array in (*pieces, *more)]
     if start is not None:
         raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
     return pieces
@@ -129,9 +134,28 @@ class Array:
             raise InvalidArgumentError(
                 f"array '{self.name}': {self.element_type} cannot hold the fill value {fill}"
             )
+        if self._would_move(fill):
+            raise InvalidArgumentError(
+                f"array '{self.name}': float32 cannot keep the digits of the fill value {fill}, so "
+                f"a float64 of that value would count as data: "
+                f"add attrs={{'_FillValue': {float(fill)}}}"
+            )
         if self.element_type == "bfloat16":
             return np.float32(_native.nearest_bfloat16(fill)).tobytes()[2:]
         return np.array(int(fill) if self.dtype.kind in "iu" else fill, self.dtype).tobytes()
+
+    def _would_move(self, fill: Any) -> bool:
+        """Whether a put that narrows this number would not know it for a mark."""
+        if not self.convertible or self.element_type != "float32" or not math.isfinite(fill):
+            return False
+        held = np.float32(fill)
+        named = [np.ravel(self.attrs.get(name, [])) for name in ("_FillValue", "missing_value")]
+        return float(fill) not in [
+            float(held),
+            float(str(held)),
+            *named[0].tolist(),
+            *named[1].tolist(),
+        ]
 
     def _can_hold(self, fill: Any) -> bool:
         """Rounding is fine for floats, but not to infinity or to zero."""

@@ -48,11 +48,11 @@ class Reader(Opener):
 
         After IncompleteError, call again to go on waiting, or release its `step` to move on.
         """
-        return self._next(self._hold)
+        return self._next(self._look)
 
     def open(self, step: int) -> Step:
         """Waits until every participant has sealed `step`."""
-        return self._open(self._prepare().open, step, access=self._hold)
+        return self._open(self._prepare().open, step, access=self._look)
 
     def release(self, step: int) -> None:
         """Releases a step, opened or not. An incomplete step is given up for the whole group.
@@ -61,6 +61,7 @@ class Reader(Opener):
         """
         native = self._handle.get()
         release_all(self._holds.of(step), lambda: native.release(step, self.timeout))
+        self._holds.forget_looks(step)
 
     def skipped(self) -> list[range]:
         """The skipped steps that no `Step.skipped` has told of yet, as at the end of the stream."""
@@ -91,6 +92,11 @@ class Reader(Opener):
 
     def _hold(self, native: _native.Step) -> Hold:
         return Hold(native, self._origin, self.timeout, self._holds)
+
+    def _look(self, native: _native.Step) -> Hold:
+        hold = self._hold(native)
+        self._holds.note_look(hold, native)
+        return hold
 
 
 class Worker(Reader):

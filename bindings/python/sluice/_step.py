@@ -87,6 +87,16 @@ class Step(Mapping[str, Variable]):
     def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
         self._access.end_block(raised=raised is not None)
 
+    # A Mapping would read both steps whole to compare them.
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Step) and self._access.place == other._access.place
+
+    def __hash__(self) -> int:
+        return hash(self._access.place)
+
+    def __bool__(self) -> bool:
+        return True
+
     def __len__(self) -> int:
         return len(self._arrays)
 

@@ -6,14 +6,14 @@ import enum
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from . import _native
 from ._handle import Handle
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Declaration, Piece, Sources, compiled, flatten
 from ._tensors import lasting
-from .errors import CancelledError, SluiceError, UnavailableError
+from .errors import CancelledError, InvalidArgumentError, SluiceError, UnavailableError
 
 _POLL_SECONDS = 0.005
 
@@ -77,13 +77,11 @@ class Writer:
         return self
 
     def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
-        try:
-            if raised is None:
-                self.close()
-        finally:
-            for put in self._pending:
-                put._handle.drop()  # Cancels it.
-            self._handle.drop()
+        if raised is None:
+            self.close()  # If it raises, a put's buffer may have the only copy of its values.
+        for put in self._pending:
+            put._handle.drop()  # Cancels it.
+        self._handle.drop()
 
     def put(
         self,
@@ -103,7 +101,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = flatten(pieces, start)
+        sources = _sources(pieces, start, declaration)
         self._handle.get().put(step, declared, sources, seal, timeout)
 
     def start_put(
@@ -126,7 +124,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = [_lasting(piece) for piece in flatten(pieces, start)]
+        sources = [_lasting(piece) for piece in _sources(pieces, start, declaration)]
         room = _whole_bytes(buffer)
         native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
         put = PendingPut(native)
@@ -189,6 +187,17 @@ def _whole_bytes(size: float | None) -> object:
     if isinstance(size, float) and math.isfinite(size):
         return math.floor(size)
     return 0 if size is None else size
+
+
+def _sources(
+    pieces: Sources, start: Start | None, declaration: Declaration | None
+) -> Sequence[_native.Piece]:
+    if declaration is None and getattr(pieces, "coords", None):
+        raise InvalidArgumentError(
+            "without a declaration, it is not known which of a Dataset's coordinates to put: "
+            "give one, or a dict of the arrays"
+        )
+    return flatten(pieces, start, declaration.arrays if declaration else ())
 
 
 def _lasting(piece: _native.Piece) -> _native.Piece:

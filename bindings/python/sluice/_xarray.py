@@ -20,6 +20,7 @@ from ._selection import Index
 from ._variable import Variable
 from .errors import InvalidArgumentError
 
+_OF_SCALING = {"scale_factor", "add_offset"}
 _ALL = slice(None)
 
 
@@ -45,7 +46,7 @@ def to_dataset(
         for array in arrays
     }
     described = _attributes(arrays, decode_times)
-    variables = {}
+    variables, encodings = {}, {}
     codings = {
         array.name: take_coding(array, described[array.name], decode_times) for array in arrays
     }
@@ -65,8 +66,12 @@ def to_dataset(
         dims = list(compress(_dims(array), kept))
         attrs = described[array.name]
         marked = array.fill and array.dtype != bool and "_FillValue" not in attrs
-        encoding = {"_FillValue": array.fill, "dtype": array.dtype} if marked else {}
-        variables[array.name] = xarray.Variable(dims, data, attrs, encoding | coding)
+        if marked:
+            encodings[array.name] = {"_FillValue": array.fill, "dtype": array.dtype} | coding
+        if array.fill is not None and array.dtype.kind in "iu" and array.dtype.itemsize > 2:
+            # xarray no longer sees that these are integers, which float32 would round.
+            attrs |= {key: np.float64(attrs[key]) for key in attrs.keys() & _OF_SCALING}
+        variables[array.name] = xarray.Variable(dims, data, attrs, coding)
     # Bounds have their units by now, and some are decoded: xarray must not hand them down again.
     bounds = {
         name: each.attrs.pop("bounds") for name, each in variables.items() if "bounds" in each.attrs
@@ -78,6 +83,12 @@ def to_dataset(
     )
     for name, named in bounds.items():
         dataset.variables[name].attrs["bounds"] = named
+    # Given earlier, these would tell xarray that its own masking has widened the values.
+    for name, encoding in encodings.items():
+        dataset.variables[name].encoding |= encoding
+    for each in dataset.variables.values():
+        if lazy and not each._in_memory:  # As in `open_dataset`, so that edits last.
+            each.data = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(each._data))
     # An integer in `isel` takes the dimension away, by which xarray would know its coordinate.
     dataset = dataset.set_coords(sorted(known & variables.keys()))
     return dataset if lazy else dataset.load()

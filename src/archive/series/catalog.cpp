@@ -154,10 +154,10 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
   ArraySpec variable = one.declared;
   variable.name = one.variables[statistic];
   variable.dims = one.dims;
-  variable.attributes = StoredAttributes(variable);
   const Storage storage = kind == Statistic::kMean
                               ? Storage({"", TypeOfMean(variable.dtype), {}}, true, mark)
                               : StorageOf(one);
+  variable.attributes = StoredAttributes(variable, storage.fill());
   variable.dtype = storage.dtype();
   variable.fill = storage.fill();
   if (kind == Statistic::kMean) variable.keep_bits = 0;

@@ -18,10 +18,17 @@ bool IsCoordinate(const ArraySpec& array) {
          core::ArrayBytes(array) <= kBatchBytes;
 }
 
-// Integers keep their type unless some are missing, and a wider type exists.
-bool IsMarkedAtOnce(DType dtype, bool misses_some) {
-  const bool has_nan = !IsInteger(dtype) && dtype != DType::kBool;
-  return has_nan || (misses_some && SizeOf(dtype) < sizeof(std::uint64_t));
+// Integers are widened if some are missing, or if no variable shows their type. That takes a wider
+// type, and would lose a sign that only an attribute gives them.
+bool IsMarkedAtOnce(const ArraySpec& array, bool misses_some, bool has_only_means) {
+  if (!IsInteger(array.dtype) && array.dtype != DType::kBool) return true;
+  if (TypeAsRead(array) < array.dtype) return false;
+  return has_only_means || (misses_some && SizeOf(array.dtype) < sizeof(std::uint64_t));
+}
+
+// The ADIOS2 plugin's own. Their lengths vary, and their means would be nonsense.
+bool IsAdiosMetadata(const ArraySpec& array) {
+  return array.name.starts_with("adios2:") && array.dtype == DType::kUint8;
 }
 
 Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
@@ -73,7 +80,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
                   Quoted(spec.name));
     }
     const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
-    series.marks_holes = catalog.HasOnlyMeans() || IsMarkedAtOnce(spec.dtype, misses_some);
+    series.marks_holes = IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans());
     series.tile = TileShapeOf(catalog.recipe, manifest, array, catalog.StorageOf(series).dtype());
     series.spans = bounds.contains(spec.name) && !spec.shape.empty() && spec.shape.back() == 2 &&
                    series.tile.back() == 2;
@@ -120,6 +127,17 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
     if (attributes != series.declared.attributes) {
       addition.attributes["array_attrs"][series.declared.name] = AttributesJson(attributes);
     }
+  }
+  addition.attributes = SpellNonFinite(std::move(addition.attributes));
+  for (std::size_t array = 0; status && array < is_known.size(); ++array) {
+    const ArraySpec& spec = declaration.arrays[array];
+    if (is_known[array] || !IsAdiosMetadata(spec)) continue;
+    is_known[array] = true;
+    if (!catalog.recipe.Takes(spec) || FindAttribute(spec.attributes, "dispensable") != nullptr)
+      continue;
+    status = GetWhole(step, array, client).map([&](const Bytes& bytes) {
+      addition.attributes["bytes"][spec.name] = Hex(bytes);
+    });
   }
   if (status) status = AddNewArrays(step, is_known, client, catalog, new_coordinates);
   if (status) return addition;

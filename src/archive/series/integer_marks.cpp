@@ -21,7 +21,7 @@ class HeldNumbers {
   explicit HeldNumbers(const ArraySpec& array)
       : bytes_(SizeOf(array.dtype)),
         ones_(~std::uint64_t{} >> (64 - 8 * bytes_)),
-        is_unsigned_(DTypeName(array.dtype).starts_with('u') || IsMarkedUnsigned(array)),
+        is_unsigned_(DTypeName(TypeAsRead(array)).starts_with('u')),
         extreme_(is_unsigned_ ? ones_ : ones_ / 2 + 1) {}
 
   void Note(std::uint64_t bits) {

@@ -25,9 +25,9 @@ void WithRealType(DType dtype, auto use) {
   });
 }
 
-DType PartType(DType stored, bool is_unsigned) {
+DType PartType(DType stored, const ArraySpec& declared) {
   if (IsComplex(stored)) return stored == DType::kComplex64 ? DType::kFloat32 : DType::kFloat64;
-  return IsInteger(stored) && is_unsigned ? DType(static_cast<unsigned>(stored) | 1U) : stored;
+  return stored == declared.dtype ? TypeAsRead(declared) : stored;
 }
 
 // The element that stands for the number, if there is one.
@@ -35,7 +35,8 @@ template <class T>
 std::optional<Bytes> ElementFor(long double number) {
   if constexpr (std::is_arithmetic_v<T>) {
     using Limits = std::numeric_limits<T>;
-    const bool fits = number >= Limits::lowest() && number <= Limits::max();
+    const bool fits = std::isinf(number) ? Limits::has_infinity
+                                         : number >= Limits::lowest() && number <= Limits::max();
     if (!fits || (std::integral<T> && std::trunc(number) != number)) return std::nullopt;
     return FillValue(static_cast<T>(number));
   } else {
@@ -43,17 +44,24 @@ std::optional<Bytes> ElementFor(long double number) {
   }
 }
 
-// Those of the attribute's numbers that an element can equal.
-void AddMarks(const Attribute* attribute, DType stored, std::vector<Bytes>& marks) {
+// Those of the attribute's numbers that an element of so many parts can equal.
+void AddMarks(const Attribute* attribute, DType part, std::size_t parts,
+              std::vector<Bytes>& marks) {
   if (attribute == nullptr || attribute->is_text) return;
-  std::vector<long double> numbers;
-  WithRealType(attribute->dtype, [&]<class T>(T) {
-    for (const T number : As<const T>(attribute->numbers)) numbers.push_back(number);
+  std::vector<long double> numbers;  // Each real part, and its imaginary one.
+  WithRealType(PartType(attribute->dtype, {.dtype = attribute->dtype}), [&]<class T>(T) {
+    for (const T number : As<const T>(attribute->numbers)) {
+      numbers.push_back(number);
+      if (!IsComplex(attribute->dtype)) numbers.push_back(0);
+    }
   });
-  WithRealType(stored, [&]<class T>(T) {
-    for (const long double number : numbers) {
-      const std::optional<Bytes> mark = ElementFor<T>(number);
-      if (mark && std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
+  WithRealType(part, [&]<class T>(T) {
+    for (std::size_t at = 0; at < numbers.size(); at += 2) {
+      std::optional<Bytes> mark = ElementFor<T>(numbers[at]);
+      const std::optional<Bytes> imaginary = ElementFor<T>(numbers[at + 1]);
+      if (!mark || !imaginary || (parts == 1 && numbers[at + 1] != 0)) continue;
+      if (parts == 2) mark->insert(mark->end(), imaginary->begin(), imaginary->end());
+      if (std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
     }
   });
 }
@@ -124,13 +132,13 @@ Sums::Sums(const Catalog& catalog, const Series& series)
       least_(series.descends ? Statistic::kMax : Statistic::kMin),
       statistics_(catalog.recipe.statistics) {
   const Storage storage = catalog.StorageOf(series);
-  part_type_ = PartType(storage.dtype(), IsMarkedUnsigned(series.declared));
+  part_type_ = PartType(storage.dtype(), series.declared);
   is_bool_ = series.declared.dtype == DType::kBool;
   parts_ = IsComplex(storage.dtype()) ? 2 : 1;
   if (!storage.fill().empty()) missing_.push_back(storage.fill());
-  const std::vector<Attribute> attributes = StoredAttributes(series.declared);
+  const std::vector<Attribute> attributes = AttributesAsRead(series.declared);
   for (const char* name : {"_FillValue", "missing_value"}) {
-    AddMarks(FindAttribute(attributes, name), storage.dtype(), missing_);
+    AddMarks(FindAttribute(attributes, name), part_type_, parts_, missing_);
   }
   WithRealType(part_type_, [&]<class T>(T) {
     std::erase_if(missing_, [](const Bytes& mark) { return std::isnan(As<const T>(mark)[0]); });

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <cfenv>
 #include <fstream>
 #include <functional>
 #include <iostream>
@@ -207,6 +208,7 @@ class Program {
       {"get", [this] { Print(Variable()); }},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"crash", [] { _exit(1); }},
+      {"trap", [] { feenableexcept(FE_INVALID); }},
       {"try", [this] { Try(); }},
       {"fill", [this] { Fill(0); }},
       {"ramp", [this] { Fill(1); }},

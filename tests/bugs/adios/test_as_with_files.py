@@ -121,3 +121,9 @@ def test_a_writer_that_does_not_close_publishes_no_half_step(lab: Lab) -> None:
     adios("write s; begin; put x 2 0 1 2; end; begin; put x 2 0 3")
     expect(cluster.steps() == [0], "half of a step was published")
     expect(not cluster.status()["streams"][0]["closed"], "the stream ended as if all were well")
+
+
+def test_adios2_nan_value_kills_trapping_model(lab: Lab) -> None:
+    """A model that traps invalid operations may put a value that is NaN."""
+    lab.up()
+    assert expect_as_with_files("trap; begin; value x nan; end", "all x") == ["nan", "end"]

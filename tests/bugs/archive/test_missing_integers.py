@@ -97,6 +97,19 @@ def test_a_folder_of_0_4_0_keeps_its_rows_as_it_gains_a_mark(
     np.testing.assert_array_equal(after.late[[0, -1]], np.array([[np.nan] * 3, late]))
 
 
+def test_rows_that_a_rewind_sets_aside_keep_their_marks(lab: Lab) -> None:
+    cluster = lab.up()
+    ones = np.ones(3, "int32")
+    put(cluster, 0, [{"n": ones}, {"n": None}, {"n": 2 * ones[:2]}, {"n": None}])
+    archive(cluster)
+    cluster.sluice("rewind", "s", 2).must()
+    put(cluster, 2, [{"n": None}, {"n": 3 * ones}])
+    archive(cluster)
+    np.testing.assert_array_equal(opened().n[:, 0], [1, np.nan, np.nan, 3])
+    (aside,) = lab.folder.glob("out/.sluice/rewound/2-3-*")
+    np.testing.assert_array_equal(opened(aside).n, [[2, 2, np.nan], [np.nan] * 3])
+
+
 def test_a_value_is_never_taken_for_the_mark(lab: Lab) -> None:
     cluster = lab.up()
     put(cluster, 0, [{"n": np.array([1, 2, 3], "uint8")}, {"n": None}])

@@ -1,20 +1,11 @@
-"""An edit through `.values` of `to_xarray(lazy=True)` is dropped in silence, so later results
-ignore it.
-
-Trigger: analysis masks cells with `dataset["sst"].values[land] = nan`, and then takes a mean. That
-works with `xarray.open_dataset`, which is lazy too, and with `to_xarray()`. With `lazy=True` the
-mean includes the land.
-Cause: `to_dataset` in bindings/python/sluice/_xarray.py. Each `.values` reads a new, writable
-array. xarray's own backends wrap theirs so that the first whole read is kept.
-"""
+"""An edit of a lazy dataset lasts."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("lazy_dataset_forgets_edits")
 def test_lazy_dataset_forgets_edits(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     sst = sluice.Array(

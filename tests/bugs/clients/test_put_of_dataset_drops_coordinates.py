@@ -1,20 +1,11 @@
-"""A put of an `xarray.Dataset` is acknowledged and sealed without the dataset's coordinates.
-
-Trigger: a filter hands on what `to_xarray` gave it, with the step's own declaration. The manual
-says that anything but a list, a tuple or a dict raises TypeError, but a Dataset passes. The
-declared coordinates become holes, which read as NaN if they have a fill value, and otherwise fail
-every `to_xarray`. The step is sealed by then.
-Cause: `require_list` in bindings/python/sluice/_model.py and :55. A Dataset is a Mapping, whose
-`items` leave out coordinates, although `name in dataset` and `dataset[name]` have them.
-"""
+"""A put of an `xarray.Dataset` has its declared coordinates."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("put_of_dataset_drops_coordinates")
 def test_put_of_dataset_drops_coordinates(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [sluice.Array(name, "float64", 3, dims="lat", fill=np.nan) for name in ("sst", "lat")]

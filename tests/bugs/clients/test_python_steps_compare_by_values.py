@@ -1,19 +1,11 @@
-"""Python's steps compare by their values, so `kept.remove(step)` drops another step, which is then
-never released.
-
-Trigger: a reader keeps a list of open steps, and uses `remove`, `index` or `in`. With equal scalars
-the wrong step matches. With larger arrays the comparison reads both steps whole, and raises
-ValueError. A step without arrays is also false, and none hashes.
-Cause: `Step` in bindings/python/sluice/_step.py inherits `==` and truth from Mapping.
-"""
+"""Python's steps are equal only if they are the same step."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("python_steps_compare_by_values")
 def test_python_steps_compare_by_values(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     layout = sluice.Declaration([sluice.Array("converged", "int32", ())], consumers={"g": 1})

@@ -1,19 +1,10 @@
-"""The archive of an ADIOS2 stream stops at the first step that has another set of variables,
-blaming 'adios2:header:1'.
+"""An ADIOS2 stream is archived, whatever happens to the length of the plugin's header."""
 
-Trigger: a model that puts some variable only every few steps, or adds or lengthens an attribute. No
-variable has changed its shape. The advice to go on in another folder gives a folder for each
-change. Only --arrays with every variable's name gets past it.
-Cause: `Takes` in src/archive/series/recipe.cpp takes the plugin's own arrays for fields, and
-`CheckFits` in catalog.cpp then refuses their new length.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 from lab.archives import opened
 
 
-@open_bug("archive_stops_at_adios2_header", "adios2_header_stops_the_archive")
 def test_archive_stops_at_adios2_header(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     puts = [

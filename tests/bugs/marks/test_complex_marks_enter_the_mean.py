@@ -1,19 +1,12 @@
-"""The `missing_value` or `_FillValue` of a complex array is averaged as data.
-
-Trigger: `--mean` of a complex field, such as a tide's amplitude, whose mark is an attribute and
-whose gaps move. The mean of 1 and the mark -999 is -499.
-Cause: src/archive/series/sums.cpp (AddMarks) handles only real types, both of the attribute and of
-the array.
-"""
+"""A complex array's missing values stay out of its means."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import put_and_archive
 
 
-@open_bug("complex_marks_enter_the_mean")
 def test_complex_marks_enter_the_mean(lab: Lab, trigger: bool) -> None:
     kind = np.complex128 if trigger else np.float64
     tide = sluice.Array("tide", kind, 2, attrs={"missing_value": kind(-999)})

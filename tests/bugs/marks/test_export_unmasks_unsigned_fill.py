@@ -1,20 +1,12 @@
-"""In an export, an `_Unsigned` array whose fill value differs from its `_FillValue` shows its
-missing values as data.
-
-Trigger: an int16 array with `_Unsigned = "true"`, `_FillValue = -1` and another declared fill
-value, even with no holes. The live step masks -1, and the export gives 65535.
-Cause: `KeepFillAttribute` in src/archive/zarr.cpp moves that mark to `missing_value` as the signed
-number, which xarray does not convert.
-"""
+"""An export masks an `_Unsigned` array's `_FillValue`, also beside another fill value."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("export_unmasks_unsigned_fill")
 def test_export_unmasks_unsigned_fill(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     array = sluice.Array(

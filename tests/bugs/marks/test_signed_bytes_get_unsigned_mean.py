@@ -1,19 +1,12 @@
-"""An unsigned array with `_Unsigned = "false"`, which xarray reads as signed, gets a wrong mean,
-minimum and maximum.
-
-Trigger: such an array, as OPeNDAP servers make of signed bytes, and `--mean` or `--min`. For -2 and
-4 the mean is 129, and the minimum 4.
-Cause: src/archive/storage.cpp (IsMarkedUnsigned) knows only "true".
-"""
+"""An array with `_Unsigned = "false"` is averaged as the signed numbers that it holds."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import put_and_archive
 
 
-@open_bug("signed_bytes_get_unsigned_mean")
 def test_signed_bytes_get_unsigned_mean(lab: Lab, trigger: bool) -> None:
     kind = "uint8" if trigger else "int8"
     anomaly = sluice.Array("anomaly", kind, 2, attrs={"_Unsigned": "false"} if trigger else {})
