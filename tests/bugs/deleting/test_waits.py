@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import MIB, SLUICE, Lab, LocalCluster, eventually, expect, wait_until
+from lab import SLUICE, Lab, LocalCluster, eventually, expect, wait_until
 
 RETRY_LATER = 75
 
@@ -29,9 +29,9 @@ def put_from_pipe(lab: Lab, cluster: LocalCluster, wait: int) -> "subprocess.Pop
 
 
 def feed(put: "subprocess.Popen[bytes]") -> None:
-    """More than a pipe holds, so it returns only once the put has opened its writer."""
+    """No more than a pipe holds, since the put takes nothing before its step has room."""
     assert put.stdin is not None
-    put.stdin.write(bytes(2 * MIB))
+    put.stdin.write(bytes(100))
 
 
 def end_input(put: "subprocess.Popen[bytes]") -> None:
@@ -46,8 +46,8 @@ def ends_within(command: "subprocess.Popen[bytes]", seconds: float) -> bool:
 def test_a_put_leaves_out_the_time_of_its_pipe(lab: Lab) -> None:
     """Its step is never declared."""
     put = put_from_pipe(lab, lab.up(), wait=8)
+    time.sleep(10)
     feed(put)
-    time.sleep(8)
     end_input(put)
     expect(not ends_within(put, 2.5), "it gave up at once")
 
