@@ -25,15 +25,17 @@ class Nodes(Cluster):
         options: Sequence[object],
         init: Sequence[object],
         network: Network | None,
+        program: Path = SLUICE,
     ) -> None:
         super().__init__(folder)
+        self.program = program  # Of the nodes that start from now on.
         self.founders = founders
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._options = options
         self._own_options: dict[int, Sequence[object]] = {}
         self._network = network
         listed = [f"{self.address(node)}:{CONTROL_PORT}" for node in range(founders)]
-        run(SLUICE, "init", "--dir", folder, *init, *listed).must()
+        run(program, "init", "--dir", folder, *init, *listed).must()
 
     def address(self, node: int) -> str:
         if self._network:
@@ -63,7 +65,12 @@ class Nodes(Cluster):
         ]
         last_values = dict(zip(chosen[::2], chosen[1::2], strict=True))
         place = self._network.on(node) if self._network else []
-        words = [*place, SLUICE, "node", *(word for pair in last_values.items() for word in pair)]
+        words = [
+            *place,
+            self.program,
+            "node",
+            *(word for pair in last_values.items() for word in pair),
+        ]
         with self.log_file(node).open("ab") as log:
             # In the test's session, a busy test would starve it of the processor.
             self.processes[node] = subprocess.Popen(

@@ -1,0 +1,32 @@
+"""An xarray object with its axes in the wrong order is put transposed, with no error, if it is
+inside a list.
+
+Trigger: `{"t": [level]}`, or a list of levels, for an array of (z, y, x), where the square tiles
+are (x, y).
+Cause: `ViewOf` in bindings/python/native/pieces.cpp looks for `dims` only on the outermost object.
+The check for masks does look inside lists.
+"""
+
+import numpy as np
+import xarray
+
+import sluice
+from lab import Lab, expect, open_bug
+
+
+@open_bug("list_of_dataarrays_is_put_transposed")
+def test_list_of_dataarrays_is_put_transposed(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    layout = sluice.Declaration(
+        [sluice.Array("t", "float64", (1, 2, 2), dims=("z", "y", "x"))], consumers={"g": 1}
+    )
+    level = xarray.DataArray(np.arange(4.0).reshape(2, 2), dims=("x", "y"))
+    try:
+        client.writer("s").put(0, {"t": [level] if trigger else level.expand_dims("z")}, layout)
+    except sluice.errors.InvalidArgumentError:
+        return
+    got = client.reader("s", "g").next().to_xarray()["t"][0]
+    expect(
+        bool((got == level).all()),
+        f"x=1, y=0 had {level[1, 0].item()}, and reads {got[0, 1].item()}",
+    )
