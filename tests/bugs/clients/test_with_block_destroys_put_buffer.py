@@ -1,6 +1,6 @@
 """A failed early put can be retried after its writer's `with` block has reported it."""
 
-from contextlib import closing
+from contextlib import AbstractContextManager, closing
 
 import numpy as np
 import pytest
@@ -19,7 +19,10 @@ def test_with_block_destroys_put_buffer(lab: Lab, trigger: bool) -> None:
     pending = writer.start_put(1, {"t": field}, layout, buffer=field.nbytes, timeout=1)
     pending.wait_copied()
     field += 1
-    with pytest.raises(sluice.errors.CancelledError), writer if trigger else closing(writer):
+    block: AbstractContextManager[sluice.Writer] = writer
+    if not trigger:
+        block = closing(writer)
+    with pytest.raises(sluice.errors.CancelledError), block:
         pass
 
     reader.next().release()
