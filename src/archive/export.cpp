@@ -3,14 +3,16 @@
 
 #include "archive/archive.h"
 #include "archive/files.h"
+#include "archive/lineage.h"
 #include "archive/series/follow.h"
 #include "archive/step_export.h"
 #include "archive/stream_record.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "core/streams/portable.h"
+#include "core/windows/quotas.h"
 #include "launch/data_folder.h"
-#include "launch/turn.h"
 
 namespace sluice::archive {
 namespace {
@@ -28,7 +30,7 @@ bool IsUpToDate(const Index::Stream& written, const Index::Stream& seen) {
     return one.first == other.first && one.second.fingerprint == other.second.fingerprint &&
            Encode(one.second.releases) == Encode(other.second.releases);
   };
-  return written.record.closed() == seen.record.closed() &&
+  return core::PortableRecord(written.record) == core::PortableRecord(seen.record) &&
          std::ranges::equal(written.steps, seen.steps, same);
 }
 
@@ -53,7 +55,7 @@ bool HasSavedStep(const fs::path& stream_folder) {
 bool HasOnlyStepsOf(const fs::path& folder, const std::string& stream,
                     const wire::StreamImage& image) {
   auto saved = VisibleEntries(folder / FileNameFor(stream));
-  if (!saved) return false;
+  if (!saved || !launch::EntriesStartingWith(AsideOf(folder, stream), "").empty()) return false;
   for (const wire::StepImage& step : image.steps) {
     if (saved->empty() || !step.complete) continue;
     if (ReadSaved(folder, {stream, step.step, step.fingerprint})) {
@@ -107,13 +109,14 @@ class Exporter {
     const bool none_failed =
         std::ranges::all_of(outcomes_, [](const auto& step) { return step.second.has_value(); });
     if (none_failed && leads) context_.drafts.DiscardAll();
-    if (none_failed && !leads) {
+    Status verdict = Verdict();
+    if ((none_failed || verdict) && !leads) {
       Status noted = AwaitParts(
           options_.patience, [&] { return CheckIndex(at_start); },
           [&] { return LastTouched(folder_); });
       if (!noted) return noted;
     }
-    return Verdict();
+    return verdict;
   }
 
  private:
@@ -122,8 +125,7 @@ class Exporter {
     const Index written = Index::Read(folder_).value_or(Index{});
     for (const auto& [name, stream] : seen.streams) {
       const auto found = written.streams.find(name);
-      if (found != written.streams.end() ? IsUpToDate(found->second, stream)
-                                         : stream.steps.empty()) {
+      if (found != written.streams.end() && IsUpToDate(found->second, stream)) {
         continue;
       }
       return Fail(Code::kNotYet, "part 0 has not noted the present state of stream {}",
@@ -155,14 +157,12 @@ class Exporter {
   }
 
   // With none named: those that the cluster lists, that owe news, or were saved from it before.
-  [[nodiscard]] Result<std::set<std::string>> StreamsToSave() {
+  [[nodiscard]] Result<std::set<std::string>> StreamsToSave(const ClusterStatus& status) {
     if (!wanted_.empty()) return wanted_;
-    const Result<ClusterStatus> status = GetQuorateStatus(context_.client, options_.patience);
-    if (!status) return Fail(status.error());
-    may_lack_streams_ = status->may_lack_streams;
+    may_lack_streams_ = status.may_lack_streams;
     return context_.calls.Read({}, options_.patience).map([&](const wire::StreamImage& image) {
       std::set<std::string> names(image.unlisted.begin(), image.unlisted.end());
-      for (const StreamStatus& stream : status->streams) names.insert(stream.name);
+      for (const StreamStatus& stream : status.streams) names.insert(stream.name);
       for (const auto& [name, stream] : index_.streams) {
         if (stream.cluster == cluster_) names.insert(name);
       }
@@ -171,14 +171,31 @@ class Exporter {
   }
 
   Status Look() {
-    const Result<std::set<std::string>> names = StreamsToSave();
+    const Result<ClusterStatus> status = GetQuorateStatus(context_.client, options_.patience);
+    if (!status) return Fail(status.error());
+    const Result<std::set<std::string>> names = StreamsToSave(*status);
     if (!names) return Fail(names.error());
     live_.clear();
     streams_.clear();
+    importing_from_.clear();
     for (const std::string& name : *names) {
       if (Status looked = LookAt(name); !looked) return looked;
     }
+    NoteQuotas(*status);
     return {};
+  }
+
+  // The folder may also have other clusters' streams, whose quotas stay.
+  void NoteQuotas(const ClusterStatus& status) {
+    const auto caps_any = [&](const std::string& pattern) {
+      return std::ranges::any_of(streams_, [&](const auto& stream) {
+        return stream.second && core::Matches(pattern, stream.first);
+      });
+    };
+    std::erase_if(index_.quotas, [&](const auto& quota) { return caps_any(quota.first); });
+    for (const QuotaStatus& each : status.quotas) {
+      if (caps_any(each.streams)) index_.quotas[each.streams] = each.quota;
+    }
   }
 
   Status LookAt(const std::string& name) {
@@ -193,7 +210,7 @@ class Exporter {
       return Fail(Code::kInvalidArgument, "the cluster has no stream {}", Quoted(name));
     }
     const Status ours = is_ours ? CheckNotPutBack(*image) : CheckUnclaimed(name, *image);
-    streams_[name] = ours.and_then([&] {
+    streams_[name] = ours.and_then([&] { return NoteLife(name, *image); }).and_then([&] {
       Index::Stream& saved = index_.streams[name];
       saved.cluster = cluster_;
       const std::size_t rewound = saved.rewound.size();
@@ -208,9 +225,29 @@ class Exporter {
     });
     const Result<std::set<Step>>& clashes = streams_[name];
     for (const wire::StepImage& step : image->steps) {
+      if (step.is_imported && !step.complete) importing_from_.try_emplace(name, step.step);
       if (!clashes || !step.complete || clashes->contains(step.step)) continue;
       live_.insert({name, step.step, step.fingerprint});
     }
+    return {};
+  }
+
+  // A stream that has the name of a forgotten one knows nothing of that one's steps and rewinds.
+  Status NoteLife(const std::string& name, const wire::StreamImage& image) {
+    const auto known = index_.streams.find(name);
+    const Index::Stream* const saved = known != index_.streams.end() ? &known->second : nullptr;
+    const bool has_saved = saved != nullptr && !(saved->steps.empty() && saved->rewound.empty());
+    if (image.record.empty() || (!has_saved && image.steps.empty())) return {};
+    const Result<core::Life> life = context_.calls.LifeOf(name, options_.patience);
+    if (!life) return Fail(life.error());
+    if (has_saved && saved->life.value_or(*life) != *life &&
+        image.origin_source != SourceOf(*saved)) {
+      return Fail(Code::kConflict,
+                  "{} has steps of an earlier stream of that name, which the cluster has "
+                  "forgotten: choose another folder",
+                  Quoted(folder_.native()));
+    }
+    index_.streams[name].life = *life;
     return {};
   }
 
@@ -266,7 +303,9 @@ class Exporter {
         continue;
       }
       const Index::Stream& stream = index_.streams.at(name);
-      if (const Status whole = CheckNoLoss(stream); !whole) {
+      Status whole = CheckNoLoss(stream);
+      if (whole) whole = CheckImported(name);
+      if (!whole) {
         shortfall.Note(fmt::format("stream {} was not exported whole", Quoted(name)),
                        whole.error());
       }
@@ -276,6 +315,18 @@ class Exporter {
       }
     }
     return shortfall.Verdict("exported");
+  }
+
+  // An import declares each step before it completes the last, so one that has more to bring shows.
+  [[nodiscard]] Status CheckImported(const std::string& name) const {
+    const auto first = importing_from_.find(name);
+    if (first == importing_from_.end() ||
+        index_.streams.at(name).steps.at(first->second).fingerprint)
+      return {};
+    return Fail(Code::kConflict,
+                "an import has yet to bring its steps from {} on. Keep the folder that they are "
+                "in, finish the import, and export again",
+                first->second);
   }
 
   [[nodiscard]] static Error Clash() {
@@ -310,6 +361,7 @@ class Exporter {
   // At the last look: each stream's clashes or why it is refused, and the steps that were complete.
   std::map<std::string, Result<std::set<Step>>> streams_;
   std::set<LiveStep> live_;
+  std::map<std::string, Step> importing_from_;  // The first step that an import has not finished.
   bool may_lack_streams_ = false;
   std::map<LiveStep, Status> outcomes_;
 };
@@ -327,9 +379,9 @@ Status Export(const fs::path& folder, const std::set<std::string>& streams,
   return launch::CreateFolders(folder)
       .and_then([&] { return SyncFolder(folder / ".."); })
       .and_then([&] {
-        return options.part.Leads() ? launch::TakeTurn(folder, options.patience) : io::Descriptor();
+        return options.part.Leads() ? LockExport(folder, options.patience) : FolderLock();
       })
-      .and_then([&](const io::Descriptor& /*turn*/) {
+      .and_then([&](const FolderLock& /*lock*/) {
         return Exporter(folder, streams, options, *connected).Run();
       });
 }

@@ -14,6 +14,7 @@
 #include "base/text.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/portable.h"
+#include "core/windows/quotas.h"
 #include "launch/readiness.h"
 #include "protocol/declaration.h"
 
@@ -312,7 +313,8 @@ class Importer {
       });
       BeginMore();
       if (waiting_.empty()) BeginStepless();
-      if (active_.empty()) return shortfall_.Verdict("imported");
+      if (active_.empty())
+        return SetQuotas().and_then([&] { return shortfall_.Verdict("imported"); });
       Status advanced = AwaitParts(
           patience, [&] { return Advance(); }, [&] { return WrittenBytes(); });
       if (!advanced) return advanced;
@@ -326,6 +328,27 @@ class Importer {
           window_.Survey(status);
           context_.export_may_fit = MayHold(status, whole_);
         });
+  }
+
+  // They come last, since the steps may be past them. A cluster's own word on a quota stands.
+  Status SetQuotas() {
+    if (index_.quotas.empty() || !context_.options.part.Leads()) return {};
+    const Result<ClusterStatus> status =
+        GetQuorateStatus(context_.client, context_.options.patience);
+    if (!status) return Fail(status.error());
+    for (const auto& quota : index_.quotas) {
+      const auto is_brought = [&](const auto& stream) {
+        return stream.second.cluster != context_.cluster &&
+               core::Matches(quota.first, stream.first);
+      };
+      if (std::ranges::none_of(index_.streams, is_brought) ||
+          std::ranges::count(status->quotas, quota.first, &QuotaStatus::streams) > 0)
+        continue;
+      Status set = context_.client.SetQuota(quota.first, quota.second, context_.options.patience);
+      if (!set) return set;
+      context_.options.tell(fmt::format("Imported the quota of {}", Quoted(quota.first)));
+    }
+    return {};
   }
 
   [[nodiscard]] bool HasMore() const {

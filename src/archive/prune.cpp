@@ -2,10 +2,10 @@
 
 #include "archive/archive.h"
 #include "archive/files.h"
+#include "archive/receipts.h"
 #include "archive/rewound_steps.h"
 #include "archive/saved_step.h"
 #include "base/text.h"
-#include "launch/turn.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -20,7 +20,14 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
   for (const Index::Rewound& old : saved.rewound) {
     const LiveStep step{name, old.step, old.entry.fingerprint.value()};
     // An import does not change the index, so only its receipt may tell.
-    if (old.fate == Index::Rewound::Fate::kRestored ||
+    const bool is_elsewhere = WasImportedElsewhere(folder, step, saved.cluster);
+    if (is_elsewhere) {
+      options.tell(
+          fmt::format("Kept {}, which was imported into another cluster. If that is done with it, "
+                      "delete {} and prune again",
+                      core::NameOf(name, old.step), Quoted(PlaceOf(folder, step).native())));
+    }
+    if (is_elsewhere || old.fate == Index::Rewound::Fate::kRestored ||
         ImportedAgainIn(folder, name, saved, old, saved.record)) {
       restored.push_back(old);
       needed.insert(PlaceOf(folder, step));
@@ -28,7 +35,7 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
     }
     // A step that is half deleted must not keep its name.
     if (ReadSaved(folder, step)) {
-      if (Status moved = SetAside(folder, name, old.step); !moved) return moved;
+      if (Status moved = SetAside(folder, name, old.step, options); !moved) return moved;
     }
     options.tell(fmt::format("Pruned {}, of attempt {}", core::NameOf(name, old.step), old.put_in));
   }
@@ -51,8 +58,10 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
 }  // namespace
 
 Status Prune(const fs::path& folder, const std::set<std::string>& streams, const Options& options) {
-  const Result<io::Descriptor> turn = launch::TakeTurn(folder, options.patience);
-  if (!turn) return Fail(turn.error());
+  const Result<FolderLock> lock = ReadExport(folder, streams).and_then([&](const Index&) {
+    return LockExport(folder, options.patience);
+  });
+  if (!lock) return Fail(lock.error());
   Result<Index> index = ReadExport(folder, streams);
   if (!index) return Fail(index.error());
   for (auto& [name, saved] : index->streams) {

@@ -1,16 +1,20 @@
 #include "archive/receipts.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include "archive/files.h"
+#include "launch/data_folder.h"
 
 namespace sluice::archive {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kReceiptPrefix = ".imported-";
+
 fs::path PathOf(const fs::path& folder, const LiveStep& step, const std::string& cluster) {
-  return PlaceOf(folder, step) / (".imported-" + FileNameFor(cluster));
+  return PlaceOf(folder, step) / (kReceiptPrefix + FileNameFor(cluster));
 }
 
 }  // namespace
@@ -30,6 +34,14 @@ std::optional<ImportReceipt> ReadReceipt(const fs::path& folder, const LiveStep&
   if (!(file >> std::hex >> fingerprint) || fingerprint != step.fingerprint) return std::nullopt;
   core::Attempt attempt = 0;
   return file >> std::dec >> attempt ? ImportReceipt{attempt} : ImportReceipt{};
+}
+
+bool WasImportedElsewhere(const fs::path& folder, const LiveStep& step,
+                          const std::string& cluster) {
+  const fs::path own = PathOf(folder, step, cluster);
+  return FindSaved(folder, step) &&
+         std::ranges::any_of(launch::EntriesStartingWith(own.parent_path(), kReceiptPrefix),
+                             [&](const fs::path& receipt) { return receipt != own; });
 }
 
 }  // namespace sluice::archive

@@ -22,4 +22,8 @@ struct ImportReceipt {
                                                        const LiveStep& step,
                                                        const std::string& cluster);
 
+// Whether any cluster but that one was given it.
+[[nodiscard]] bool WasImportedElsewhere(const std::filesystem::path& folder, const LiveStep& step,
+                                        const std::string& cluster);
+
 }  // namespace sluice::archive

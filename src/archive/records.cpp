@@ -153,7 +153,8 @@ Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
           {"record", Hex(core::PortableRecord(stream.record))},
           {"record_format", static_cast<int>(core::kLedgerFormat)},
           {"steps", Each(stream.steps, EntryJson)},
-          {"rewound", Each(stream.rewound, RewoundJson)}};
+          {"rewound", Each(stream.rewound, RewoundJson)},
+          {"life", OptionalJson(stream.life)}};
 }
 
 Index::Stream StreamFrom(const Json& json) {
@@ -167,11 +168,22 @@ Index::Stream StreamFrom(const Json& json) {
   Result<core::Stream> record = migration::OpenRecord(format, BytesFrom(json["record"]));
   if (!record) throw std::runtime_error(record.error().message);
   stream.record = std::move(*record);
+  // Before format 5, a step that was held behind many gaps could count as freed too.
+  for (const auto& [step, entry] : stream.steps) {
+    if (step < stream.record.history.known_from) stream.record.history.freed.Erase(step);
+  }
   stream.epoch = json.at("epoch");
+  stream.life = OptionalFrom<core::Life>(json, "life");
   if (json.contains("rewound")) stream.rewound = Each(json["rewound"], RewoundFrom);
   const Json& landmark = json.at("landmark");
   stream.landmark = {landmark.at(0), landmark.at(1), landmark.at(2), landmark.at(3)};
   return stream;
+}
+
+Json QuotaJson(const std::pair<const std::string, Quota>& named) {
+  return {{"streams", TextJson(named.first)},
+          {"memory", OptionalJson(named.second.memory_bytes)},
+          {"flash", OptionalJson(named.second.flash_bytes)}};
 }
 
 void CheckSound(const Manifest& manifest) {
@@ -203,12 +215,17 @@ Result<Index> Index::Read(const fs::path& folder) {
     for (const Json& json : contents.at("streams")) {
       index.streams[TextFrom(json.at("name"))] = StreamFrom(json);
     }
+    for (const Json& json : contents.value("quotas", Json::array())) {
+      index.quotas[TextFrom(json.at("streams"))] = {OptionalFrom<std::uint64_t>(json, "memory"),
+                                                    OptionalFrom<std::uint64_t>(json, "flash")};
+    }
     return index;
   });
 }
 
 Status Index::Write(const fs::path& folder) const {
-  return WriteRecord(folder, {{"streams", Each(streams, StreamJson)}});
+  return WriteRecord(folder,
+                     {{"streams", Each(streams, StreamJson)}, {"quotas", Each(quotas, QuotaJson)}});
 }
 
 Result<Findings> Findings::Read(const fs::path& folder) {

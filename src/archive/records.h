@@ -43,9 +43,11 @@ struct Index {
     core::Stream record{};  // See core/streams/portable.h.
     std::map<Step, Entry> steps{};
     std::vector<Rewound> rewound{};
+    std::optional<core::Life> life{};  // None if it had no steps, or before format 5.
   };
 
   std::map<std::string, Stream> streams;
+  std::map<std::string, Quota> quotas{};  // As in QuotaStatus.
 
   // kUnavailable if the folder has none.
   [[nodiscard]] static Result<Index> Read(const std::filesystem::path& folder);

@@ -130,6 +130,10 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
   for (const Index::Rewound& old : saved.rewound) {
     attempts.insert(old.put_in);
     if (attempt ? old.put_in != attempt : old.fate != Fate::kAwaitsChoice) continue;
+    const auto other = saved.steps.find(old.step);
+    if (!attempt && other != saved.steps.end() && other->second.fingerprint &&
+        other->second.fingerprint != old.entry.fingerprint)
+      continue;
     if (old.fate == Fate::kReplaced && WasRewound(old.step, old.entry, saved.record)) {
       const core::Attempt seen = old.entry.attempt.value_or(0);
       replaced_from = std::min(replaced_from, core::FirstDiscardedSince(saved.record, seen));

@@ -24,6 +24,16 @@ Result<Manifest> ReadStepAt(const fs::path& place, std::uint64_t fingerprint) {
   return Fail(Code::kDataLost, "its export was not finished");
 }
 
+Status Move(const fs::path& from, const fs::path& to) {
+  return launch::CreateFolders(to.parent_path())
+      .and_then([&]() -> Status {
+        if (::rename(from.c_str(), to.c_str()) == 0) return {};
+        return Fail(wire::FileError("create", to, errno));
+      })
+      .and_then([&] { return SyncFolder(to.parent_path()); })
+      .and_then([&] { return SyncFolder(to.parent_path().parent_path()); });
+}
+
 }  // namespace
 
 Result<Index> ReadExport(const fs::path& folder, const std::set<std::string>& streams) {
@@ -45,27 +55,32 @@ Result<Index> ReadExport(const fs::path& folder, const std::set<std::string>& st
   return index;
 }
 
+Result<FolderLock> LockExport(const fs::path& folder, Timeout timeout) {
+  return LockFolder(folder, folder / ".lock", timeout);
+}
+
 fs::path AsideOf(const fs::path& folder, const std::string& stream) {
   return folder / ".rewound" / FileNameFor(stream);
 }
 
-Status SetAside(const fs::path& folder, const std::string& stream, Step step) {
+Status SetAside(const fs::path& folder, const std::string& stream, Step step,
+                const Options& options) {
   const fs::path home = FolderOf(folder, stream, step);
   const Result<Manifest> there = Manifest::Read(home);
-  if (!there) {
-    const Code code = there.error().code;
-    return code == Code::kUnavailable || code == Code::kDataLost ? Remove(home)
-                                                                 : Fail(there.error());
+  if (there) {
+    const fs::path aside = PlaceAside(folder, {stream, step, there->fingerprint});
+    // It may have an older copy of the same step.
+    return Remove(aside).and_then([&] { return Move(home, aside); });
   }
-  const fs::path aside = PlaceAside(folder, {stream, step, there->fingerprint});
-  return launch::CreateFolders(aside.parent_path())
-      .and_then([&] { return Remove(aside); })  // An older copy of the same step.
-      .and_then([&]() -> Status {
-        if (::rename(home.c_str(), aside.c_str()) == 0) return {};
-        return Fail(wire::FileError("create", aside, errno));
-      })
-      .and_then([&] { return SyncFolder(aside.parent_path()); })
-      .and_then([&] { return SyncFolder(aside.parent_path().parent_path()); });
+  if (there.error().code == Code::kDataLost) return Remove(home);
+  if (there.error().code != Code::kUnavailable) return Fail(there.error());
+  if (LastTouched(home) == 0) return {};
+  const fs::path place = folder / ".displaced" / FileNameFor(stream) /
+                         fmt::format("{}-{:016x}", step, launch::RandomId());
+  return Move(home, place).map([&] {
+    options.tell(fmt::format("Moved {} to {}: it was no saved step, and a step needs its name",
+                             Quoted(home.native()), Quoted(place.native())));
+  });
 }
 
 fs::path PlaceOf(const fs::path& folder, const LiveStep& live) {

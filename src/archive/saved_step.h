@@ -7,6 +7,7 @@
 
 #include "archive/chunk_files.h"
 #include "archive/crew.h"
+#include "archive/folder_lock.h"
 #include "archive/live_step.h"
 
 namespace sluice::archive {
@@ -15,12 +16,16 @@ namespace sluice::archive {
 [[nodiscard]] Result<Index> ReadExport(const std::filesystem::path& folder,
                                        const std::set<std::string>& streams);
 
+// For whoever writes its index.
+[[nodiscard]] Result<FolderLock> LockExport(const std::filesystem::path& folder, Timeout timeout);
+
 // Where a stream's steps go when others take their numbers.
 [[nodiscard]] std::filesystem::path AsideOf(const std::filesystem::path& folder,
                                             const std::string& stream);
-// Frees the folder of that number. A step that is there is kept aside, and anything else deleted.
+// Frees the folder of that number. A step that is there is kept aside, unless it is damaged. What
+// is no step may be a user's, so it goes where nothing deletes it, and `options` is told.
 [[nodiscard]] Status SetAside(const std::filesystem::path& folder, const std::string& stream,
-                              Step step);
+                              Step step, const Options& options);
 // The folder of its number, unless it has been set aside.
 [[nodiscard]] std::filesystem::path PlaceOf(const std::filesystem::path& folder,
                                             const LiveStep& live);

@@ -259,7 +259,8 @@ Status StepExport::WriteRecords() {
 
 // The reports go last, since a part that finds neither its report nor the step starts anew.
 Status StepExport::Publish() const {
-  if (Status free = SetAside(context_.folder, live_.stream, live_.step); !free) return free;
+  if (Status free = SetAside(context_.folder, live_.stream, live_.step, context_.options); !free)
+    return free;
   if (::rename(place_.c_str(), home_.c_str()) != 0) {
     return Fail(wire::FileError("create", home_, errno));
   }

@@ -290,7 +290,7 @@ TEST_F(Export, KeepsAnyNameInsideItsFolder) {
   Output(Save());
   Output(Load());
   for (const std::string& name : names) EXPECT_EQ(run(target, "get --consumer 0 -o -", name), name);
-  EXPECT_EQ(std::distance(fs::directory_iterator(saved), {}), std::ssize(names) + 2);
+  EXPECT_EQ(std::distance(fs::directory_iterator(saved), {}), std::ssize(names) + 3);
 }
 
 TEST_F(Export, TakesOnlyTheNamedStreamsAndRefusesUnknownOnes) {

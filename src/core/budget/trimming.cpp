@@ -51,10 +51,7 @@ void TrimHistories(State& state) {
   if (!most) return;
   for (auto& [name, stream] : state.streams) {
     if (std::ranges::max(LengthsOf(stream)) <= *most) continue;
-    const Step oldest_live =
-        stream.steps.live.empty() ? kMaxStep + 1 : stream.steps.live.begin()->first;
-    stream.history.known_from = std::max(stream.history.known_from,
-                                         stream.history.freed.CloseOldestGaps(*most, oldest_live));
+    ForgetOldestGaps(stream, *most);
     KeepNewest(stream, stream.history.given_up, *most);
     KeepNewest(stream, stream.history.aborted, *most);
     ReckonStream(state, name, stream);

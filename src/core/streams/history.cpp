@@ -7,8 +7,30 @@ namespace sluice::core {
 
 void NoteFreed(Stream& stream, Step step) {
   stream.history.freed.Add(step);
+  ForgetOldestGaps(stream, kMostNotesOfGaps);
+}
+
+// Each step that is spared may cost two notes. It lets twice that many gather, so that it seldom
+// walks those steps.
+void ForgetOldestGaps(Stream& stream, std::size_t most_notes) {
+  StepSet& freed = stream.history.freed;
+  if (freed.notes() <= most_notes) return;
+  const std::optional<StreamOrigin>& origin = stream.origin;
+  const bool awaits_import = origin && origin->imported_to < origin->steps.End();
+  const std::uint64_t unfreed =
+      stream.steps.live.size() + (awaits_import ? origin->steps.Count() : 0);
+  if ((freed.notes() - most_notes) / 4 < unfreed) return;
+  const auto live = std::views::keys(stream.steps.live);
+  std::vector<Step> spared(live.begin(), live.end());
+  if (awaits_import) {
+    for (auto step = origin->steps.FirstFrom(origin->imported_to); step;
+         step = origin->steps.FirstFrom(*step + 1)) {
+      if (!freed.Has(*step)) spared.push_back(*step);
+    }
+  }
   stream.history.known_from =
-      std::max(stream.history.known_from, stream.history.freed.CloseOldestGaps(kMostNotesOfGaps));
+      std::max(stream.history.known_from, freed.CloseOldestGaps(most_notes));
+  for (const Step step : spared) freed.Erase(step);
 }
 
 void NoteEnding(Stream& stream, std::set<Step>& steps, Step step) {

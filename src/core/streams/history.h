@@ -11,6 +11,8 @@ inline constexpr std::size_t kMostNotesOfGaps = 2 * kMostEndingsNoted;
 
 // For a step that has just left the stream's live ones.
 void NoteFreed(Stream& stream, Step step);
+// Counts the numbers in them as freed, but for steps that are live or still to be imported.
+void ForgetOldestGaps(Stream& stream, std::size_t most_notes);
 // Adds to one of the stream's lists of steps that ended in an unusual way.
 void NoteEnding(Stream& stream, std::set<Step>& steps, Step step);
 

@@ -1,18 +1,8 @@
-"""`sluice prune` deletes saved steps that `import --restore` has put back, if that was into another
-cluster.
+"""A prune spares the steps that were restored into another cluster."""
 
-Trigger: steps are saved and rewound in one job, and restored in the next. The operator tidies the
-folder, and the second cluster is then lost or discarded with the steps unread. The backup is gone
-too. Restored into the first cluster, they are spared (the control). Only docs/internals/export.md
-says "their own cluster".
-Cause: `PruneStream` in src/archive/prune.cpp and rewound_steps.cpp (ImportedAgainIn) read only the
-receipts of the cluster that was exported.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("prune_deletes_steps_restored_elsewhere")
 def test_prune_deletes_steps_restored_elsewhere(lab: Lab, trigger: bool) -> None:
     cluster = lab.up(name="first")
     for step in range(3):

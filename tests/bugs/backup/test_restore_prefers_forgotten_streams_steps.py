@@ -1,19 +1,9 @@
-"""If a forgotten stream's name is used again, `import --restore` puts the old stream's discarded
-steps in place of the new one's, and exits with 0.
+"""A restore serves no discarded step of a forgotten stream of the same name."""
 
-Trigger: a long-lived cluster with one backup folder. A member's run is rewound and abandoned,
-`sluice forget` makes its name new, and a later run takes the name and is exported. After a reboot,
-the restore gives readers the abandoned run's values, although the folder has the right ones.
-Cause: src/archive/stream_record.cpp (Update) takes the new stream for the old one, whose `rewound`
-entries stay as awaiting a choice, since the new record has no such rewind.
-src/archive/rewound_steps.cpp (TakeRewound) then overwrites the saved steps.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.scripted import data, reboot
 
 
-@open_bug("restore_prefers_forgotten_streams_steps")
 def test_restore_prefers_forgotten_streams_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     cluster.put(0, b"abandoned")
