@@ -176,14 +176,12 @@ void StepSet::EraseFrom(Step first) {
   strides.erase(strides.lower_bound(first), strides.end());
 }
 
-Step StepSet::CloseOldestGaps(std::size_t most_notes, Step spared) {
+Step StepSet::CloseOldestGaps(std::size_t most_notes) {
   Step closed = 0;
   while (notes() > std::max<std::size_t>(most_notes, 2)) {
     const auto oldest = intervals.begin();
     const auto next = std::next(oldest);
-    const Step gaps_end = strides.contains(next->first) ? next->second - 1 : next->first;
-    if (gaps_end > spared) break;
-    closed = gaps_end;
+    closed = strides.contains(next->first) ? next->second - 1 : next->first;
     const Step last = next->second - 1;
     strides.erase(next->first);
     intervals.erase(next);

@@ -57,8 +57,8 @@ struct StepSet {
   StepSet TakeBefore(Step step);
   void EraseFrom(Step first);
   // These two leave it `most_notes`. The first counts the numbers in its oldest gaps as members,
-  // but none from `spared` on, and gives the end of the last gap that it closed, or 0.
-  Step CloseOldestGaps(std::size_t most_notes, Step spared = kMaxStep + 1);
+  // and gives the end of the last gap that it closed, or 0.
+  Step CloseOldestGaps(std::size_t most_notes);
   void EraseOldest(std::size_t most_notes);
 };
 

@@ -61,8 +61,6 @@ TEST(StepSet, StaysSmallByClosingItsOldestGaps) {
   StepSet set;
   for (Step root = 0; root <= 10'000; ++root) set.Add(root * root);
   set.Add(kMaxStep);
-  EXPECT_LE(set.CloseOldestGaps(4096, 50), 50);
-  EXPECT_FALSE(set.Has(50));
   const Step closed = set.CloseOldestGaps(4096);
   EXPECT_LE(set.notes(), 4096);
   for (Step root = 1; root <= 10'000; ++root) {
