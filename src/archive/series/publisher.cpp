@@ -163,7 +163,8 @@ Status Publisher::Write(const Variable& variable) const {
 }
 
 Status Publisher::Consolidate(const std::vector<Variable>& variables) const {
-  const ZarrNode group = DescribeGroup(catalog_.attributes);
+  ZarrNode group = DescribeGroup(catalog_.attributes);
+  if (!log_.source().aborted.empty()) group.attributes[kAbortedAttribute] = log_.source().aborted;
   const std::string attributes = JsonText(group.attributes) + "\n";
   std::string text = fmt::format(R"({{"zarr_consolidated_format": 1, "metadata": {{
 ".zgroup": {},

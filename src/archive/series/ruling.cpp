@@ -26,6 +26,7 @@ class Court {
     for (const LiveStep& step : steps) {
       if (status) status = Place(step);
     }
+    NoteAborts();
     source_.stream = view_.identity;
     source_.attempt = view_.record.epochs.attempt;
     source_.knows_every_rewind = true;
@@ -185,6 +186,19 @@ class Court {
     }
     ruling_.fresh.push_back(step);
     return is_next ? Status() : Replace(step.step);
+  }
+
+  // They stay, since an abort may only have been meant to free what a slower group held.
+  void NoteAborts() {
+    for (const Step step : view_.record.history.aborted) {
+      const std::size_t place = log_.CountBelow(step);
+      if (log_.Find(step) == nullptr || place < source_.inherited || place >= standing_) continue;
+      if (!source_.aborted.insert(step).second) continue;
+      ruling_.is_settled = true;
+      ruling_.remarks.push_back(fmt::format(
+          "Kept {}, which was aborted after it was archived: the store's attribute {} lists it",
+          core::NameOf(hearing_.stream, step), kAbortedAttribute));
+    }
   }
 
   [[nodiscard]] Step LastStanding() const { return log_.steps()[standing_ - 1].step; }

@@ -35,6 +35,7 @@ Status StepLog::Load() {
         json.value("unproven", std::size_t{}),
         json.value("restored", std::size_t{}),
         json.value("knows_every_rewind", false),
+        json.value("aborted", std::set<Step>()),
         json.value("exports", decltype(Source::exports){}),
         json.value("export_void_from", kNoStep),
         json.value("is_export_older", false)};
@@ -132,6 +133,7 @@ Status StepLog::Commit(std::uint64_t rows) {
   for (std::size_t* count : {&source_.inherited, &source_.unproven, &source_.restored}) {
     *count = std::min(*count, steps_.size());
   }
+  std::erase_if(source_.aborted, [&](Step step) { return Find(step) == nullptr; });
   return WriteRecord(folder_, {{"length", LastLine().end},
                                {"checksum", LastLine().checksum},
                                {"rows", rows},
@@ -143,6 +145,7 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"unproven", source_.unproven},
                                {"restored", source_.restored},
                                {"knows_every_rewind", source_.knows_every_rewind},
+                               {"aborted", source_.aborted},
                                {"exports", source_.exports},
                                {"export_void_from", source_.export_void_from},
                                {"is_export_older", source_.is_export_older}});

@@ -13,6 +13,8 @@
 namespace sluice::archive {
 
 inline constexpr Step kNoStep = kMaxStep + 1;
+// Of the store. See StepLog::Source.
+inline constexpr const char* kAbortedAttribute = "sluice_aborted_steps";
 
 // Whether the model may restart just after a step. The numbers are part of the format.
 enum class Checkpoint : std::uint8_t {
@@ -56,6 +58,8 @@ class StepLog {
     std::size_t unproven = 0;   // So many of the first steps are not known to be that stream's.
     std::size_t restored = 0;   // So many of the first steps are from before a restore.
     bool knows_every_rewind = false;  // Release 0.4.0 counted only those that it was told of.
+
+    std::set<Step> aborted{};  // Of its steps, since it got them.
 
     // By export that it has met: the first of its steps that has been discarded since.
     std::map<std::uint64_t, Step> exports{};

@@ -66,7 +66,11 @@ Status SeriesStore::Recover() {
 Status SeriesStore::Obey(const Ruling& ruling) {
   Status status = context_.orders.CheckLead();
   if (status && ruling.rewound_from) status = TakeBack(*ruling.rewound_from);
-  return status && ruling.is_settled ? log_.NoteSource(ruling.source) : status;
+  if (!status || !ruling.is_settled) return status;
+  const std::set<Step> shown = log_.source().aborted;
+  return log_.NoteSource(ruling.source).and_then([&] {
+    return shown == log_.source().aborted ? Status() : publisher_.ShowAfresh();
+  });
 }
 
 Status SeriesStore::Append(const Arrival& arrival) {

@@ -1,20 +1,12 @@
-"""A step that is aborted after the archive has read it stays in its mean, unmarked.
-
-Trigger: an operator aborts a step whose values are bad, while other groups still hold it. The
-archive is usually the quickest reader, so the bad values stay in the day's mean, and `step_count`
-says that the day is whole. Whether they do depends on timing.
-Cause: an abort is no news for groups that have released the step, and src/archive/series/feed.cpp
-never asks for aborted steps.
-"""
+"""The store names a step that was aborted after it had entered a mean."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("aborted_step_stays_in_archived_mean")
 def test_aborted_step_stays_in_archived_mean(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     layout = sluice.Declaration(
@@ -30,15 +22,15 @@ def test_aborted_step_stays_in_archived_mean(lab: Lab, trigger: bool) -> None:
     put({0: 1.0, 1: 1e9})
     if trigger:
         cluster.sluice(*archive).must()
-    aborted = cluster.sluice("abort", "s", 1)
+    cluster.sluice("abort", "s", 1).must()
     put({2: 1.0, 3: 1.0})
     done = cluster.sluice(*archive)
 
-    is_told = trigger and (
-        "archive" in aborted.err + aborted.text or "abort" in done.err + done.text
-    )
-    mean = float(opened("out")["a"][0, 0])
-    expect(
-        is_told or not mean > 1,
-        f"the mean of the steps that were not aborted is 1, and the store says {mean}",
-    )
+    store = opened()
+    got = store.attrs.get("sluice_aborted_steps"), store.step_count.item(), "abort" in done.text
+    expect(got == (([1], 4, True) if trigger else (None, 3, False)), f"{got} after {done}")
+
+    cluster.sluice("rewind", "s", 1).must()
+    put({1: 1.0, 2: 1.0, 3: 1.0})
+    cluster.sluice(*archive).must()
+    assert (opened().attrs, opened().a.values.tolist()) == ({}, [[1, 1]])
