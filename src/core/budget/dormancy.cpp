@@ -94,6 +94,17 @@ void MakeDormant(State& state, const std::string& name) {
   state.changes->room = true;
 }
 
+// An open stream may only be waiting for its model, and its groups count on what it remembers.
+DormantStreams ThoseThatMayGoOn(const DormantStreams& dormant) {
+  DormantStreams spared{.added_at = dormant.added_at};
+  for (const DormantStreams::Record& record : std::views::values(dormant.records)) {
+    const Stream stream = Decode<Stream>(record.encoded).value();
+    const bool is_counted_on = !stream.dormancy.name.empty();
+    if (is_counted_on && !stream.closed()) spared.Add(stream.dormancy.name, record.encoded);
+  }
+  return spared;
+}
+
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
@@ -183,9 +194,11 @@ Status Apply(State& state, const ForgetStreams& forget) {
   if (state.era_began_at <= forget.as_of) state.may_lack_streams = false;
   if (state.kept_files && state.kept_files->since <= forget.as_of) state.kept_files.reset();
   ChangeDormant(state, [&] {
-    state.dormant = {.forgotten_at = state.index};
+    state.dormant = ThoseThatMayGoOn(state.dormant);
+    state.dormant.forgotten_at = state.index;
     TrySetDormantLoan(state, 0);
   });
+  BorrowForDormant(state);
   state.changes->room = true;
   return {};
 }

@@ -30,6 +30,13 @@ Breach UntoldRewind(const Stream& stream, const Stream& record) {
   return std::nullopt;
 }
 
+// Only that writer keeps the stream from taking the record, with the numbers that it has used.
+Breach EarlyWriter(const Stream& stream, const Stream& record) {
+  const bool is_new = stream.End() == 0 && stream.epochs.attempt == 0 && !stream.origin;
+  if (!is_new || stream.writers.attached == 0 || record.history.freed.empty()) return std::nullopt;
+  return "has a writer from before the import, which could put steps again that have been read";
+}
+
 Breach MissedStep(const Stream& stream, const Stream& record, bool is_repeat) {
   for (const auto& [name, exported] : record.subscriptions.groups) {
     const auto here = stream.subscriptions.groups.find(name);
@@ -88,6 +95,7 @@ Status CheckPromisesKept(const StreamContext& context, const ImportStream& impor
         "a give-up in the export";
   }
   if (!breach && !is_repeat) breach = UntoldRewind(stream, record);
+  if (!breach) breach = EarlyWriter(stream, record);
   if (!breach) breach = MissedStep(stream, record, is_repeat);
   if (!breach) breach = EndedElsewhere(context, import, record);
   if (!breach) return {};

@@ -199,7 +199,8 @@ void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& i
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
-      NoteProgress(context.stream, name, staged.step + 1);
+      // A record has the true progress, in which a retired rank's releases do not count.
+      if (!context.stream.origin) NoteProgress(context.stream, name, staged.step + 1);
       // The stream's record says which skips come with it. Some ranks may never see it again.
       Contact& contact = staged.holders.groups[group].contact;
       contact = std::max(contact, Contact::kHanded);

@@ -88,7 +88,8 @@ Subscriber Changing(const StreamContext& context, const std::string& name, Subsc
   Step from = OldestThat(context.state, stream,
                          [&](const StagedStep& staged) { return HoldsBack(staged, name); });
   const bool other_steps = terms.every != before.every || terms.arrays != before.arrays;
-  if (other_steps && FirstReleasedFrom(stream, from, terms.every)) from = stream.history.freed.End();
+  if (other_steps && FirstReleasedFrom(stream, from, terms.every))
+    from = stream.history.freed.End();
   subscriber.terms_from = std::max(subscriber.terms_from, from);
   subscriber.terms = terms;
   return subscriber;
@@ -383,8 +384,10 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
-      subscriber.first = exported.first;
-      subscriber.terms_from = exported.terms_from;
+      const Step stated = is_new ? kMaxStep : subscriber.terms.first_step.value_or(kMaxStep);
+      subscriber.first = std::min(exported.first, stated);
+      subscriber.terms_from = std::min(exported.terms_from, stated);
+      if (!subscriber.workers && subscriber.terms.ranks == 1) subscriber.workers = exported.workers;
     }
     if (!is_new) continue;
     subscriber.changed_at = state.index;

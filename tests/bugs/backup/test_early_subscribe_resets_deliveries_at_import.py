@@ -1,17 +1,8 @@
-"""An import forgets how often a step was handed out, if its group was subscribed beforehand.
+"""A group of workers keeps its deliveries, although it was subscribed before the import."""
 
-Trigger: each job's script subscribes the workers' group with its options, as the manual advises,
-and then imports. A step that has crashed four workers comes back with `delivery` 2, so a limit on
-deliveries is never reached across jobs. Until a worker joins, the group takes ordinary readers too.
-Cause: `ImportSubscriptions` in src/core/rules/subscriptions.cpp. For a group that is there already,
-ImportSubscriptions takes over the lag but not `workers`, so NoteEarlierDeliveries has nowhere to
-note the count.
-"""
-
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("early_subscribe_resets_deliveries_at_import")
 def test_early_subscribe_resets_deliveries_at_import(lab: Lab, trigger: bool) -> None:
     first = lab.up()
     client = first.connect()

@@ -1,18 +1,8 @@
-"""If the model opens its writer before the import, steps that were read in the last job can be put
-and delivered a second time.
+"""An import does not drop a stream's used numbers because a writer opened before it."""
 
-Trigger: a stream that was once rewound, a next job whose model opens before the import has begun,
-and a restart from an older checkpoint with no rewind. The import exits with 0. The put should fail
-with `already_freed`, as it does in the right order, but the consumer gets step 2 again with no
-`rewound`.
-Cause: src/core/rules/imports.cpp (MayTake) drops the whole saved record, in silence, if a writer is
-attached.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("early_writer_hides_forgotten_rewind")
 def test_early_writer_hides_forgotten_rewind(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="job-1")
     client = first.connect()
@@ -29,8 +19,10 @@ def test_early_writer_hides_forgotten_rewind(lab: Lab, trigger: bool) -> None:
     second = lab.up(name="job-2")
     client = second.connect()
     early = client.writer("s") if trigger else None
-    if second.sluice("import", "--from", "saved", "--keep-open").code != 0:
+    imported = second.sluice("import", "--from", "saved", "--keep-open")
+    if imported.code != 0:
         assert trigger
+        assert "has a writer from before the import" in imported.err
         return
     refused = error_of(lambda: (early or client.writer("s")).put(2, filled(8, 2), declaration(8)))
     expect(

@@ -1,17 +1,8 @@
-"""`sluice forget` drops a stream that was rewound and has not gone on yet, so its consumer is never
-told of the rewind.
+"""`sluice forget` keeps an open stream whose consumer has yet to hear of a rewind."""
 
-Trigger: an ensemble member is rewound and waits to be restarted, hundreds of other streams finish,
-and the operator runs `forget`, which is for streams "that finished long ago". The consumer then
-gets the new step 1 with no error, beside its results of the old.
-Cause: src/core/budget/dormancy.cpp makes an open stream dormant, and forgets every dormant one,
-whatever news it owes.
-"""
-
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("forget_erases_news_of_rewind")
 def test_forget_erases_news_of_rewind(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     for step in range(3):

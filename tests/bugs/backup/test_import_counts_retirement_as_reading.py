@@ -1,16 +1,8 @@
-"""After an import, a group that has read nothing gets `rewound`, because the releases of its
-retired rank count as its progress.
+"""An import does not count a retired rank's releases as its group's reading."""
 
-Trigger: a rank is retired, the stream is moved, and the model rewinds. A script or a plain loop
-that would have gone on in the old cluster stops with exit code 5. Nothing is lost.
-Cause: src/core/rules/imports.cpp (AddReleases) notes progress for every exported release, although
-the record has the true value.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("import_counts_retirement_as_reading")
 def test_import_counts_retirement_as_reading(lab: Lab, trigger: bool) -> None:
     old, new = lab.up(name="old"), lab.up(name="new")
     old.sluice("declare", "s", 0, "--bytes", 1, "--participants", 1, "--consumers", 2).must()
