@@ -110,9 +110,6 @@ class Model:
             )
         elif call.op == "abort" and step in self._steps:
             self._steps[step].owed = False
-            # Nodes delete the bytes before the abort is on disk, so a reboot can undo only half.
-            if not call.ok and self._disasters.maybe(era, era, "voters"):
-                self._steps[step].evicted = False
         elif call.op == "close":
             self._closed = self._closed or (era if call.may_take_effect else None)
         elif call.op == "rewind":

@@ -186,11 +186,11 @@ class CutOffAbortTest(Restarts):
             "abort": call("abort", "data_lost"),
             "recovered": {"type": "recovered"},
             "open": call("open"),
-            "get": call("get", "data_lost"),
+            "get": call("get", value="zero"),
         }
 
-    def test_only_that_abort_excuses_its_loss(self) -> None:
-        self.assert_rejects(("abort", None), ("abort", {"step": 1}))
+    def test_that_excuses_no_loss(self) -> None:
+        self.assert_rejects(("get", {"code": "data_lost"}))
 
 
 class SecondDisasterTest(Restarts):
