@@ -14,5 +14,5 @@ def test_upgraded_step_stops_import(lab: Lab, store: str) -> None:
     cluster.sluice("abort", "ocean", 12).must()  # It is half filled.
     cluster.sluice("export", "ocean", "--to", "saved").must()
     cluster.sluice("rewind", "ocean", 11).must()
-    imported = cluster.sluice("import", "--from", "saved")
+    imported = cluster.sluice("import", "--from", "saved", "--restore")
     expect(imported.code == 0 and 11 in cluster.steps("ocean"), imported)

@@ -151,15 +151,15 @@ TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
 
 // upgrade_old_release_destroys
 TEST_F(LogFileTest, OfAnEarlierFormatTakesThePresentOneBeforeItTakesAnEntry) {
-  SetVersion(2);
+  SetVersion(3);
   LogFile opened = Reopen();
   ASSERT_TRUE(Add(opened, 3));
-  EXPECT_EQ(contents()[8], std::byte{3});
+  EXPECT_EQ(contents()[8], std::byte{4});
   EXPECT_EQ(Reopen().log().last(), (Position{3, 13}));
 }
 
 TEST_F(LogFileTest, RefusesALaterFormat) {
-  SetVersion(4);
+  SetVersion(5);
   const Status loaded = LogFile(disk, *this).Load();
   ASSERT_FALSE(loaded);
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));
