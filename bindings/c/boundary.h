@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "io/uncancellable.h"
 #include "sluice/client.h"
 #include "sluice/sluice.h"
 
@@ -57,6 +58,7 @@ sluice_code Report(Code code, std::string_view message, std::optional<Step> step
 // std::invalid_argument or std::length_error, so that they can be nested in one expression.
 template <class Body>
 sluice_code Guard(const Body& body) noexcept {
+  const io::Uncancellable uncancellable;
   try {
     const Status status = body();
     if (status) return SLUICE_OK;

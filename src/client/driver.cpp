@@ -112,6 +112,7 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
 }
 
 Driver::~Driver() {
+  const io::Uncancellable uncancellable;
   {
     const Lock lock(mutex_);
     stopping_ = true;
@@ -174,6 +175,7 @@ void Driver::End(Slot& slot) {
 }
 
 bool Driver::Await(Slot& slot, bool interruptible, const std::atomic<bool>& enough) {
+  const io::Uncancellable uncancellable;
   const Duration limit = interruptible ? kInterruptPeriod : 1h;
   Instant poll_at = loop_->Now() + limit;
   Lock lock(mutex_);

@@ -17,6 +17,7 @@
 #include "io/event_loop.h"
 #include "io/shortage.h"
 #include "io/threads.h"
+#include "io/uncancellable.h"
 #include "sluice/client.h"
 
 namespace sluice::client {
@@ -98,6 +99,7 @@ class Driver {
 
   template <class Task>
   void Post(Task task) {
+    const io::Uncancellable uncancellable;
     const io::Shortage::Scope scope(&shortage_);
     if (!shortage_.struck()) io::Survive([&] { loop_->Post(std::move(task)); });
     if (shortage_.struck()) loop_->Wake();

@@ -13,10 +13,20 @@ namespace sluice::client {
 
 Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target> pieces) {
   tries.Concern(step->reader->stream, step->pin.step);
+  std::optional<MemoryTurn> turn;
+  if (step->listed_cut) {
+    auto reached = turn.emplace(loop_, listed_gets_, tries, pieces).Await();
+    co_await reached;
+  }
+  auto getting = GetInTurn(tries, std::move(step), std::move(pieces));
+  co_return co_await getting;
+}
+
+Session::Steps<void> Session::GetInTurn(Tries& tries, StepPtr step, std::vector<Target> pieces) {
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
   for (ConvertedGet converted(*step->schema, *boxes); !converted.done();) {
-    auto getting = Get(tries, step, converted.NextBatch());
+    auto getting = GetInTurn(tries, step, converted.NextBatch());
     const Status got = co_await getting;
     if (!got) co_return got;
     const auto deliver = [&] { return converted.Deliver(); };
@@ -51,7 +61,7 @@ Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targ
     for (; !pieces.empty() && part.size() < part_size; pieces = pieces.subspan(1)) {
       part.push_back(*pieces.front().piece);
     }
-    auto getting = Get(tries, step, std::move(part));
+    auto getting = GetInTurn(tries, step, std::move(part));
     got = co_await getting;
   }
   co_return got;

@@ -14,6 +14,7 @@
 #include "client/gateway_link.h"
 #include "client/lists/covering.h"
 #include "client/lists/known_cuts.h"
+#include "client/lists/memory_turn.h"
 #include "client/met_streams.h"
 #include "client/states.h"
 #include "client/tries.h"
@@ -262,6 +263,7 @@ class Session {
 
   // getting.cpp
   using Targets = std::span<const Numbered<Target>>;
+  Steps<void> GetInTurn(Tries& tries, StepPtr step, std::vector<Target> pieces);
   // For more boxes than there is room to look up or plan at once.
   Steps<void> GetInParts(Tries& tries, const StepPtr& step, Targets pieces, std::size_t part_size);
   Steps<void> GetBoxes(Tries& tries, const StepPtr& step, Targets pieces);
@@ -359,6 +361,7 @@ class Session {
   bool always_asks_directory_ = false;
   std::uint64_t tables_read_ = 0;
   KnownCuts known_cuts_;
+  MemoryTurn::Line listed_gets_;
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;
   std::uint64_t lost_tables_in_ = 0;

@@ -44,6 +44,7 @@ class Tries {
 
   // The default timeout then begins anew whenever the errand moves. A caller's own does not.
   void Follow(std::shared_ptr<const transfer::Errand> errand);
+  [[nodiscard]] std::shared_ptr<const transfer::Errand> errand() const { return errand_; }
 
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] Duration Suspended() const;

@@ -84,10 +84,14 @@ bool RecastAs(const std::byte* __restrict in, std::size_t count, std::byte* __re
   for (std::size_t index = 0; index < count; ++index) {
     if (!kShortens || made(index) == kNotUsual) make(index, Cast<From, To>(given(index)));
   }
-  for (const std::uint64_t mark : marks) {
-    const Given before = MarkAs<From>(mark);
-    const Made after = MarkAs<To>(mark);
-    if (Cast<From, To>(before) == after) continue;
+  for (auto mark = marks.begin(); mark != marks.end(); ++mark) {
+    const Given before = MarkAs<From>(*mark);
+    const Made after = MarkAs<To>(*mark);
+    // Of marks that are stored alike, the first that was changed by storing comes back.
+    const auto wins = [&](std::uint64_t other) {
+      return MarkAs<From>(other) == before && MarkAs<To>(other) != Cast<From, To>(before);
+    };
+    if (std::ranges::find_if(marks, wins) != mark) continue;
     for (std::size_t index = 0; index < count; ++index)
       make(index, given(index) == before ? after : made(index));
   }

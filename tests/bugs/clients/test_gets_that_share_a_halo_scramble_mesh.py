@@ -1,26 +1,15 @@
-"""Two gets that run at once and share a halo return other cells' values, if the array was put with
-index lists. Both succeed.
-
-Trigger: a reader starts a non-blocking get for each of its tiles, with halos, into one array, and
-waits for all. It touches nothing meanwhile, and both gets ask for the same cells in the same
-places. That is right if the step was put in boxes, and also if one get has both pieces. Here cells
-get other cells' values, even far from the halo.
-Cause: `ListedGet` in src/client/lists/listed_get.cpp. A get uses its target as scratch space and
-shuffles it at the end (routes.cpp, `Shuffle::Apply`). It guards against shared halos only among the
-pieces of one call.
-"""
+"""Gets that run at once may share a halo, however their array was put."""
 
 from pathlib import Path
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 
 CELLS, RANKS, STEPS = 1000, 4, 10
 
 
-@open_bug("gets_that_share_a_halo_scramble_mesh")
 def test_gets_that_share_a_halo_scramble_mesh(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()
