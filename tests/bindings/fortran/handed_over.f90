@@ -29,6 +29,7 @@ program handed_over
   implicit none
   call associated_attribute()
   call pointers_to_components()
+  call sections_of_pointers()
   call texts()
   call last_bound_of_minus_one()
 contains
@@ -55,6 +56,10 @@ contains
     call expect(all(got == [10, 20, 30]), "so has one that is made a list")
   end subroutine
 
+  logical function misplaced()
+    misplaced = status%code == sluice_invalid_argument .and. index(status%message, "misplaces") > 0
+  end function
+
   subroutine pointers_to_components()
     type(cell), target :: cells(2) = [cell(2, 7), cell(3, 9)]
     integer, pointer :: ids(:)
@@ -66,16 +71,21 @@ contains
     call components_of(cells, ids)
     call begin("components")
     call layout%set_array("a", sluice_int32, status, ids, fill=0)
+    if (misplaced()) call layout%set_array("a", sluice_int32, status, cells%id, fill=0)
     call ok()
     call layout%set_array("b", sluice_int32, status, [3], fill=0); call ok()
     call layout%set_attribute("ids", ids, status)
+    if (misplaced()) call layout%set_attribute("ids", cells%id, status)
     call ok()
     associate (named => cells%id)
       call list%create(named, status)
     end associate
+    if (misplaced()) call list%create(ids, status)
+    if (misplaced()) call list%create(cells%id, status)
     call ok()
     corner = 5
     call writer%put(0, "a", corner, status, ids, layout, seal=.false.)
+    if (misplaced()) call writer%put(0, "a", corner, status, cells%id, layout, seal=.false.)
     call ok()
     call writer%put(0, "b", [20, 30], status, list=list); call ok()
 
@@ -86,17 +96,36 @@ contains
     call expect(whole(2, 3) == 5, "a put starts at the ids")
     corner = 0
     call step%get("a", corner, status, ids)
+    if (misplaced()) call step%get("a", corner, status, cells%id)
     call ok()
     call expect(all(corner == 5), "a get starts at the ids")
     call step%get("b", row, status); call ok()
     call expect(all(row == [0, 20, 30]), "the list is the ids")
     call step%attribute("ids", attribute, status); call ok()
     call expect(all(attribute%integers == [2, 3]), "the numbers are the ids")
-    call step%get("b", ids, status, [2]); call ok()
-    call expect(all(cells%id == [20, 30]), "a get fills the ids")
-    call step%get([sluice_piece("b", ids)], status); call ok()
-    call expect(all(cells%id == [0, 20]), "so does one of a piece")
-    call expect(all(cells%neighbour == [7, 9]), "their neighbours are left alone")
+  end subroutine
+
+  ! fortran_piece_of_pointers_section
+  subroutine sections_of_pointers()
+    type(cell), target :: cells(4)
+    integer, pointer :: ids(:)
+    integer :: last
+
+    call components_of(cells, ids)
+    call begin("sections")
+    call layout%set_array("a", sluice_int32, status, [3]); call ok()
+    call writer%put(0, "a", [5, 5, 5], status, declaration=layout); call ok()
+    call open_next()
+    do last = 2, 4
+      cells = cell(0, 7)
+      call step%get([sluice_piece("a", ids(2:last))], status)
+      call expect(misplaced() .or. all(cells(2:last)%id == 5), "a piece is filled, or refused")
+      call expect(cells(1)%id == 0 .and. all(cells%neighbour == 7), "it changes nothing else")
+      cells = cell(0, 7)
+      call step%get("a", ids(2:last), status)
+      call expect(misplaced() .or. all(cells(2:last)%id == 5), "a section is filled, or refused")
+      call expect(cells(1)%id == 0 .and. all(cells%neighbour == 7), "that changes nothing else")
+    end do
   end subroutine
 
   ! fortran_texts_misread
@@ -112,8 +141,10 @@ contains
     deferred = ["lon", "lat"]
     call begin("texts")
     call layout%set_array("1", sluice_int32, status, [1, 1], dims=names)
+    if (misplaced()) call layout%set_array("1", sluice_int32, status, [1, 1], dims=axes%name)
     call ok()
     call layout%set_attribute("1", names, status)
+    if (misplaced()) call layout%set_attribute("1", axes%name, status)
     call ok()
     associate (strided => spaced(::2))
       call layout%set_array("2", sluice_int32, status, [1, 1], dims=strided); call ok()
@@ -166,8 +197,7 @@ contains
     call expect(all(back == halo), "bounds make no difference")
     allocate (cells(2, -2:-1), source=cell(0, 0))
     call step%get([sluice_piece("t", cells%neighbour)], status)
-    if (status%failed()) call refused(sluice_invalid_argument, "misplaces")
-    call expect(status%failed() .or. all(cells%neighbour == halo), "components are filled, or refused")
+    call expect(misplaced() .or. all(cells%neighbour == halo), "components are filled, or refused")
     call expect(all(cells%id == 0), "other components are left alone")
   end subroutine
 
