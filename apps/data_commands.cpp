@@ -142,13 +142,12 @@ class Put {
     return why;
   }
 
-  // Takes nothing from a pipe before the step has room. Holds no more than the step can take, plus
-  // what is too little to ask about.
+  // Takes nothing from an inherited pipe before the step has room. Holds no more than the step can
+  // take, plus what is too little to ask about.
   [[nodiscard]] Status DrainPipes(const Writer& writer, std::span<InputFile> inputs) {
     constexpr std::uint64_t kUnaskedBytes = 16 * kMiB;
     std::optional<Result<std::uint64_t>> size;
-    const auto pipe =
-        std::ranges::find_if(inputs, [](const InputFile& each) { return !each.opened_as; });
+    const auto pipe = std::ranges::find_if(inputs, &InputFile::IsInheritedPipe);
     if (pipe != inputs.end()) {
       connection_.Excuse(pipe->AwaitBytes());
       size = DeclaredBytes(writer);

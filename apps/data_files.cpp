@@ -123,12 +123,12 @@ Status InputFile::Drain(const std::function<Status(std::uint64_t, Duration)>& ma
   return Map(::fileno(copy.get()), *this);
 }
 
+bool InputFile::IsInheritedPipe() const { return !opened_as && DescriptorNamed(path); }
+
 Duration InputFile::AwaitBytes() const {
   const Instant since = std::chrono::steady_clock::now();
-  if (const auto descriptor = path == "-" ? STDIN_FILENO : DescriptorNamed(path)) {
-    pollfd input{*descriptor, POLLIN};
-    while (!launch::Interrupted() && ::poll(&input, 1, 100) == 0) {
-    }
+  pollfd input{path == "-" ? STDIN_FILENO : DescriptorNamed(path).value(), POLLIN};
+  while (!launch::Interrupted() && ::poll(&input, 1, 100) == 0) {
   }
   return std::chrono::steady_clock::now() - since;
 }

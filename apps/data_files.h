@@ -21,7 +21,8 @@ struct InputFile {
   // Copies what Open did not map into memory. At each MiB and at the end, `may_go_on` is told the
   // size so far, and how long that part took to come.
   [[nodiscard]] Status Drain(const std::function<Status(std::uint64_t, Duration)>& may_go_on);
-  // Waits until an inherited pipe has bytes or has ended, and takes none. Gives how long that took.
+  [[nodiscard]] bool IsInheritedPipe() const;
+  // Waits until such a pipe has bytes or has ended, and takes none. Gives how long that took.
   [[nodiscard]] Duration AwaitBytes() const;
   // Leaves what Drain took for the command's next try. False if that is gone.
   [[nodiscard]] bool GiveBack() const;

@@ -99,8 +99,9 @@ Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::strin
 
 // Beside semicolons, a comma is a decimal sign. With neither, spaces part the cells.
 std::vector<std::string> CellsOf(std::string line) {
+  const bool is_one_cell = line.starts_with('"') && line.find('"', 1) == line.size() - 1;
   std::ranges::replace(line, '"', ' ');
-  if (line.find(';') != std::string::npos) return FieldsOf(line, ';');
+  if (is_one_cell || line.find(';') != std::string::npos) return FieldsOf(line, ';');
   if (line.find(',') != std::string::npos) return FieldsOf(line, ',');
   std::istringstream words(line);
   return {std::istream_iterator<std::string>(words), {}};
@@ -130,6 +131,19 @@ bool MayGroupThousands(const std::string& cell, std::int64_t length) {
   const auto grouped = IntegerIn(boost::replace_all_copy(cell, ".", ""));
   return cell.ends_with(".000") && grouped && *grouped != 0 && *grouped >= -length &&
          *grouped < length;
+}
+
+// For a line that has given no error, and that is not after the last point.
+bool LacksIndex(const std::string& line, std::size_t columns) {
+  const auto has_only = [&](const char* signs) {
+    return line.find_first_not_of(signs) == std::string::npos;
+  };
+  if (has_only(" ")) return false;
+  if (has_only("#")) return columns == 1 && line.size() > 2;  // A column that is too narrow.
+  if (line.find('#') != std::string::npos) return false;
+  const bool is_parted_by_tabs = line.find_first_of(" ,;") == std::string::npos;
+  return has_only(" \t,;\"") ||
+         (is_parted_by_tabs && (line.starts_with('\t') || line.ends_with('\t')));
 }
 
 Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, Picked& picked) {
@@ -166,11 +180,21 @@ Result<Picked> PickPoints(std::span<const std::uint64_t> shape, const std::strin
   Picked listed;
   std::string lines = boost::replace_all_copy(points, "\r\n", "\n");
   std::ranges::replace(lines, '\r', '\n');
-  for (std::size_t number = 1; const std::string& line : FieldsOf(lines, '\n')) {
-    if (const Status added = AddPoint(shape, line, listed); !added) {
+  std::vector<std::string> rows;
+  boost::split(rows, lines, boost::is_any_of("\n"));
+  std::size_t last = 0;  // The line of the last point.
+  for (std::size_t number = 1; const std::string& line : rows) {
+    const std::size_t before = listed.points.size();
+    if (const Status added = AddPoint(shape, boost::trim_copy(line), listed); !added) {
       return Fail(added.error().code, "in line {} of --points, {}", number, added.error().message);
     }
+    if (listed.points.size() > before) last = number;
     ++number;
+  }
+  for (std::size_t number = 1; number <= last; ++number) {
+    if (!LacksIndex(rows[number - 1], listed.point_axes)) continue;
+    return Fail(Code::kInvalidArgument, "in line {} of --points, {} has a cell without an index",
+                number, Quoted(rows[number - 1]));
   }
   if (listed.points.empty()) return Fail(Code::kInvalidArgument, "--points has no point");
   return PickSlices(shape.first(shape.size() - listed.point_axes), slices).map([&](Picked ahead) {

@@ -19,6 +19,7 @@ namespace {
 struct Remembered {
   std::mutex mutex;
   std::map<std::pair<std::string, std::string>, Run> runs;  // By cluster and stream.
+  std::map<std::uint64_t, HoleCounts> holes;                // By a run's key.
 };
 
 // A program may close its streams as it exits, so this is never destroyed.
@@ -241,9 +242,12 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
       found = appends ? GoOn(stream, earlier, settings)
                       : BeginAnew(stream, earlier.back().key, openers, settings);
     }
+    // Ranks that have appended since have taken the hold over.
+    const bool is_held = found && !earlier.empty() && earlier.back().step == found->step &&
+                         HoldsStream(stream, settings);
     const bool was_torn = !earlier.empty() && earlier.back().torn;
-    if (found && found->came_back && !was_torn && settings.stream_end == StreamEnd::kUnsaid &&
-        !HoldsStream(stream, settings)) {
+    if (found && found->came_back && !was_torn && settings.stream_end != StreamEnd::kClose &&
+        !is_held) {
       found =
           WholeImage(stream, settings).map([run = *found](const wire::StreamImage& image) mutable {
             run.had_ended = !image.has_live_writer;
@@ -278,11 +282,22 @@ Status CheckNoReaderHasLeft(const std::string& stream, const Run& run, const Ran
         step.releases, [](const core::GroupReleases& group) { return group.ranks.empty(); });
   };
   if (image->end == 0 || std::ranges::any_of(image->steps, is_unread)) return {};
+  if (settings.stream_end == StreamEnd::kExit) {
+    return Fail(Code::kConflict,
+                "stream {} ended with the ranks that wrote it last, and a reader has come to that "
+                "end. Keep them from MPI_Finalize until the last output, as by a barrier",
+                Quoted(stream));
+  }
   return Fail(Code::kConflict,
               "Close has ended stream {}, and a reader has come to that end, so it would miss what "
               "Append adds. Set the writer's parameter EndOfStream to Exit, or to Close if you "
               "start the reader anew for each output",
               Quoted(stream));
+}
+
+HoleCounts& HolesOfRun(const Run& run) {
+  const std::scoped_lock lock(OfProcess().mutex);
+  return OfProcess().holes[run.key];
 }
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {

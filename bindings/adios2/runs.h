@@ -1,6 +1,7 @@
 // What a writer's Open does to the steps that its stream already has.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -35,5 +36,9 @@ struct Run {
                                           const Ranks& ranks, const Settings& settings);
 // For this process's later Opens of the stream.
 void RememberRun(const std::string& stream, const Settings& settings, Run run);
+
+// How many each variable had when this process last took part in putting it.
+using HoleCounts = std::map<std::string, std::uint64_t>;
+[[nodiscard]] HoleCounts& HolesOfRun(const Run& run);
 
 }  // namespace sluice::adios

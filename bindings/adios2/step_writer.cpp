@@ -180,6 +180,7 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
 
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
   if (run_.torn) return;
+  is_closing_ = true;
   may_be_partial_ = may_be_partial_ || began_;
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
@@ -284,16 +285,27 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
 
 // Holes read as zeros. Those that the variable had before are the model's own, such as land.
 void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements) {
-  const bool may_be_partial = ranks_.Sum({may_be_partial_ ? 1U : 0U}).front() > 0;
-  for (auto put = elements.begin(); const Variable& variable : catalog.variables) {
-    const std::uint64_t whole = ElementsIn(StoredShape(variable, *put, ranks_));
-    const std::uint64_t holes = whole - std::min(whole, *put++);
-    if (holes <= std::exchange(holes_[variable.name], holes) || !may_be_partial) continue;
-    Refuse(
-        "step {} is not published: {} of the {} elements of variable {} were not put, and a Put "
-        "has failed or Close came before EndStep. If the step is meant so, call EndStep first",
-        run_.step, holes, whole, Quoted(variable.name));
-  }
+  const std::vector<std::uint64_t> doubts =
+      ranks_.Sum({may_be_partial_ ? 1U : 0U, is_closing_ ? 1U : 0U});
+  HoleCounts& usual = HolesOfRun(run_);
+  HoleCounts now;
+  const auto check = [&] {
+    for (auto put = elements.begin(); const Variable& variable : catalog.variables) {
+      const std::uint64_t whole = ElementsIn(StoredShape(variable, *put, ranks_));
+      const std::uint64_t holes = now[variable.name] = whole - std::min(whole, *put++);
+      const auto before = usual.find(variable.name);
+      // Without BeginStep, Close is the usual end of a step, so a new variable may have holes.
+      if (before == usual.end() ? holes == 0 || doubts[0] == 0
+                                : holes <= before->second || doubts[0] + doubts[1] == 0)
+        continue;
+      Refuse(
+          "step {} is not published: {} of the {} elements of variable {} were not put, and a Put "
+          "has failed or Close came before EndStep. If the step is meant so, call EndStep first",
+          run_.step, holes, whole, Quoted(variable.name));
+    }
+  };
+  doubts[0] + doubts[1] > 0 ? Together(ranks_, check) : check();
+  for (const auto& [name, holes] : now) usual[name] = holes;
 }
 
 void StepWriter::CheckExemptions(const Catalog& catalog) {

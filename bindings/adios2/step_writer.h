@@ -80,8 +80,8 @@ class StepWriter {
   Writer writer_;
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;
+  bool is_closing_ = false;
   bool may_be_partial_ = false;  // This rank has not said that the step has all that it should.
-  std::map<std::string, std::uint64_t> holes_;  // How many each variable had when it was last put.
   // The exemptions that no variable is yet known to have, and whether this rank has defined one.
   std::map<std::string, bool> exemptions_;
   std::map<std::string, Written> written_;

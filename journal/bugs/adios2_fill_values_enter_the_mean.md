@@ -13,5 +13,5 @@ archive uses. Declaring every attribute could pass the ledger's limit of 1 MiB.
 
 **Test.** `test_adios2_fill_values_enter_the_mean` and `test_an_array_has_its_variables_decoding_attributes`.
 
-**Cost.** A folder that was begun without those attributes takes no step that has them, so its run must go on in
-another.
+**Cost.** Some folders that were begun without those attributes
+[must be continued in another](adios2_archive_of_0_4_cannot_go_on.md).

@@ -6,8 +6,8 @@
 
 **Cause.** A Dataset's `items` leave them out.
 
-**Fix.** The put adds the coordinates that its declaration names. Without a declaration, it refuses a Dataset that has
-any.
+**Fix.** A put that is the whole of its step adds the coordinates that its declaration names. Where several ranks or
+puts make the step, the program must still put them itself.
 
 **Test.** `test_put_of_dataset_drops_coordinates`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `Step` inherited `==` from `Mapping`.
 
-**Fix.** Steps compare and hash by stream, number and fingerprint, and are always true.
+**Fix.** Steps compare and hash by identity, and are always true.
 
 **Test.** `test_python_steps_compare_by_values`.
 

@@ -49,16 +49,11 @@ def require_list(given: object, what: str, forms: str) -> None:
         )
 
 
-def flatten(
-    pieces: Sources, start: Start | None, declared: Sequence[Array] = ()
-) -> Sequence[_native.Piece]:
+def flatten(pieces: Sources, start: Start | None) -> Sequence[_native.Piece]:
     """Lists pieces in the one form that the extension takes."""
     require_list(pieces, "pieces", 'a dict such as {"temp": array}, or a list of sluice.Piece')
     if isinstance(pieces, Mapping):
-        # The items of an xarray.Dataset leave out its coordinates.
-        coordinates = getattr(pieces, "coords", ())
-        more = [each.name for each in declared if each.name in coordinates] if coordinates else []
-        return [(array, pieces[array], start) for array in (*pieces, *more)]
+        return [(array, data, start) for array, data in pieces.items()]
     if start is not None:
         raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
     return pieces

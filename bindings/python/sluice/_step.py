@@ -88,11 +88,8 @@ class Step(Mapping[str, Variable]):
         self._access.end_block(raised=raised is not None)
 
     # A Mapping would read both steps whole to compare them.
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, Step) and self._access.place == other._access.place
-
-    def __hash__(self) -> int:
-        return hash(self._access.place)
+    __eq__ = object.__eq__
+    __hash__ = object.__hash__
 
     def __bool__(self) -> bool:
         return True

@@ -7,6 +7,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from . import _native
 from ._handle import Handle
@@ -68,6 +69,7 @@ class Writer:
     def __init__(self, handle: Handle[_native.Writer]) -> None:
         self._handle = handle
         self._pending: list[PendingPut] = []
+        self._last_in_parts: int | None = None  # The step of its last put that did not seal.
         self._collecting = threading.RLock()  # A signal handler may call in during a wait.
 
     def __repr__(self) -> str:
@@ -101,7 +103,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = _sources(pieces, start, declaration)
+        sources = self._sources(step, pieces, declaration, start, seal)
         self._handle.get().put(step, declared, sources, seal, timeout)
 
     def start_put(
@@ -124,7 +126,9 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = [_lasting(piece) for piece in _sources(pieces, start, declaration)]
+        sources = [
+            _lasting(piece) for piece in self._sources(step, pieces, declaration, start, seal)
+        ]
         room = _whole_bytes(buffer)
         native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
         put = PendingPut(native)
@@ -147,6 +151,23 @@ class Writer:
         left = self._await_puts(timeout)
         self._handle.get().detach(left)
         self._handle.drop()
+
+    def _sources(
+        self,
+        step: int,
+        pieces: Sources,
+        declaration: Declaration | None,
+        start: Start | None,
+        seal: bool,
+    ) -> Sequence[_native.Piece]:
+        """A Dataset that is the whole of its step brings its coordinates."""
+        sources = flatten(pieces, start)
+        if not seal:
+            self._last_in_parts = step
+        is_whole = start is None and step != self._last_in_parts
+        if is_whole and hasattr(pieces, "coords") and declaration and declaration.participants == 1:
+            return [*sources, *_coordinates(pieces, declaration)]
+        return sources
 
     def _await_puts(self, timeout: float | _Unset | None) -> float | None:
         """Returns what is left of `timeout`."""
@@ -189,15 +210,16 @@ def _whole_bytes(size: float | None) -> object:
     return 0 if size is None else size
 
 
-def _sources(
-    pieces: Sources, start: Start | None, declaration: Declaration | None
-) -> Sequence[_native.Piece]:
-    if declaration is None and getattr(pieces, "coords", None):
-        raise InvalidArgumentError(
-            "without a declaration, it is not known which of a Dataset's coordinates to put: "
-            "give one, or a dict of the arrays"
-        )
-    return flatten(pieces, start, declaration.arrays if declaration else ())
+def _coordinates(dataset: Any, declaration: Declaration) -> list[_native.Piece]:
+    """Those that are declared. The items of an xarray.Dataset leave them out."""
+    names = [array.name for array in declaration.arrays if array.name in dataset.coords]
+    for name in names:
+        if dataset[name].dtype.kind not in "biufc":
+            raise InvalidArgumentError(
+                f"the coordinate '{name}' is declared, but holds {dataset[name].dtype} and no "
+                "numbers: read it with decode_times=False, or put a dict of the arrays"
+            )
+    return [(name, dataset[name], None) for name in names]
 
 
 def _lasting(piece: _native.Piece) -> _native.Piece:

@@ -100,8 +100,7 @@ Recipe RecipeFrom(const Json& json) {
 
 }  // namespace
 
-Status Series::CheckFits(const Manifest& step, std::size_t array) const {
-  const ArraySpec& now = step.declaration.arrays[array];
+Status Series::CheckFits(const ArraySpec& now) const {
   const auto changed = [&](std::string_view what) {
     return Fail(Code::kConflict, "array {} has changed its {} since step {}", Quoted(now.name),
                 what, since);

@@ -37,7 +37,7 @@ struct Series {
   bool descends = false;  // Its least stored number is its greatest value.
 
   // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
-  [[nodiscard]] Status CheckFits(const Manifest& step, std::size_t array) const;
+  [[nodiscard]] Status CheckFits(const ArraySpec& now) const;
 };
 
 struct Catalog {

@@ -42,9 +42,24 @@ Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client
   return step.Get(client, {whole}, values).map([&] { return std::move(values); });
 }
 
-Status CheckAgainst(const Series& series, SourceStep& step, std::size_t array,
-                    const Client& client) {
-  Status fits = series.CheckFits(step.manifest(), array);
+// A folder with variables for the plugin's arrays is from when it declared no attributes. New ones
+// do its rows no harm, unless they change what a statistic takes in.
+ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& catalog) {
+  if (!IsAdiosMetadata(catalog.series.front().declared)) return now;
+  now.units = series.declared.units;
+  std::erase_if(now.attributes, [&](const Attribute& each) {
+    const bool is_mark =
+        each.name == "_FillValue" || each.name == "missing_value" || each.name == "_Unsigned";
+    return FindAttribute(series.declared.attributes, each.name) == nullptr &&
+           !(is_mark && catalog.recipe.Reduces());
+  });
+  return now;
+}
+
+Status CheckAgainst(const Catalog& catalog, const Series& series, SourceStep& step,
+                    std::size_t array, const Client& client) {
+  Status fits =
+      series.CheckFits(AsFolderKnowsIt(step.manifest().declaration.arrays[array], series, catalog));
   if (!fits || !series.coordinate) return fits;
   if (step.manifest().HasHoles(array)) {
     return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
@@ -115,7 +130,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
       continue;
     }
     is_known[*array] = true;
-    status = CheckAgainst(series, step, *array, client);
+    status = CheckAgainst(catalog, series, step, *array, client);
     if (catalog.recipe.statistics.back() > Statistic::kMean && !series.descends &&
         HasNegativeScale(series.declared)) {
       status = Fail(Code::kConflict,

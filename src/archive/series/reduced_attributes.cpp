@@ -40,6 +40,25 @@ bool HasBoundsCalled(const Catalog& catalog, const std::string& name) {
   });
 }
 
+// Bounds that nothing names any more no longer inherit these.
+void AddUnitsOfOwner(const Catalog& catalog, const ArraySpec& bounds,
+                     std::vector<Attribute>& attributes) {
+  if (!bounds.units.empty() || bounds.shape.empty() || bounds.shape.back() != 2) return;
+  const auto names_them = [&](const Attribute& each) {
+    return NamesBounds(each) && each.texts.front() == bounds.name;
+  };
+  for (const Series& owner : catalog.series) {
+    if (std::ranges::none_of(owner.declared.attributes, names_them)) continue;
+    std::vector<Attribute> inherited = owner.declared.attributes;
+    if (!owner.declared.units.empty())
+      inherited.push_back(Attribute::Of("units", owner.declared.units));
+    for (const Attribute& each : inherited) {
+      if (IsAmong(each, {"units", "calendar"}) && FindAttribute(attributes, each.name) == nullptr)
+        attributes.push_back(each);
+    }
+  }
+}
+
 }  // namespace
 
 std::set<std::string> BoundsIn(const Declaration& step) {
@@ -66,6 +85,7 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
            (statistic > Statistic::kMean || !HasBoundsCalled(catalog, each.texts.front()));
   });
   const bool is_span = series.spans && statistic == Statistic::kMean;
+  if (!is_span) AddUnitsOfOwner(catalog, series.declared, attributes);
   if (statistic != Statistic::kValue && !is_span) AddCellMethod(attributes, statistic);
 }
 

@@ -52,6 +52,20 @@ def test_a_put_leaves_out_the_time_of_its_pipe(lab: Lab) -> None:
     expect(not ends_within(put, 2.5), "it gave up at once")
 
 
+def test_a_put_leaves_out_a_stall_in_the_middle_of_its_pipe(lab: Lab) -> None:
+    cluster = lab.up()
+    ranks = ["--participants", 1, "--consumers", 1]
+    cluster.sluice("declare", "s", 0, "--bytes", 2**21, *ranks).must()
+    nodes = pids_of(cluster)
+    put = put_from_pipe(lab, cluster, wait=8)
+    assert put.stdin is not None
+    put.stdin.write(bytes(2**21))  # More than a pipe holds, so the put is now reading.
+    signal_all(nodes, signal.SIGSTOP)
+    time.sleep(8)
+    end_input(put)
+    expect(not ends_within(put, 2.5), "it gave up at once")
+
+
 def test_a_put_from_a_pipe_counts_the_time_to_connect(lab: Lab) -> None:
     cluster = lab.up()
     nodes = pids_of(cluster)
