@@ -26,12 +26,12 @@ constexpr Timeout kYieldPause = 1s;
 }  // namespace
 
 // The cluster would free the steps that a mistyped filter leaves out. So the subscription names no
-// arrays, and is thinned only once --every has matched a step.
+// arrays, and is thinned only once the filters have matched.
 Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
   const auto& groups = view.record.subscriptions.groups;
   const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
-  return Subscribe(is_thinned || probation.is_every_right() ? recipe_.every : 1).and_then([&] {
+  return Subscribe(is_thinned || probation.IsOver() ? recipe_.every : 1).and_then([&] {
     return Restart();
   });
 }
@@ -62,7 +62,8 @@ Status Feed::Confirm() {
 Status Feed::Release(const Steps& steps) {
   for (const LiveStep& step : steps) probation_.value().Hold(step.step);
   return ReleaseAll(probation_.value().TakeCleared()).and_then([&] {
-    return asked_every_ == recipe_.every ? Status() : Subscribe(recipe_.every);
+    return asked_every_ == recipe_.every || !probation_.value().IsOver() ? Status()
+                                                                         : Subscribe(recipe_.every);
   });
 }
 

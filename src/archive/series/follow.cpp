@@ -1,5 +1,8 @@
 #include "archive/series/follow.h"
 
+#include <condition_variable>
+#include <thread>
+
 #include "archive/files.h"
 #include "archive/folder_lock.h"
 #include "archive/series/helping_part.h"
@@ -36,8 +39,26 @@ Status CreateLastingFolder(const fs::path& folder) {
       .and_then([&] { return SyncFolder(folder / ".."); });
 }
 
-Result<FolderLock> LockArchive(const fs::path& folder, Timeout timeout) {
-  return LockFolder(folder, OwnFolder(folder) / "lock", timeout);
+fs::path LockFileOf(const fs::path& folder) { return OwnFolder(folder) / "lock"; }
+
+// A prune has no cluster in which to see the lease, and locks may not span hosts.
+constexpr Timeout kTouchPeriod = 500ms;
+
+void KeepTouching(const std::stop_token& stop, const fs::path& file) {
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  while (!stopped.wait_for(lock, stop, kTouchPeriod, [&] { return stop.stop_requested(); })) {
+    Touch(file);
+  }
+}
+
+Status CheckUntouched(const fs::path& folder) {
+  const std::uint64_t before = LastTouched(LockFileOf(folder));
+  std::this_thread::sleep_for(6 * kTouchPeriod);
+  if (LastTouched(LockFileOf(folder)) == before) return {};
+  return Fail(Code::kUnavailable, "an archive on another host is still at work in {}",
+              Quoted(folder.native()));
 }
 
 }  // namespace
@@ -51,8 +72,9 @@ Status Follow(const fs::path& folder, const Recipe& recipe, const FollowChoices&
   return CheckUnused(folder)
       .and_then([&] { return CreateLastingFolder(folder); })
       .and_then([&] { return launch::CreateFolders(OwnFolder(folder)); })
-      .and_then([&] { return LockArchive(folder, options.patience); })
+      .and_then([&] { return LockFolder(folder, LockFileOf(folder), options.patience); })
       .and_then([&](const FolderLock& /*lock*/) {
+        const std::jthread toucher(KeepTouching, LockFileOf(folder));
         return Lead(folder, recipe, choices, options, *connected);
       });
 }
@@ -60,9 +82,11 @@ Status Follow(const fs::path& folder, const Recipe& recipe, const FollowChoices&
 bool IsArchive(const fs::path& folder) { return LastTouched(OwnFolder(folder) / kRecordFile) != 0; }
 
 Status PruneArchive(const fs::path& folder, const Options& options) {
-  const Result<FolderLock> lock = LockArchive(folder, 0s);
+  const Result<FolderLock> lock = LockFolder(folder, LockFileOf(folder), 0s);
   const Result<Catalog> catalog =
-      lock.and_then([&](const FolderLock&) { return Catalog::Read(folder); });
+      lock.and_then([&](const FolderLock&) { return CheckUntouched(folder); }).and_then([&] {
+        return Catalog::Read(folder);
+      });
   if (!catalog) return Fail(catalog.error());
   Orders orders(folder, options);
   Crew crew(options);

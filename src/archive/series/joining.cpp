@@ -15,7 +15,8 @@ bool HasBeenRead(const std::string& group, const StreamView& view) {
   const core::Stream& record = view.record;
   if (record.loss || record.news.groups_lost_in || view.image.origin_epoch) return false;
   const auto known = record.news.groups.find(group);
-  return known != record.news.groups.end() && known->second.reached > 0;
+  return known != record.news.groups.end() && known->second.reached <= kMaxStep &&
+         view.FirstUsedFrom(0).value_or(kNoStep) < known->second.reached;
 }
 
 // Empty if there is none.

@@ -14,10 +14,11 @@ Probation::Probation(const Catalog& catalog, bool is_trusted, const Options& opt
 }
 
 void Probation::Meet(Step step, const Declaration& declaration) {
-  for (const ArraySpec& array : declaration.arrays) unmet_.erase(array.name);
   is_every_right_ |= recipe_.Takes(step);
   if (MayYield()) std::ignore = PassesMultiple(step);
-  if (!recipe_.Takes(step) || std::exchange(has_told_of_arrays_, true)) return;
+  if (!recipe_.Takes(step)) return;
+  for (const ArraySpec& array : declaration.arrays) unmet_.erase(array.name);
+  if (std::exchange(has_told_of_arrays_, true)) return;
   for (const std::string& name : unmet_) {
     options_.tell(fmt::format(
         "There is no array {} in {}, so steps are held until it comes, even if the model must "
@@ -26,20 +27,15 @@ void Probation::Meet(Step step, const Declaration& declaration) {
   }
 }
 
-std::vector<Step> Probation::TakeCleared() {
-  const auto is_cleared = [&](Step step) {
-    return recipe_.Takes(step) ? unmet_.empty() : is_every_right_;
-  };
-  std::vector<Step> cleared;
-  std::ranges::copy_if(held_, std::back_inserter(cleared), is_cleared);
-  std::erase_if(held_, is_cleared);
-  return cleared;
-}
+std::vector<Step> Probation::TakeCleared() { return IsOver() ? TakeHeld() : std::vector<Step>(); }
 
 std::vector<Step> Probation::YieldTo(Step waiting) {
-  if (PassesMultiple(std::max(waiting, *held_.rbegin()))) return {};
-  const std::set<Step> yielded = std::exchange(held_, {});
-  return {yielded.begin(), yielded.end()};
+  return PassesMultiple(std::max(waiting, *held_.rbegin())) ? std::vector<Step>() : TakeHeld();
+}
+
+std::vector<Step> Probation::TakeHeld() {
+  const std::set<Step> held = std::exchange(held_, {});
+  return {held.begin(), held.end()};
 }
 
 bool Probation::PassesMultiple(Step step) {

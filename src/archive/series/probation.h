@@ -16,7 +16,7 @@ class Probation {
 
   // For every step that comes.
   void Meet(Step step, const Declaration& declaration);
-  [[nodiscard]] bool is_every_right() const { return is_every_right_; }
+  [[nodiscard]] bool IsOver() const { return is_every_right_ && unmet_.empty(); }
 
   // For a step that the archive is done with.
   void Hold(Step step) { held_.insert(step); }
@@ -30,6 +30,7 @@ class Probation {
   [[nodiscard]] std::vector<Step> YieldTo(Step waiting);
 
  private:
+  [[nodiscard]] std::vector<Step> TakeHeld();
   [[nodiscard]] bool PassesMultiple(Step step);
 
   const Recipe recipe_;

@@ -82,14 +82,19 @@ class Court {
     }
     Status status;
     for (const core::PastRewind& rewind : std::span(epochs.rewinds).last(unseen)) {
-      if (status) status = Follow(rewind);
+      // The rewinds that an export has brought came before its steps.
+      const bool is_brought = seen++ < core::AttemptOf(view_.image.origin_epoch.value_or(0));
+      auto spared = is_brought ? source_.exports.extract(view_.image.origin_source)
+                               : decltype(source_.exports)::node_type();
+      if (status) status = Follow(rewind, is_brought);
+      source_.exports.insert(std::move(spared));
     }
     return status;
   }
 
-  Status Follow(const core::PastRewind& rewind) {
+  Status Follow(const core::PastRewind& rewind, bool is_brought) {
     // What an import brings from there on, someone has asked for again.
-    if (rewind.first <= source_.export_void_from) source_.export_void_from = kNoStep;
+    if (!is_brought && rewind.first <= source_.export_void_from) source_.export_void_from = kNoStep;
     if (rewind.kind == core::RewindKind::kRequested) {
       return Rewind(rewind.first, hearing_.group_was_elsewhere ? standing_ : source_.unproven);
     }
@@ -133,14 +138,19 @@ class Court {
 
   Status Replace(Step first) {
     if (!hearing_.replace) {
-      return Fail(Code::kConflict,
-                  "a model has put {}, but {} has another run's or job's steps up to {}. Nothing "
-                  "was removed. If the model was meant to restart there, give --replace. If it "
-                  "began there by mistake, rewind the stream to that step, and start the model "
-                  "where it should go on (in ADIOS2, with FirstStep). Otherwise choose another "
-                  "folder",
-                  core::NameOf(hearing_.stream, first), Quoted(hearing_.folder.native()),
-                  LastStanding());
+      // A rewind spares only an earlier run's steps.
+      const char* const undoing =
+          source_.inherited < standing_
+              ? ""
+              : "If it began there by mistake, rewind the stream to that step, and start the model "
+                "where it should go on (in ADIOS2, with FirstStep). ";
+      return Fail(
+          Code::kConflict,
+          "a model has put {}, but {} has another run's or job's steps up to {}. Nothing "
+          "was removed. If the model was meant to restart there, give --replace. {}Otherwise "
+          "choose another folder",
+          core::NameOf(hearing_.stream, first), Quoted(hearing_.folder.native()), LastStanding(),
+          undoing);
     }
     Cut(first, ruling_.replaced_from);
     return {};

@@ -13,6 +13,27 @@ namespace sluice::archive {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// A rewind may be meant to mend a damaged chunk. Its rows then count as missing, and its file is
+// kept.
+Result<Bytes> ReadToSetAside(const fs::path& archive, const fs::path& chunk, const ChunkForm& form,
+                             const fs::path& store) {
+  Result<Bytes> read =
+      RevealChunk(archive / chunk).and_then([&](bool) { return ReadChunk(archive / chunk); });
+  if (read || read.error().code != Code::kDataLost) return read;
+  if (!form.has_fill) {
+    return Fail(Code::kDataLost, "{}. To go on with zeros for its rows, move it out of the folder",
+                read.error().message);
+  }
+  const fs::path kept = store / chunk.parent_path() / (".damaged-" + chunk.filename().native());
+  return LoadAll(archive / chunk)
+      .and_then([&](const Bytes& file) { return Save(kept, file); })
+      .map([] { return Bytes(); });
+}
+
+}  // namespace
+
 // One thread at one task.
 class Share::Pass {
  public:
@@ -259,8 +280,7 @@ Status Share::CopyTile(const Tile& tile, std::size_t statistic, const StepLog& l
     const bool has_it =
         log.FilledTo(tile.series, catalog_.series[tile.series].since, row, row + 1) > 0;
     if (has_it && !values) {
-      const fs::path chunk = archive_ / ChunkOf(tile, statistic, row);
-      Result<Bytes> read = RevealChunk(chunk).and_then([&](bool) { return ReadChunk(chunk); });
+      Result<Bytes> read = ReadToSetAside(archive_, ChunkOf(tile, statistic, row), form, store);
       if (!read) return Fail(read.error());
       values = std::move(*read);
     }
