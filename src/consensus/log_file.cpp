@@ -21,7 +21,13 @@ std::size_t MemoryOf(const Entry& entry) { return sizeof(Entry) + entry.data.siz
 }  // namespace
 
 Status LogFile::Load() {
-  const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kFormat);
+  if (overflow_ != nullptr) {
+    Status marked = directory_.Read(kOverflowMarkName, 0, {});
+    if (!marked && marked.error().code != Code::kDataLost) return marked;
+    overflows_ = marked.has_value();
+    if (!overflows_) std::ignore = overflow_->Remove(kName);
+  }
+  const Result<io::RecordFile> file = io::ReadRecordFile(place(), kFormat);
   if (!file) return Fail(file.error());
   Bytes state;
   const auto replay = [&](ByteView payload) {
@@ -96,7 +102,7 @@ bool LogFile::Save() {
   if (condition_ == Condition::kWhole) {
     Bytes bytes;
     AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
-    if (Status appended = directory_.Append(kName, bytes); !appended) {
+    if (Status appended = place().Append(kName, bytes); !appended) {
       condition_ = Condition::kTorn;
       write_error_ = std::move(appended.error());
     }
@@ -107,7 +113,10 @@ bool LogFile::Save() {
 }
 
 void LogFile::BringBack() {
-  if (condition_ == Condition::kGone) std::ignore = Rewrite();
+  if (!overflows_ || log_.empty()) return;
+  // Enough for it to grow, and be replaced.
+  const std::uint64_t wanted = 2 * (state_bytes_ + std::max(slack_bytes_, state_bytes_));
+  if (directory_.FreeBytes().value_or(0) >= wanted) std::ignore = Rewrite();
 }
 
 bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
@@ -127,7 +136,7 @@ void LogFile::Clear() {
   log_ = {};
   witnessed_ = 0;
   condition_ = Condition::kTorn;
-  if (Status removed = directory_.Remove(kName); !removed) write_error_ = removed.error();
+  if (Status removed = place().Remove(kName); !removed) write_error_ = removed.error();
 }
 
 bool LogFile::CompactIfDue() {
@@ -156,16 +165,29 @@ bool LogFile::WriteWhole(const Record& record, Entries entries) {
   state_bytes_ = record.snapshot->state.size();
   Bytes bytes = io::StartRecordFile(kFormat);
   AddRecord(record, entries, bytes);
-  Status written = directory_.Write(kName, bytes);
-  if (written) {
-    condition_ = Condition::kWhole;
-    return true;
-  }
+  const Status written = Store(bytes);
   // A write that fails may have left either file, so only another whole one may follow it.
-  const bool gone = written.error().code == Code::kBackpressure && directory_.Remove(kName);
-  condition_ = gone ? Condition::kGone : Condition::kTorn;
-  write_error_ = std::move(written.error());
-  return gone;
+  condition_ = written ? Condition::kWhole : Condition::kTorn;
+  if (!written) write_error_ = written.error();
+  return written.has_value();
+}
+
+// The mark changes once the new file is whole, and before the old one goes.
+Status LogFile::Store(ByteView contents) {
+  Status written = directory_.Write(kName, contents);
+  if (overflow_ == nullptr ||
+      (written ? !overflows_ : written.error().code != Code::kBackpressure)) {
+    return written;
+  }
+  const Status moved = written ? directory_.Remove(kOverflowMarkName)
+                               : overflow_->Write(kName, contents).and_then([&] {
+                                   overflows_ = true;  // Even a failed write may leave the mark.
+                                   return directory_.Write(kOverflowMarkName, {});
+                                 });
+  return moved.map([&] {
+    overflows_ = !written;
+    std::ignore = (overflows_ ? directory_ : *overflow_).Remove(kName);
+  });
 }
 
 void LogFile::MarkSaved() {

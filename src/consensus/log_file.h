@@ -1,9 +1,9 @@
 // A member's log and term, and the file that keeps them for the node's next process.
 //
 // It is a record file (io/record_file.h), of which only the first record has a snapshot. A file
-// that was deleted is written again. If its file system is full, the member goes on with no file.
-// Its next process then comes back empty, which the group is made to survive, and never with a log
-// that lacks what this one promised.
+// that was deleted is written again. While its file system is full, it is kept in an overflow
+// folder instead. An empty file in its usual place says so, and like the log, that goes with a
+// reboot.
 #pragma once
 
 #include <optional>
@@ -17,9 +17,11 @@ namespace sluice::consensus {
 class LogFile {
  public:
   static constexpr const char* kName = "ledger.log";
+  static constexpr const char* kOverflowMarkName = "ledger.log-is-on-disk";
 
-  LogFile(io::Directory& directory, Host& host, std::size_t slack_bytes = kLogSlackBytes)
-      : directory_(directory), host_(host), slack_bytes_(slack_bytes) {}
+  LogFile(io::Directory& directory, Host& host, std::size_t slack_bytes = kLogSlackBytes,
+          io::Directory* overflow = nullptr)
+      : directory_(directory), overflow_(overflow), host_(host), slack_bytes_(slack_bytes) {}
 
   // Restores the host too. A torn tail is dropped, and a file with other damage counts as no log.
   // Fails if the file cannot be read, or has a later release's format.
@@ -31,8 +33,6 @@ class LogFile {
   // An index that was committed elsewhere when this log did not reach it, or 0.
   [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
-  // The log is only in memory, since its file system is full.
-  [[nodiscard]] bool gone() const { return condition_ == Condition::kGone; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
 
@@ -43,11 +43,11 @@ class LogFile {
   void DropAfter(LogIndex index);
   void Commit(LogIndex index) { log_.Commit(index); }
 
-  // Whether the file now holds everything, or is gone.
+  // Whether the file now holds everything.
   [[nodiscard]] bool Save();
   // Why a write has failed since this was last asked, if one has.
   [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
-  // Tries to write a file that is gone. That costs a snapshot.
+  // Leaves the overflow folder, if there is room again. That costs a snapshot.
   void BringBack();
   // Writes the whole file, as after it was deleted.
   [[nodiscard]] bool Rewrite();
@@ -60,7 +60,7 @@ class LogFile {
 
  private:
   // Nothing can be appended to a torn file, which may end in part of a record.
-  enum class Condition { kWhole, kTorn, kGone };
+  enum class Condition { kWhole, kTorn };
   struct Record {
     Term term = 0;
     LogIndex witnessed = 0;
@@ -70,9 +70,13 @@ class LogFile {
 
   [[nodiscard]] bool Replay(WithEntries<Record> record, Bytes& state);
   [[nodiscard]] bool WriteWhole(const Record& record, Entries entries);
+  [[nodiscard]] Status Store(ByteView contents);
+  [[nodiscard]] io::Directory& place() const { return overflows_ ? *overflow_ : directory_; }
   void MarkSaved();
 
   io::Directory& directory_;
+  io::Directory* overflow_;
+  bool overflows_ = false;
   Host& host_;
   std::size_t slack_bytes_;
   Log log_;

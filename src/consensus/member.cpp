@@ -101,7 +101,7 @@ class RaftMember final : public Member {
     if (Leading()) steering_.Step(nodes, losses);
   }
 
-  bool RewriteLog() override { return !HasLog() || (file_.Rewrite() && !file_.gone()); }
+  bool RewriteLog() override { return !HasLog() || file_.Rewrite(); }
 
   void DropLog() override {
     file_.Clear();
@@ -117,7 +117,6 @@ class RaftMember final : public Member {
 
   [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }
   [[nodiscard]] bool HasLog() const override { return !log().empty(); }
-  [[nodiscard]] bool LogFileIsGone() const override { return file_.gone(); }
   [[nodiscard]] bool KeepsUp() const override {
     return HasLog() && (log().last().index >= owed_ || clock_.now() - owed_since_ < kLongestLag);
   }
@@ -155,8 +154,8 @@ class RaftMember final : public Member {
 
 Result<std::unique_ptr<Member>> Member::Open(NodeId self, io::Directory& directory, Host& host,
                                              std::uint64_t seed, Instant now,
-                                             std::size_t slack_bytes) {
-  LogFile file(directory, host, slack_bytes);
+                                             std::size_t slack_bytes, io::Directory* overflow) {
+  LogFile file(directory, host, slack_bytes, overflow);
   if (Status loaded = file.Load(); !loaded) return Fail(std::move(loaded.error()));
   file.RaiseTerm(host.OnDisk().pledged);
   return std::make_unique<RaftMember>(self, std::move(file), host, seed, now);

@@ -19,7 +19,7 @@ class Member {
   // kept for refounding until a newer one replaces it. Fails as LogFile::Load does.
   [[nodiscard]] static Result<std::unique_ptr<Member>> Open(
       NodeId self, io::Directory& directory, Host& host, std::uint64_t seed, Instant now,
-      std::size_t slack_bytes = kLogSlackBytes);
+      std::size_t slack_bytes = kLogSlackBytes, io::Directory* overflow = nullptr);
   virtual ~Member() = default;
 
   // Starts a new cluster's group. Call it on one node, one of `voters`, and only when no node has
@@ -58,8 +58,6 @@ class Member {
   // Changes at a refounding, and when the log cannot be written.
   [[nodiscard]] virtual Seat seat() const = 0;
   [[nodiscard]] virtual bool HasLog() const = 0;
-  // It has given up its log's file for want of room, so its next process would have no log.
-  [[nodiscard]] virtual bool LogFileIsGone() const = 0;
   // Its log has all that the host had applied a moment ago, so its vote could help to commit.
   [[nodiscard]] virtual bool KeepsUp() const = 0;
   [[nodiscard]] virtual std::uint64_t term() const = 0;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "consensus/log_file.h"
 #include "io/files.h"
 #include "io/ownership.h"
 #include "launch/machine.h"
@@ -491,8 +492,8 @@ void NodeFolder::RemoveLedger() const {
         node::PageFileName::kPrefix}) {
     RemoveLedgerFiles(prefix);
   }
-  for (const char* name :
-       {node::DiskCopy::kName, node::DiskCopy::kNoteName, node::StandingNote::kName}) {
+  for (const char* name : {node::DiskCopy::kName, node::DiskCopy::kNoteName,
+                           node::StandingNote::kName, consensus::LogFile::kName}) {
     ::unlink((ledger_folder() / name).c_str());
   }
   ::rmdir(ledger_folder().c_str());

@@ -119,7 +119,7 @@ class StagingNode final : public Node {
       peers_.SpeakFor(config.past.last_served);
     }
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
-                                          self_.loop.Now(), config.log_slack_bytes);
+                                          self_.loop.Now(), config.log_slack_bytes, io_.disk);
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
@@ -344,13 +344,6 @@ class StagingNode final : public Node {
     if (node->disk_since <= state().on_disk) noted_on_disk_.reset();
   }
 
-  [[nodiscard]] std::string TroubleWithMemory(const FolderTrouble& trouble) const {
-    if (trouble.is_only_memory) return trouble.cause;
-    if (!member_->LogFileIsGone() || !Votes()) return "";
-    return "the file system of its --memory-dir is full, so its next process would have no log of "
-           "the ledger; free some room there";
-  }
-
   [[nodiscard]] std::string TroubleWithDisks(const FolderTrouble& trouble) const {
     const auto counts_on_it = [this](const auto& entry) {
       return core::OnFlash(entry.second, self_.id()) > 0;
@@ -373,7 +366,7 @@ class StagingNode final : public Node {
     report.loss_at_stake = impasse_.AtStake(lack);
     const FolderTrouble trouble = io_.folder_trouble();
     report.folder_trouble = TroubleWithDisks(trouble);
-    report.memory_trouble = TroubleWithMemory(trouble);
+    if (trouble.is_only_memory) report.memory_trouble = trouble.cause;
     report.folder_in_memory = folder_in_memory_;
     report.network_troubles = peers_.obstacles().Some();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();

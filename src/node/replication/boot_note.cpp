@@ -22,7 +22,9 @@ Status NoteBoot(io::Directory& log_folder, const std::filesystem::path& arena) {
   if (read && std::ranges::equal(noted, present)) return {};
   if (read) {
     spdlog::warn("the host rebooted while this node ran, so its log may lack its last entries");
-    if (Status removed = log_folder.Remove(consensus::LogFile::kName); !removed) return removed;
+    for (const char* name : {consensus::LogFile::kName, consensus::LogFile::kOverflowMarkName}) {
+      if (Status removed = log_folder.Remove(name); !removed) return removed;
+    }
     std::error_code error;
     if (!io::IsInMemory(arena)) std::filesystem::remove(arena, error);
     if (error) return Fail(wire::FileError("remove", arena, error.value()));

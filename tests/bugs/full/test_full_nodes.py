@@ -87,24 +87,20 @@ def test_protected_without_logs(lab: Lab) -> None:
     writer.put(next(steps), filled(1), declared)
     logs = list(Path("/dev/shm").rglob("ledger.log"))
     assert len(logs) == 3
-    # A log that is given up frees room, which this takes again.
+    # A log that moves to disk frees room, which this takes again.
     ballast = lab.spawn("sh", "-c", "exec 2>&-; while :; do printf %4096s >>/dev/shm/ballast; done")
 
-    def all_are_named() -> bool:
+    def all_have_moved() -> bool:
         for _ in range(10):
             writer.put(next(steps), filled(1), declared)
-        if any(log.exists() for log in logs):
-            return False
-        status = cluster.status()
-        named = ["--memory-dir is full" in node["folder_trouble"] for node in status["nodes"]]
-        expect(not (any(named) and status["protected"]), "it is protected with a log missing")
-        return all(named)
+        return not any(log.exists() for log in logs)
 
-    expect(eventually(all_are_named), "the status does not name the nodes that have no log")
+    expect(eventually(all_have_moved), "puts have stopped, or a log is still in memory")
     expect(not cluster.status()["buffers"][0]["stranded"], "a step is said to be unreadable")
     ballast.kill()
     ballast.wait()
     Path("/dev/shm/ballast").unlink()
+    expect(eventually(lambda: all(log.exists() for log in logs)), "a log has not come back")
     cluster.await_protected(3)
     cluster.kill(0, 1, 2)
     cluster.start_all()

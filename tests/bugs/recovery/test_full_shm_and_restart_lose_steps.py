@@ -1,20 +1,13 @@
-"""After another program has filled /dev/shm, a restart of the nodes' processes loses every step in
-memory, although each arena still holds it.
-
-Trigger: /dev/shm fills up, the model goes on putting, and all node processes are then restarted,
-even in good order with SIGTERM. That is what an operator may well do about the warning in `status`.
-Cause: `WriteWhole` in src/consensus/log_file.cpp. A voter deletes its log when a write finds no
-room, and goes on acknowledging. The salvage then drops all steps that are not on flash.
-"""
+"""A restart of the nodes' processes keeps every step, though another program has filled
+/dev/shm."""
 
 import itertools
 import signal
 from pathlib import Path
 
-from lab import Lab, declaration, error_of, eventually, expect, filled, open_bug, shell
+from lab import Lab, declaration, error_of, eventually, expect, filled, shell
 
 
-@open_bug("full_shm_and_restart_lose_steps")
 def test_full_shm_and_restart_lose_steps(lab: Lab, trigger: bool) -> None:
     shell("mount -o remount,size=256m /dev/shm")
     cluster = lab.nodes(3)

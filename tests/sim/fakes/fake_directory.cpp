@@ -92,7 +92,8 @@ void FakeDirectory::CheckAligned(std::uint64_t offset, ByteView memory) const {
 }
 
 Status FakeDirectory::AdmitWrite(const std::string& name, std::size_t bytes) {
-  const bool full = UsedBytes() + bytes > faults_.capacity_bytes;
+  // An empty file takes no block.
+  const bool full = bytes > 0 && UsedBytes() + bytes > faults_.capacity_bytes;
   if (full || rng_.Percent(faults_.write_failure_percent)) {
     ++counts_.failures;
     return Fail(full ? Code::kBackpressure : Code::kSystem, "cannot write {}: {}", name,

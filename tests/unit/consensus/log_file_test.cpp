@@ -123,15 +123,29 @@ TEST_F(LogFileTest, AFileThatCannotBeReadIsAnErrorAndNotAnEmptyLog) {
   EXPECT_THAT(loaded.error().message, testing::HasSubstr(LogFile::kName));
 }
 
-TEST_F(LogFileTest, GoesOnWithNoFileWhileThereIsNoRoomAndNeverWithAnOldOne) {
-  disk.faults().capacity_bytes = 0;
-  EXPECT_TRUE(Add(file, 2));
-  EXPECT_TRUE(file.TakeWriteError());
+TEST_F(LogFileTest, OverflowsWhileThereIsNoRoomAndPromisesNothingWithoutAFile) {
+  sim::FakeDirectory overflow;
+  const auto reopen = [&] {
+    LogFile reopened(disk, *this, kLogSlackBytes, &overflow);
+    EXPECT_TRUE(reopened.Load());
+    return reopened;
+  };
+  LogFile roomy = reopen();
+  disk.faults().capacity_bytes = disk.UsedBytes() + 1;
+  roomy.Append({2, {}, Bytes(3)});
+  ASSERT_TRUE(roomy.Rewrite());
+  EXPECT_TRUE(Add(roomy, 2));
+  EXPECT_FALSE(disk.files().contains(LogFile::kName));
+  EXPECT_EQ(reopen().log().last(), (Position{2, 14}));
+
+  disk.faults().capacity_bytes = overflow.faults().capacity_bytes = 0;
+  EXPECT_FALSE(Add(roomy, 2));
+  EXPECT_EQ(reopen().log().last(), (Position{2, 14}));
+
   disk.faults() = {};
-  EXPECT_TRUE(Add(file, 2));
-  EXPECT_TRUE(disk.files().empty());
-  file.BringBack();
-  EXPECT_EQ(Reopen().log().last(), (Position{2, 14}));
+  roomy.BringBack();
+  EXPECT_TRUE(overflow.files().empty());
+  EXPECT_EQ(reopen().log().last(), (Position{2, 15}));
 }
 
 TEST_F(LogFileTest, WritesADeletedFileAgain) {
