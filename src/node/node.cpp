@@ -359,7 +359,8 @@ class StagingNode final : public Node {
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe,   self_.id(), self_.info.incarnation, seat, sound,
                         Usage(), Awaiting()};
-    report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
+    report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash() &&
+                   !disk_copy_.is_damaged();
     report.as_of = state().index;
     const consensus::Lack lack = Lacking();
     report.missing = lack.Nodes();

@@ -19,6 +19,7 @@ constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUIC
 constexpr io::RecordFormat kNoteFormat{DiskCopy::kNoteName, 0x544F4E4349554C53 /* "SLUICNOT" */, 1};
 
 constexpr Duration kWritePeriod = 1s;
+constexpr Duration kReadBackPeriod = 5s;
 // Of the ledger's share of memory, entries that wait for a slow disk may take one part in so many.
 constexpr std::size_t kUnwrittenShare = 32;
 // If the voters' disks hang, other nodes step in, a few at a time.
@@ -66,10 +67,6 @@ Bytes WithRecord(Bytes front, const auto& payload) {
   return front;
 }
 
-Status Store(io::Directory& directory, const char* name, bool whole, const Bytes& bytes) {
-  return whole ? directory.Write(name, bytes) : directory.AppendAndSync(name, bytes);
-}
-
 // With its note, since a copy that is put back beside a later note counts as another disk's.
 Status SetAside(io::Directory& directory, LogIndex through) {
   const auto copy = [&](const io::RecordFormat& format, std::string_view suffix) {
@@ -82,9 +79,9 @@ Status SetAside(io::Directory& directory, LogIndex through) {
   return copy(kFormat, "").and_then([&] { return copy(kNoteFormat, ".note"); });
 }
 
-Status StoreNote(io::Directory& directory, bool whole, const auto& note) {
+Status StoreNote(ReadBack& file, bool whole, const auto& note) {
   const Bytes bytes = WithRecord(whole ? io::StartRecordFile(kNoteFormat) : Bytes(), note);
-  return Store(directory, DiskCopy::kNoteName, whole, bytes);
+  return file.Store(whole, bytes);
 }
 
 }  // namespace
@@ -159,7 +156,7 @@ Status DiskCopy::LoadNote() {
   if (intact) return {};
   has_file_ = false;
   note_ = {owner_, {self_.loop.Random(), ballot_}};
-  if (Status written = StoreNote(directory_, true, note_); !written) Warn(written.error());
+  if (Status written = StoreNote(files_->note, true, note_); !written) Warn(written.error());
   return {};
 }
 
@@ -200,9 +197,25 @@ void DiskCopy::Tick(bool votes) {
   if (!keeping_up_) StopFollowing();
   if (writing_ || note_.through >= state_.disk_due) fresh_at_ = now;
   const bool stale = now - fresh_at_ > RefreshDelay(state_, place);
-  const bool behind = !has_file_ || stale || (votes && written_ < state_.index);
+  const bool behind = !has_file_ || is_damaged_ || stale || (votes && written_ < state_.index);
   if (behind && !writing_ && writes_.Due(now, kWritePeriod)) Write();
   WriteIfOwed();
+  if (has_file_ && !reading_back_ && read_backs_.Due(now, kReadBackPeriod)) ReadSomeBack();
+}
+
+void DiskCopy::ReadSomeBack() {
+  reading_back_ = true;
+  auto done = lifetime_.Guard([this](const Status& sound) {
+    reading_back_ = false;
+    if (sound) return;
+    spdlog::warn("the ledger's copy on disk will be written again: {}", sound.error().message);
+    is_damaged_ = true;
+    StopFollowing();
+  });
+  disk_loop_.Post([files = files_, &loop = self_.loop, done = std::move(done)]() mutable {
+    Status sound = files->copy.CheckSome().and_then([&] { return files->note.CheckSome(); });
+    loop.Post([done = std::move(done), sound = std::move(sound)]() mutable { done(sound); });
+  });
 }
 
 void DiskCopy::NoteFounding(io::Task note) {
@@ -236,12 +249,12 @@ void DiskCopy::Write(io::Task then) {
   const bool keeps = copies && (file_is_given_up_ || !core::HasPassed(state_, loaded_) ||
                                 (state_.kept_files && file_through_ < state_.kept_files->since));
   const LogIndex kept_through = keeps ? file_through_ : 0;
-  auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
-  disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note, kept_through,
-                   bytes = std::move(bytes), then = std::move(then), done]() mutable {
+  auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies, whole));
+  disk_loop_.Post([&directory = directory_, files = files_, &loop = self_.loop, copies, whole, note,
+                   kept_through, bytes = std::move(bytes), then = std::move(then), done]() mutable {
     Status written = kept_through != 0 ? SetAside(directory, kept_through) : Status();
-    if (written && copies) written = Store(directory, kName, whole, std::exchange(bytes, {}));
-    if (written) written = StoreNote(directory, whole, note);
+    if (written && copies) written = files->copy.Store(whole, std::exchange(bytes, {}));
+    if (written) written = StoreNote(files->note, whole, note);
     then();
     loop.Post([done = std::move(done), written = std::move(written)]() mutable { done(written); });
   });
@@ -265,7 +278,7 @@ Bytes DiskCopy::WholeFile() {
   return file;
 }
 
-void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
+void DiskCopy::OnWritten(const Note& note, bool copied, bool whole, const Status& written) {
   writing_ = false;
   lacks_room_ = !written && written.error().code == Code::kBackpressure;
   const bool in_vain = std::exchange(writing_in_vain_, false);
@@ -280,6 +293,7 @@ void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   file_is_given_up_ = false;
   loaded_ = {};
   has_file_ = true;
+  is_damaged_ = is_damaged_ && !whole;
   // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
   if (Owes()) Report();
   WriteIfOwed();

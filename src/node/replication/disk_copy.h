@@ -7,7 +7,8 @@
 //
 // A node that reports an entry on disk promises that its next process will either have that entry,
 // or give its disk another id. A copy that has lost its end looks like one whose last append was
-// torn, so after each write a second, small file notes how far the copy goes.
+// torn, so after each write a second, small file notes how far the copy goes. Both are read back
+// at a steady pace, since a reboot would find too late that they are damaged.
 //
 // A copy of another history, or from before a loss (core::KeptFiles), is set aside, not replaced.
 #pragma once
@@ -19,6 +20,7 @@
 #include "io/directory.h"
 #include "node/replication/place_in_line.h"
 #include "node/replication/proposer.h"
+#include "node/replication/read_back.h"
 
 namespace sluice::node {
 
@@ -51,6 +53,7 @@ class DiskCopy {
   // After it has given up its history for another, of which this disk has nothing.
   void OnGoneBack();
   void Tick(bool votes);
+  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // Its last write found the disk full.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   // Runs `note` on the disk's loop. In a new cluster that is after the first copy, so that no
@@ -65,6 +68,12 @@ class DiskCopy {
     LogIndex through = 0;
   };
 
+  // For the disk's loop.
+  struct Files {
+    ReadBack copy;
+    ReadBack note;
+  };
+
   [[nodiscard]] Status LoadCopy();
   [[nodiscard]] Status LoadNote();
   [[nodiscard]] bool Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
@@ -75,7 +84,8 @@ class DiskCopy {
   void Write(io::Task then = [] {});
   [[nodiscard]] Bytes TakeEntries();
   [[nodiscard]] Bytes WholeFile();
-  void OnWritten(const Note& note, bool copied, const Status& written);
+  void OnWritten(const Note& note, bool copied, bool whole, const Status& written);
+  void ReadSomeBack();
   void Warn(const Error& error);
   void Report();
 
@@ -84,6 +94,8 @@ class DiskCopy {
   const core::Overview& state_;
   Proposer& proposer_;
   io::Directory& directory_;
+  std::shared_ptr<Files> files_ =
+      std::make_shared<Files>(Files{{directory_, kName}, {directory_, kNoteName}});
   io::Loop& disk_loop_;
   const std::uint64_t owner_;
   const std::size_t slack_bytes_;  // As for the log.
@@ -99,6 +111,8 @@ class DiskCopy {
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
   bool lacks_room_ = false;
+  bool is_damaged_ = false;
+  bool reading_back_ = false;
   bool writing_ = false;
   bool writing_in_vain_ = false;  // The ledger has gone back since.
   Instant rests_until_;
@@ -109,6 +123,7 @@ class DiskCopy {
   LogIndex reported_ = 0;  // and the last that it has told the ledger of.
   PlaceInLine place_;
   Pace writes_;
+  Pace read_backs_;
   Pace warnings_;
   io::Lifetime lifetime_;
 };

@@ -1,19 +1,10 @@
-"""Nobody notices that a node's copy of the ledger is damaged. `status` goes on saying `durable` and
-`protected`, and a reboot that costs one disk then leaves no way on but to discard every step.
+"""A running node replaces its damaged copy of the ledger, so that a reboot can still spare a
+disk."""
 
-Trigger: one byte of one `ledger.copy` goes bad while a backlog waits on flash, however long before
-the reboot. Variants, by the code: that file or `ledger.note` is purged on a node that has no vote,
-or a node starts on a full disk and so never stores its disk's id.
-Cause: `Tick` in src/node/replication/disk_copy.cpp. A node only appends to its copy, and rewrites
-it after megabytes of entries. It never reads it back, as it does spill files and catalog pages, and
-its report says nothing of it. At the next start the disk counts as missing (LoadNote).
-"""
-
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("damaged_ledger_copy_stays_protected")
 def test_damaged_ledger_copy_stays_protected(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5, *FLASH)
     cluster.start_all()
