@@ -24,13 +24,18 @@ Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
 
 // Whether without `seat` a domain would have two of three votes. That one could commit alone, and
 // its loss would be the ledger's. Votes that are in two domains pass through that on their way to a
-// third, if one is fit.
+// third, if one can be given a vote.
 bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
                   const std::vector<Candidate>& nodes) {
   if (voters.size() != 4 || !Balance(nodes, 1).asked()) return false;
   DomainCounts votes;
   for (const SeatId voter : voters) ++votes[Find(voter, nodes).domain];
-  if (votes.size() < kSmallSet) return FitByDomain(nodes).size() < kSmallSet;
+  if (votes.size() < kSmallSet) {
+    return FitByDomain(nodes).size() < kSmallSet ||
+           std::ranges::none_of(nodes, [&](const Candidate& node) {
+             return node.available() && !votes.contains(node.domain);
+           });
+  }
   return votes.size() == kSmallSet && votes[Find(seat, nodes).domain] == 1;
 }
 
@@ -175,7 +180,12 @@ bool Steering::Grow(const Goal& goal, const std::vector<Candidate>& nodes) {
 
 void Steering::Shrink(const Goal& goal, const std::vector<Candidate>& nodes) {
   for (const SeatId voter : std::views::reverse(goal.voters)) {
-    const std::size_t fewest = Find(voter, nodes).leaving() ? kSmallSet : goal.seats;
+    const Candidate node = Find(voter, nodes);
+    std::size_t fewest = node.leaving() ? kSmallSet : goal.seats;
+    // Nobody could take its vote, and every refounding would wait for it.
+    if (node.removed &&
+        std::cmp_less(std::ranges::count(nodes, false, &Candidate::removed), kSmallSet))
+      fewest = kFewestVoters;
     const bool wanted = std::ranges::count(goal.wanted, NodeOf(voter), &Seat::node) != 0;
     if (!wanted && goal.voters.size() > fewest && Dismiss(voter, nodes)) return;
   }

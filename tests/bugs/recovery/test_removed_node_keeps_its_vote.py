@@ -1,17 +1,8 @@
-"""A cluster of three whose dead node was removed stops for good once one of the other two restarts.
-It waits for the removed node, and `--accept-loss` would discard the steps in memory.
+"""The two nodes that a removal has left go on after one of them restarts."""
 
-Trigger: one of three hosts is destroyed, and the operator runs `sluice remove`, as the manual says
-after a reboot. Later a node's process is restarted, with its memory and its folder.
-Cause: src/consensus/steering.cpp. Shrink never goes below three voters, even for one that was
-removed, although docs/internals/recovery.md lets the dead keep their votes only "until they return
-or are removed". Refounding::Quorate then needs all three. Both logs are whole.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("removed_node_keeps_its_vote")
 def test_removed_node_keeps_its_vote(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
