@@ -34,6 +34,7 @@ namespace {
 constexpr std::size_t kRememberedSteps = 3;
 
 StagedStep TakeOut(State& state, StagedStep& staged) {
+  if (staged.lasting()) state.disk_due = state.index;  // Its files stay until then.
   state.Touch(staged);
   state.changes->progress[staged.generation].freed = StandingOf(staged);
   state.changes->evicted.erase(staged.generation);  // Admission may evict a step, and then skip it.

@@ -201,7 +201,7 @@ std::vector<core::StepCommand> SpillPolicy::Review(Duration now) {
     // A little is copied even so. That times the devices, and is ready should the need arise.
     std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
     for (const core::StagedStep* staged : candidates) {
-      if (needed ||
+      if (needed || staged->contents.stored_bytes == 0 ||
           (speed && watch->account.Pay(DelayOf(TimesOf(state_, *staged, *speed), spare), paused))) {
         commands.push_back({staged->generation, core::StartSpill{}});
         continue;
@@ -275,8 +275,9 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
       const auto bytes = static_cast<std::int64_t>(staged.contents.stored_bytes);
       if (staged.OfferedForEviction() || !staged.MayLeaveMemory()) continue;
       if (core::OnlyLags(staged) && !core::HasOwnRoom(staged)) continue;  // It is skipped instead.
-      if (bytes == 0 || staged.storage.shares.empty())
-        continue;  // It was empty, or is wholly lost.
+      // An empty step frees nothing, but would otherwise be a reboot's gap in the backlog.
+      if (bytes == 0 && pressure.has_flash) candidates.push_back(&staged);
+      if (bytes == 0 || staged.storage.shares.empty()) continue;  // Or it is wholly lost.
       if (!staged.flash.sent()) {
         const bool relief_coming = pressure.ReliefBeside(name) >= enough;
         if (bytes > pressure.flash_free) {

@@ -1,18 +1,9 @@
-"""A step that stores no bytes never turns durable, so a reboot loses it from the middle of a
-backlog that is on flash.
-
-Trigger: one step of a spilled backlog is all holes, such as an hour with no particles or events,
-and then all hosts reboot. Its neighbours survive. Readers get `data_lost`, and the model must go
-back to a checkpoint before it.
-Cause: src/node/leader/spill_policy.cpp (FindCandidates) passes over a step with no stored bytes,
-and a salvage keeps only steps that were sent to flash.
-"""
+"""A step that is all holes becomes durable with the backlog around it."""
 
 import sluice
-from lab import MIB, Lab, Status, expect, filled, open_bug
+from lab import MIB, Lab, Status, expect, filled
 
 
-@open_bug("step_without_bytes_is_never_durable")
 def test_step_without_bytes_is_never_durable(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--flash", "256MiB")
     layout = sluice.Declaration([sluice.Array("a", "uint8", 8 * MIB, fill=0)], consumers={"g": 1})
