@@ -107,7 +107,11 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
       catalogs_(state, proposer),
       unsent_bytes_(std::move(unsent_bytes)) {}
 
-Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
+Gateway::Answer Gateway::Serve(core::Command command, Instant deadline) {
+  if (std::holds_alternative<core::SetQuota>(command)) {
+    auto lasting = SubmitToLast(std::move(command), {}, core::Awaits::kStream, deadline);
+    co_return co_await lasting;
+  }
   auto applied = Submit(std::move(command));
   co_return ForClient(co_await applied);
 }

@@ -1,20 +1,11 @@
-"""A quota that was acknowledged is gone after a reboot of all hosts, and nobody is told.
-
-Trigger: the quota is set while the state folders are full or hang, which is when an operator wants
-one, and the hosts then reboot. With sound disks the gap is only the time of one sync. A stream's
-lost calls are reported as `data_lost`, but a quota belongs to none.
-Cause: `Serve` in src/node/gateway/gateway.cpp answers `SetQuota` as soon as it is applied. `Apply`
-in src/core/windows/quotas.cpp marks its entry as due on disk, but nothing waits for that, as
-`subscribe` does.
-"""
+"""An acknowledged quota outlasts a reboot."""
 
 from functools import partial
 
-from lab import MIB, Lab, error_of, expect, open_bug
+from lab import MIB, Lab, error_of, expect
 from lab.disks import fill_up
 
 
-@open_bug("reboot_drops_acknowledged_quota", "reboot_forgets_new_quota")
 def test_reboot_drops_acknowledged_quota(lab: Lab, trigger: bool) -> None:
     disk = lab.device("disk", "64m")
     cluster = lab.nodes(3)

@@ -1,16 +1,9 @@
-"""A quota that was acknowledged is gone after a reboot, and nobody is told.
+"""A quota is acknowledged only once it is on disk."""
 
-Trigger: all hosts reboot within a second of `sluice quota`, or at any time while the state folders
-are full or hang. A quota that was raised or lifted comes back in the same way.
-Cause: `Serve` in src/node/gateway/gateway.cpp answers a command that names no stream as soon as it
-is applied, and SetQuota (`Apply` in src/core/windows/quotas.cpp) makes no entry due.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.full_disk import FullDisk
 
 
-@open_bug("reboot_forgets_new_quota", "reboot_drops_acknowledged_quota")
 def test_reboot_forgets_new_quota(lab: Lab, trigger: bool) -> None:
     disk = FullDisk(lab)
     cluster = disk.start(lab.nodes(3))
