@@ -199,9 +199,10 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   status.has_quorum = has_quorum;
   feed_.shunning().Mark(status);
   const std::vector<bool> serving = Serving(reports);
-  status.is_protected =
-      has_quorum && status.host_exposure.empty() && Protected(reports, serving) &&
-      std::ranges::count(status.buffers, BufferState::kLost, &BufferStatus::state) == 0;
+  status.is_protected = has_quorum && status.host_exposure.empty() && Protected(reports, serving) &&
+                        std::ranges::none_of(status.buffers, [](const BufferStatus& step) {
+                          return step.state == BufferState::kLost && !IsOnlyKept(step);
+                        });
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   std::map<NodeId, std::string> network_troubles;
   for (const auto& [node, report] : reports) {

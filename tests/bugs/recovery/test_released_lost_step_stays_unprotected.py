@@ -1,19 +1,8 @@
-"""A lost step with `keep_newest` keeps the cluster unprotected for good, although every consumer
-has released it.
+"""A lost step that is only kept for observers does not keep the cluster unprotected."""
 
-Trigger: two of five hosts reboot, which costs a finished stream its last step. The consumer
-releases it, as docs/recovery.md says. The step stays for observers, who cannot read it, and no
-later step will come. `status` never says protected again, so whatever waits for that, such as
-restarts in turn, waits for ever, and it no longer tells whether other streams are safe. Only
-`abort` or a rewind helps.
-Cause: src/core/steps/lifecycle.cpp (`IsKept`) keeps a lost step, and src/node/gateway/surveyor.cpp
-(`Summarise`) counts every lost one. `down` and `remove` do leave out steps that are only kept.
-"""
-
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 
 
-@open_bug("released_lost_step_stays_unprotected")
 def test_released_lost_step_stays_unprotected(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5)
     cluster.start_all()
