@@ -41,6 +41,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRecordName = "node.json";
+constexpr const char* kRunningName = "running.json";  // The record as it was before a good stop.
 constexpr const char* kArrivalName = "arrival.json";
 constexpr const char* kForwardingName = "forwarding.json";
 constexpr const char* kRivalName = "rival.json";
@@ -118,13 +119,16 @@ Result<NodeRecord> ReadRecordFile(const fs::path& path) {
   return wire::ReadJson(path, interpret, wire::Trust::kOwn);
 }
 
+bool FileHas(const fs::path& path, const NodeRecord& record) {
+  const auto same = [&](const nlohmann::json& written) {
+    return Result<bool>(written == DocumentOf(record));
+  };
+  return wire::ReadJson(path, same).value_or(false);
+}
+
 // Leaves a file alone that says so already. A node that was killed can then start on a full disk.
 Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
-  const nlohmann::json document = DocumentOf(record);
-  const auto same = [&](const nlohmann::json& written) {
-    return Result<bool>(written == document);
-  };
-  return wire::ReadJson(path, same).value_or(false) ? Status() : wire::WriteJson(path, document);
+  return FileHas(path, record) ? Status() : wire::WriteJson(path, DocumentOf(record));
 }
 
 }  // namespace
@@ -288,8 +292,18 @@ Result<NodeRecord> NodeFolder::ReadRecord(const char* name) const {
   });
 }
 
+// A good stop keeps the file that it replaces, so that the next start needs no room either.
 Status NodeFolder::Write(const NodeRecord& record) const {
-  return WriteRecordFile(path_ / kRecordName, record);
+  const fs::path file = path_ / kRecordName;
+  const fs::path running = path_ / kRunningName;
+  if (record.stopped) {
+    std::ignore = ::link(file.c_str(), running.c_str());
+  } else if (FileHas(running, record) && ::rename(running.c_str(), file.c_str()) == 0) {
+    wire::SyncNameOf(file);
+  } else {
+    ::unlink(running.c_str());
+  }
+  return WriteRecordFile(file, record);
 }
 
 Status NodeFolder::WriteArrival(const NodeRecord& record) const {
@@ -518,6 +532,7 @@ Status NodeFolder::Remove() const {
     ForgetArrival();
     ForgetForwarding();
     ForgetRival();
+    wire::RemoveText(path_ / kRunningName);
     wire::RemoveText(path_ / kRecordName);
     for (const char* name : {kLockName, kHiddenLockName}) ::remove((path_ / name).c_str());
     ::rmdir(path_.c_str());

@@ -1,19 +1,10 @@
-"""Nodes that were stopped with SIGTERM do not start again while their state disk is full, though
-killed ones do.
-
-Trigger: an orderly restart, as by systemd or for an upgrade, and a disk that fills meanwhile. The
-steps in memory cannot be read or exported until somebody frees space. The refusal is clear, and
-loses nothing.
-Cause: src/launch/node_folder.cpp (WriteRecordFile) spares a write only if `node.json` is unchanged,
-and a start clears `stopped`.
-"""
+"""Nodes that were stopped in good order start again while their state disk is full."""
 
 import signal
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 
 
-@open_bug("full_state_disk_stops_restart")
 def test_full_state_disk_stops_restart(lab: Lab, trigger: bool) -> None:
     disk = lab.device("disk", "32m")
     cluster = lab.nodes(3)
