@@ -54,7 +54,8 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, std::optional<Step
   Heard& heard = reader.heard.value();
   if (resumed_in != heard.epoch) {
     heard = {resumed_in};
-    reader.opened.clear();
+    // The steps before the first in doubt are the ones that it opened.
+    reader.opened.erase(reader.opened.lower_bound(lost_from.value_or(0)), reader.opened.end());
     reader.incomplete.clear();
   }
   if (lost_from) heard.lost_from = lost_from;

@@ -1,19 +1,9 @@
-"""After a reboot of all hosts, a running reader's `Next` returns a step again that it had returned
-before and that is still open.
-
-Trigger: a reader keeps a durable step open while it asks for the next, as one does that takes
-differences, or prefetches. Every host reboots. It gets `data_lost` once, naming a later step, and
-calls again as docs/recovery.md allows. It is given the open step once more, so its sum counts that
-step twice. Nothing has told it to discard anything before the first step in doubt.
-Cause: src/client/reading.cpp (`LearnOfLoss`) clears all of `reader.opened`, also the steps that the
-salvage kept. After a rewind, `LearnFrom` erases only from the first discarded step.
-"""
+"""After a reboot, a reader's `Next` does not return a kept step that it still has open."""
 
 import sluice
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 
 
-@open_bug("salvage_repeats_open_step")
 def test_salvage_repeats_open_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--flash", "256MiB")
     client = cluster.connect()

@@ -1,18 +1,9 @@
-"""After a reboot of all hosts, a worker that still has a step waits at the stream's end for
-"another worker", which is itself.
-
-Trigger: a worker holds a durable step (it gathers a batch, say) through a reboot. It is told
-`data_lost` and `rewound`, both for later steps, and goes on. When the stream closes it never gets
-`end_of_stream`, and Python's loop hangs for good. So do all other workers.
-Cause: src/client/reading.cpp (`LearnOfLoss`) clears `reader.opened`, so src/core/steps/workers.cpp
-(`NextToTake`, `has_one`) takes the worker's own pin for another's.
-"""
+"""A worker that holds a step through a reboot does not stand by for itself."""
 
 import sluice
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 
 
-@open_bug("salvaged_worker_waits_for_itself")
 def test_salvaged_worker_waits_for_itself(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--flash", "256MiB")
     client = cluster.connect()
