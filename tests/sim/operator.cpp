@@ -43,9 +43,11 @@ Script Operator::AcceptLoss() { return Insist("accept loss", &client::Session::A
 Script Operator::Insist(const char* what, Order order) {
   const auto give = [&](client::Tries& tries) { return (caller_.session().*order)(tries); };
   Status done;
+  // A consent is refused if a fault hid the loss as it began. This operator still means it.
   do {
     done = co_await caller_.Try<void>(what, give, kPatience);
-  } while (caller_.Again(done, false));
+  } while (caller_.Again(done, false) || (!done && done.error().code == Code::kConflict &&
+                                          order == &client::Session::AcceptLoss));
   caller_.Expect(done);
   co_return {};
 }
