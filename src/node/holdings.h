@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "base/era.h"
 #include "sluice/cluster_status.h"
 
 namespace sluice::core {
