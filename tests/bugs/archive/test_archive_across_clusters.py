@@ -100,7 +100,9 @@ def test_rewind_after_salvage(lab: Lab, is_its_own: bool) -> None:
     if is_its_own:
         Archiver(lab).finish(6)
         nodes.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
-    Archiver(lab).finish(0 if is_its_own else 1)
+    archiver = Archiver(lab)
+    archiver.finish(0 if is_its_own else 1)
+    assert is_its_own or "give --replace" in archiver.said()
     (earlier or model).check()
 
 
