@@ -120,8 +120,12 @@ TEST_F(Admission, ALatePutOfManyBoxesGetsInWhenNewerStepsFillTheLedger) {
   Flow late = NewFlow({.bytes = kBoxes * sizeof(std::uint64_t)});
   Must(late.Declare(0));
   Flow newer = NewFlow({.bytes = 4 * kKiB, .producers = 512});
-  const Step waiting = FillUp(newer, 1);
-  ASSERT_THAT(BufferOf(newer, waiting).waiting_for, testing::HasSubstr("the ledger is full"));
+  // Before the ledger is full, a step may wait for a moment and then be admitted.
+  Step waiting = 1;
+  ASSERT_TRUE(Eventually([&] {
+    waiting = FillUp(newer, waiting);
+    return BufferOf(newer, waiting).waiting_for.find("the ledger is full") != std::string::npos;
+  }));
 
   const Slice slice = Slice::Produced(late.spec(), 0, 0);
   const auto* values = static_cast<const std::uint64_t*>(slice.Sources()[0].data);

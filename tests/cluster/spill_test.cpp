@@ -243,8 +243,21 @@ TEST_F(BadFlash, WhenFullRefusesPutsAsRetryableUntilReadersCatchUp) {
   }
   EXPECT_THAT(logs, testing::HasSubstr("flash has no room for"));
   EXPECT_TRUE(Ok(flow().Consume(0, refused)));
-  EXPECT_TRUE(Ok(flow().Produce(refused, 2 * refused)));
-  EXPECT_TRUE(Ok(flow().Consume(refused, 2 * refused)));
+  // As many steps fit again, unless puts have left out a shunned node, and so taken more room.
+  EXPECT_TRUE(Ok(flow().Produce(refused)));
+  Step waiting = refused + 1;
+  EXPECT_TRUE(Eventually([&] {
+    waiting = FillUp(flow(), waiting, 1s);
+    return waiting >= 2 * refused || std::ranges::any_of(GetStatus().nodes, [&](const auto& node) {
+             return cluster().Log(node.id).find("is shunned") != std::string::npos;
+           });
+  }));
+  AwaitStatus("flash to be used again", [&](const ClusterStatus& status) {
+    return std::ranges::any_of(status.buffers, &BufferStatus::flash_bytes);
+  });
+  EXPECT_TRUE(Ok(flow().Consume(refused, waiting)));
+  EXPECT_TRUE(Ok(flow().Produce(waiting)));
+  EXPECT_TRUE(Ok(flow().Consume(waiting)));
   AwaitEmpty();
 }
 
