@@ -10,7 +10,7 @@ from typing import IO, Any, TypeVar
 
 from history.network import Network
 from lab.cluster import Cluster
-from lab.commands import BUILD, run, shell
+from lab.commands import BUILD, SLUICE, run, shell
 from lab.disks import Disk
 from lab.local_cluster import LocalCluster
 from lab.nodes import Nodes
@@ -44,9 +44,10 @@ class Lab:
         init: Sequence[object] = (),
         network: Network | None = None,
         name: str = "cluster",
+        program: Path = SLUICE,
     ) -> Nodes:
         """Runs `sluice init`, and starts no node yet. `options` are for every node."""
-        return self.use(Nodes(self.folder / name, founders, options, init, network))
+        return self.use(Nodes(self.folder / name, founders, options, init, network, program))
 
     def use(self, cluster: SomeCluster) -> SomeCluster:
         os.environ["SLUICE_CLUSTER"] = str(cluster.file)
