@@ -245,7 +245,7 @@ LAUNCHES = {
 
 @pytest.mark.parametrize("launch", LAUNCHES)
 def test_a_launch_is_one_run(site: Site, launch: str) -> None:
-    """A second launch finishes the step of the first only once that has died."""
+    """Another launch finishes the first one's step only once that has died, and by all its puts."""
     write_script("rank", PUTTING_RANK.format(python=sys.executable))
     write_script("launch", LAUNCHES[launch])
     job = write_script(
@@ -260,9 +260,12 @@ def test_a_launch_is_one_run(site: Site, launch: str) -> None:
         "./launch halves 123\n"
         "rm running; wait $!\n"
         "./launch halves 123\n"
+        "sluice get halves 0 --consumer 0 -o mixed --wait 3 2>mixture || true\n"
+        "./launch halves 0123\n"
         "sluice get halves 0 --consumer 0 -o halves",
     )
     assert site.outcome(site.submit("-N4", "--ntasks-per-node=4", job)) == "COMPLETED"
     for rank in (1, 2, 3):
         assert "is being filled by run" in Path(f"refusal-{rank}").read_text()
+    assert "has puts of two runs" in Path("mixture").read_text()
     assert Path("whole").read_bytes() == Path("halves").read_bytes() == b"\1" * 4
