@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from mounting import LAYOUTS, TRY_AGAIN, Hosts, Layout, with_backlog
@@ -85,8 +86,9 @@ def test_rolling_reboot_strands_flash(
             hosts.await_protected()
     if late:
         # A step that was put while a node was shunned may have a whole copy on the third host.
-        refusal = next(filter(None, map(hosts.look, safe)))
-        expect(refusal == TRY_AGAIN, "a step on missing devices is not awaited")
+        with ThreadPoolExecutor(len(safe)) as pool:
+            refusals = set(pool.map(hosts.look, safe)) - {0}
+        expect(refusals == {TRY_AGAIN}, "a step on missing devices is not awaited")
         expect(hosts.untouched(0, 1), "a folder was made beneath a mount point")
     if mounted_at_last:
         hosts.mount(0, 1)
