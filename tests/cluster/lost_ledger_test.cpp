@@ -111,7 +111,8 @@ TEST_F(LostLedger, ACancelledOpenHidesNoLossThatTheGroupHasReadPast) {
   ASSERT_NO_FATAL_FAILURE(DropTheNextAnswer(before().reader()));
   EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kDataLost, "ocean"));
   EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kRewound));
-  EXPECT_EQ(Must(before().reader().Next(kPatience)).step(), 5);
+  EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kFenced, "step 4"));
+  EXPECT_EQ(Must(after.reader().Next(kPatience)).step(), 5);
 }
 
 TEST_F(LostLedger, ANewReaderIsToldOfTheGapBeforeALaterCheckpoint) {
