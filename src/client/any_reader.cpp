@@ -14,6 +14,10 @@ namespace sluice {
 namespace client {
 namespace {
 
+// Until the streams that have ended are asked again.
+constexpr Duration kRoundWithEnded = 1s;
+constexpr Duration kRoundPerReader = 5ms;
+
 wire::Open PeekOf(const ReaderState& reader, SessionId session, bool has_a_step) {
   wire::Open open{.stream = reader.stream,
                   .epoch = reader.heard.value().epoch,
@@ -46,17 +50,18 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
     const Status ready = co_await PrepareToOpen(tries, *reader);
     if (!ready) co_return Fail(ready.error());
   }
-  for (;;) {
+  // An ended stream may be reopened, so all must say that they have ended in one quick round.
+  for (bool confirms_end = false;;) {
     const auto rewound =
         std::ranges::find_if(readers, [](const ReaderPtr& one) { return one->rewind->offered(); });
     if (rewound != readers.end()) co_return rewound - readers.begin();
-    io::Signal<Result<std::size_t>> first;
+    io::Signal<std::optional<Result<std::size_t>>> first;
     std::size_t not_ended = readers.size();
     const bool has_a_step = std::ranges::any_of(
         readers, [](const ReaderPtr& one) { return one->is_worker() && !one->OwnSteps().empty(); });
     std::deque<Peek> peeks;
     for (const std::size_t place : LongestWaitingFirst(readers)) {
-      const auto on_reply = [&not_ended, place, end = first.Setter()](wire::Reply::What reply) {
+      const auto on_reply = [&, place, end = first.Setter()](wire::Reply::What reply) {
         auto* const error = std::get_if<Error>(&reply);
         if (error == nullptr) {
           end(place);
@@ -64,13 +69,21 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
           end(Fail(std::move(*error)));
         } else if (--not_ended == 0) {
           end(Fail(Code::kEndOfStream, "all the streams were closed, and no step is left"));
+        } else if (not_ended + 1 == readers.size()) {
+          loop_.After(kRoundWithEnded + kRoundPerReader * readers.size(),
+                      [end] { end(std::nullopt); });
         }
       };
-      peeks.emplace_back(gateway_, tries.Left(), PeekOf(*readers[place], id_, has_a_step),
+      wire::Open peek = PeekOf(*readers[place], id_, has_a_step);
+      peek.waited = tries.Spent();
+      peeks.emplace_back(gateway_, confirms_end ? Timeout() : tries.Left(), std::move(peek),
                          on_reply);
     }
-    const Result<std::size_t> found = co_await first;
+    const std::optional<Result<std::size_t>> answer = co_await first;
     peeks.clear();
+    const bool was_confirming = std::exchange(confirms_end, not_ended == 0);
+    if (!answer || (confirms_end && !was_confirming)) continue;
+    const Result<std::size_t>& found = *answer;
     if (found) {
       readers[*found]->last_turn = loop_.Now();
       co_return found;

@@ -39,12 +39,15 @@ const std::string kDiskSleepers;
 std::string OutageSleepers() { return {'\0'}; }
 std::string TickSleepers() { return {'\0', 't'}; }
 
-// For a reader that calls again after kIncomplete. Where no rank can finish the step, the wait only
-// keeps a program that calls in a loop from spinning.
-Timeout SecondWaitFor(const core::Stream& stream, const core::StagedStep& staged) {
+// Of an overdue step. A reader that calls again after kIncomplete waits once more. Where no rank
+// can finish the step, that only keeps a program that calls in a loop from spinning.
+Timeout WaitBeforeTelling(const core::Stream& stream, const core::StagedStep& staged,
+                          const wire::Open& open) {
   constexpr Timeout kPace = 500ms;
-  const Timeout timeout = staged.declaration().fill_timeout;
-  return core::IsCutOffByRewind(stream, staged) ? std::min(timeout, kPace) : timeout;
+  if (!open.known_incomplete.contains(staged.step)) return {};
+  Timeout wait = staged.declaration().fill_timeout;
+  if (core::IsCutOffByRewind(stream, staged)) wait = std::min(wait, kPace);
+  return wait - std::clamp(open.waited, Timeout(), wait);
 }
 
 bool Holds(const core::StagedStep& staged, const wire::Pin& pin) {
@@ -290,16 +293,22 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
 }
 
 Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
+  const Instant began = self_.loop.Now();
   for (bool current = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open);
     if (found && (*found)->complete()) co_return wire::Outcome();
     Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
     if (found) open.pin.step = (*found)->step;
-    if (found && open.known_incomplete.contains(open.pin.step)) why.code = Code::kNotYet;
+    Instant wake_at = deadline;
+    if (found && why.code == Code::kIncomplete) {
+      const Instant tell_at = began + WaitBeforeTelling(lookups_.StreamOf(**found), **found, open);
+      if (self_.loop.Now() < tell_at) why.code = Code::kNotYet;
+      wake_at = std::min(deadline, tell_at);
+    }
     if (!IsRetryable(why.code) && why.code != Code::kEndOfStream) co_return wire::Outcome();
     if (!found && why.code == Code::kNotYet) NoteAwaited(open.stream);
     if (IsRetryable(why.code) && self_.loop.Now() < deadline) {
-      auto changed = AwaitStep(open, deadline);
+      auto changed = AwaitStep(open, wake_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {
       auto synced = CatchUp();
@@ -352,10 +361,8 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
         give_up_at = began;
         current = true;
       } else if (core::IsOverdue(staged)) {
-        const bool again = open.known_incomplete.contains(staged.step);
-        const Timeout timeout = SecondWaitFor(lookups_.StreamOf(staged), staged);
-        const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);
-        give_up_at = again ? std::min(deadline, began + left) : began;
+        give_up_at =
+            std::min(deadline, began + WaitBeforeTelling(lookups_.StreamOf(staged), staged, open));
       }
     }
     if (!found &&

@@ -1,21 +1,11 @@
-"""Waiting for any of many streams ends with `end_of_stream`, although one is open and has a step.
-
-Trigger: one member of an ensemble has closed its stream, and is run again (a rewind, or just a new
-writer) while the reader waits for another member, which then closes. No fault is needed. The loop
-ends cleanly, and the new steps are never read. If the other member stays quiet instead, the call
-does not see them until its timeout, and with no timeout never.
-Cause: `AwaitAny` in src/client/any_reader.cpp. A peek that is answered with `end_of_stream` is
-counted off for the rest of the call, and is never asked again, so "all have ended" adds up answers
-of different times.
-"""
+"""`any_of` does not end while a stream that was reopened has a step."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("any_of_ends_before_reopened_stream")
 def test_any_of_ends_before_reopened_stream(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client, models = cluster.connect(), cluster.connect()

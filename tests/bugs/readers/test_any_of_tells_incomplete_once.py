@@ -1,21 +1,11 @@
-"""A reader that waits for any of many streams is told `incomplete` once, and then hangs in silence.
+"""A reader in `any_of` is told of an incomplete step again after each fill timeout."""
 
-Trigger: a rank dies within a step, and the reader calls again after the first `incomplete`, as the
-manual advises. A plain `Next` then gets `incomplete` after each further fill timeout. `any_of`
-waits for its whole timeout, or for ever if it has none, and ends with the retryable `not_yet`,
-which names no reader and no step. It is the same if the rank has returned meanwhile and died a
-second time.
-Cause: src/node/gateway/gateway.cpp. Peek turns `incomplete` into `not_yet` for a step in
-`known_incomplete`, and lacks the second wait that Open has (SecondWaitFor).
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 1
 
 
-@open_bug("any_of_tells_incomplete_once")
 def test_any_of_tells_incomplete_once(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     layout = declaration(16, participants=2, fill_timeout=FILL_TIMEOUT)
