@@ -94,6 +94,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           NotePostponed(context.stream, epoch, action, context.state.index);
           return {};
         } else if constexpr (std::is_same_v<Action, Import>) {
+          context.imports = true;
           return Apply(context, epoch, action);
         } else {
           // Readers may finish with what a rewind kept. Everything else belongs to one attempt.

@@ -15,6 +15,7 @@
 #include "core/rules/imports.h"
 #include "core/rules/rules.h"
 #include "core/steps/group_ranks.h"
+#include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
@@ -93,6 +94,7 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
              (SkipForRoom(context.state, context.name) || SkipInAnyStream(context.state)))));
   if (!room) return room;
   NoteFirstStep(context.stream, declare.first_step);
+  if (!context.imports) ExtendSubscriptionsTo(context.state, context.stream, step);
   CreateStep(context.state, context.name, step, named.digest, declaration);
   for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
   return {};

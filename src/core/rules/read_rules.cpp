@@ -13,6 +13,7 @@
 #include "core/steps/workers.h"
 #include "core/streams/early_pins.h"
 #include "core/streams/give_ups.h"
+#include "core/streams/holders.h"
 #include "core/streams/news.h"
 #include "core/streams/read_marks.h"
 #include "core/windows/window.h"
@@ -57,10 +58,13 @@ bool SawIncomplete(const Release& release, const StagedStep& staged) {
 }
 
 // A group's ranks stay in step: either all of them give a step up, or none does.
-Result<bool> GivesUp(const Release& release, const StagedStep& staged, std::size_t group) {
+Result<bool> GivesUp(const Stream& stream, const Release& release, const StagedStep& staged,
+                     std::size_t group) {
   const bool saw_incomplete = SawIncomplete(release, staged);
   if (!staged.complete()) return saw_incomplete || IsOverdue(staged);
-  if (!saw_incomplete || staged.holders.groups[group].released.members.size() == 1) return false;
+  const bool is_alone = staged.holders.groups[group].released.members.size() == 1 &&
+                        FindWorkers(stream, release.consumer.group) == nullptr;
+  if (!saw_incomplete || is_alone) return false;
   if (staged.holders.groups[group].contact != Contact::kHanded) return true;
   return Fail(Code::kConflict,
               "{} is complete now, and group {} has begun to read it, so consumer {} cannot give "
@@ -170,7 +174,7 @@ Status Apply(StreamContext& context, const Release& release) {
   if (group.released.Has(consumer.rank)) return {};
   if (Status own = CheckOfPresentRanks(context, *staged, group, release); !own) return own;
   if (Status current = CheckNotOutdated(context, release, *staged); !current) return current;
-  const Result<bool> verdict = GivesUp(release, *staged, *index);
+  const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
   if (release.opened_at != 0) NoteReadAndReleased(context.stream, consumer, release.step);

@@ -14,6 +14,7 @@ struct StreamContext {
   std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
   Tenure tenure = 0;                 // As in Outcome.
   Step first_step = 0;               // Likewise.
+  bool imports = false;              // The command is an import's.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

@@ -57,6 +57,14 @@ bool Wants(const Subscriber& subscriber, const StagedStep& staged) {
          (terms.arrays.empty() || std::ranges::any_of(staged.declaration().arrays, asked_for));
 }
 
+void ExtendSubscriptionsTo(State& state, Stream& stream, Step step) {
+  for (auto& [name, subscriber] : stream.subscriptions.groups) {
+    if (subscriber.terms.first_step || subscriber.first <= step) continue;
+    subscriber.first = step;
+    DealAgain(state, stream, name);
+  }
+}
+
 void FixGroups(State& state, Stream& stream, StagedStep& staged) {
   Subscriptions& subscriptions = stream.subscriptions;
   for (const ConsumerGroup& group : staged.declaration().consumers) {

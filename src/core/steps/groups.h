@@ -9,6 +9,9 @@ namespace sluice::core {
 
 [[nodiscard]] bool Wants(const Subscriber& subscriber, const StagedStep& staged);
 
+// For a step that a writer is about to declare. A group that gave no first step is owed every such
+// step, whatever its number.
+void ExtendSubscriptionsTo(State& state, Stream& stream, Step step);
 // For a new step.
 void FixGroups(State& state, Stream& stream, StagedStep& staged);
 // For a new step that the group held when it was exported. The group may have begun it, so it stays

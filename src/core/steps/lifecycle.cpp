@@ -85,7 +85,7 @@ void Remember(State& state, StagedStep staged) {
 
 bool IsKept(const Stream& stream, const StagedStep& staged) {
   return staged.declaration().keep_newest && staged.step == stream.steps.live.rbegin()->first &&
-         stream.history.freed.End() <= staged.step;
+         !FirstReleasedFrom(stream, staged.step);
 }
 
 // It also adds up the lengths of the fragments that are no parity.

@@ -1,18 +1,8 @@
-"""After a step with a higher number was aborted, a step with `keep_newest` is deleted the moment
-that its put is acknowledged.
+"""A step with `keep_newest` stays, although one with a higher number was aborted."""
 
-Trigger: a grid is published as step 1 by mistake, aborted, and published as step 0, which its
-readers expect. The put succeeds, and no observer can ever read it. In a model, one aborted high
-number ends `keep_newest` for every step below it.
-Cause: src/core/steps/lifecycle.cpp (`IsKept`) asks `history.freed.End() <= step`, which counts
-steps that were aborted before this one was even declared. subscriber_begins_past_aborted_step
-trusts the same number.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("aborted_step_ends_keep_newest")
 def test_aborted_step_ends_keep_newest(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     grid = declaration(100, consumers={}, keep_newest=True)

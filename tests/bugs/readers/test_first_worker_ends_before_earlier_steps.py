@@ -1,19 +1,8 @@
-"""Workers of a stream that is put out of order end cleanly although its first steps were never
-handed to any of them.
+"""Workers get the lower steps of a stream that is put out of order."""
 
-Trigger: steps name no consumers, and tasks put them as they finish. Task 2 finishes first, and then
-the first worker starts. Steps 0 and 1 come later. The workers do 2 and 3, and get `end_of_stream`.
-No call of theirs says that the group began at 2. By the code, a new subscription of that group with
-`from_oldest` or `first_step=0` succeeds, and changes nothing.
-Cause: src/core/rules/subscriptions.cpp (`Joining`) fixes `first` at the lowest step that exists at
-that moment, and src/core/steps/groups.cpp (`Wants`) refuses lower ones, even those that are
-declared later and wait for a subscriber. The same cause as subscriber_begins_past_aborted_step.
-"""
-
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("first_worker_ends_before_earlier_steps")
 def test_first_worker_ends_before_earlier_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client = cluster.connect()

@@ -1,21 +1,11 @@
-"""A worker's giving up frees a step that has completed meanwhile and that another worker has
-opened, so nobody finishes it.
-
-Trigger: worker A gets `incomplete`. The late rank seals, and worker B takes the step and is killed
-(or is silent for 3 s, or drops it). A now gives the step up, as docs/workers.md says that it may.
-The release succeeds, and the complete step is freed undone.
-Cause: src/core/rules/read_rules.cpp (`GivesUp`) never refuses in a group of one rank, and workers
-share one rank. src/core/steps/workers.cpp (`CheckNotTaken`) refuses only while the other worker's
-pin lasts.
-"""
+"""A worker cannot give up a step that has completed, and that another has opened."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, declaration, error_of, expect, open_bug
+from lab import Lab, declaration, error_of, expect
 
 
-@open_bug("worker_gives_up_step_that_another_opened")
 def test_worker_gives_up_step_that_another_opened(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client = cluster.connect()
