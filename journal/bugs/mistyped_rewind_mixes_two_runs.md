@@ -6,7 +6,7 @@
 
 **Cause.** Any run could finish the step of one that had died.
 
-**Fix.** Once a second named run comes to a step, the ledger notes which puts each run has made or repeated. The step opens only when one run has them all. [The design](../one-owner-and-one-run.md#finishing-another-runs-step) has the other options.
+**Fix.** Once a second named run comes to a step, the ledger notes which puts and seals each run has made or repeated. The step opens only when one run has them all. [The design](../one-owner-and-one-run.md#finishing-another-runs-step) has the other options.
 
 **Cost.** A rank that is restarted alone under a new `$SLUICE_RUN` no longer finishes its step, until it is run again under the old one.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A step that covered the disputed ranks was taken as proof that one copy had won.
 
-**Fix.** Only a rewind, or a restart of the disputed ranks, ends a clash.
+**Fix.** A step ends a clash only if a run with a name of its own has filled it, and no rank in use lies past it.
 
-**Cost.** A copy that goes on alone, under its own name, stays in the clash. Its steps take no rank that is restarted without that name.
+**Cost.** A copy with no name stays in the clash until a rewind, or a restart of the disputed ranks.
 
 **Tests.** `test_small_step_ends_clash_of_copies`.

@@ -22,10 +22,11 @@ struct Authors {
 struct Repeats {
   struct Run {
     std::string name;
-    StepSet puts;  // That it has made or repeated, by their places in the step.
+    StepSet puts;   // That it has made or repeated, by their places in the step.
+    StepSet seals;  // Likewise, by their ranks.
   };
   std::vector<Run> runs;
-  bool awaited = false;  // Every rank has sealed, but no run has all the puts.
+  bool awaited = false;  // Every rank has sealed, but no run has it all.
 };
 
 }  // namespace sluice::core

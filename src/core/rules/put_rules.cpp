@@ -318,6 +318,7 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   const std::optional<Rank> late = staged.fill.late;
   NoteBack(state, staged, late && !staged.sealed.Lacks(*late) ? *late : commit.participant);
   if (!staged.complete()) return;
+  EndClashIfWon(state, context.stream, staged);
   std::ignore = std::exchange(staged.authors, {});
   staged.fences.puts.clear();
   NoteCut(state, context.stream, staged);
@@ -329,19 +330,25 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   FreeIfReleased(state, staged);
 }
 
+RunsPart PartOf(const Stream& stream, const StagedStep& staged, const Commit& commit,
+                std::optional<std::uint32_t> put) {
+  return {RunThatCounts(stream, staged, commit.participant, commit.author), put,
+          commit.seal ? std::optional(commit.participant) : std::nullopt};
+}
+
 // For a put that adds nothing, but may show that a second run has the same values.
 Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
-                   std::uint32_t put) {
+                   std::optional<std::uint32_t> put) {
   const Stream& stream = context.stream;
   if (staged.complete() || staged.epoch != stream.epoch()) return {};
   if (Status named = CheckRunName(commit.author.run); !named) return named;
-  const std::string_view run = RunThatCounts(stream, staged, commit.participant, commit.author);
-  if (IsLastRepeat(staged, run, put)) {
+  const RunsPart part = PartOf(stream, staged, commit, put);
+  if (IsLastRepeat(staged, part)) {
     if (!staged.room.reservation) return GaveRoomAway(staged);
     context.to_check = UncheckedCut(stream, staged, commit, std::nullopt);
     if (context.to_check) return {};
   }
-  NoteRunHas(context.state, staged, run, put, /*is_new=*/false);
+  NoteRunHas(context.state, staged, part, /*is_new_put=*/false);
   if (!staged.repeats.awaited) return {};
   Wake(context.state, staged);
   AwaitRepeats(staged);
@@ -378,8 +385,8 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     }
   }
   if (*repeat && !*shares && (!commit.seal || HasSealed(**found, commit.participant))) {
-    if (!tile || !owns || live == nullptr) return {};
-    return CountRepeat(context, *live, commit, live->PutAt(tile->slot).value());
+    if (!owns || live == nullptr) return {};
+    return CountRepeat(context, *live, commit, tile ? live->PutAt(tile->slot) : std::nullopt);
   }
   if ((*found)->repeats.awaited) {
     return Fail(Conflict(**found, commit.participant, "has sealed, with other values"));
@@ -412,9 +419,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   std::optional<std::uint32_t> put;
   if (commit.layout)
     put = *repeat ? staged.PutAt(tile.value().slot) : staged.contents.puts.size() - 1;
-  NoteRunHas(state, staged,
-             RunThatCounts(context.stream, staged, commit.participant, commit.author), put,
-             /*is_new=*/!*repeat);
+  NoteRunHas(state, staged, PartOf(context.stream, staged, commit, put), /*is_new_put=*/!*repeat);
   NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);

@@ -75,8 +75,8 @@ bool IsSafeInClash(const Clash& clash, const StagedStep& staged, const Putter& p
     return true;
   }
   // One launch can hold both copies, so its name tells them apart only if the first has another.
-  const bool of_run = authors.all_of_run && putter.run == authors.run.name &&
-                      (authors.run.given() || putter.run != clash.first_run);
+  const bool of_run = authors.all_of_run && IsSameRun(putter.run, authors.run.name) &&
+                      (authors.run.given() || !IsSameRun(putter.run, clash.first_run));
   return of_run || putter.session == authors.session;
 }
 
@@ -87,8 +87,8 @@ bool NeedsNoVerdict(const WriterLease& fenced, const StagedStep& staged, const P
     return IsUntouched(staged) || authors.session == putter.session;
   }
   const std::string_view other = NameThatCounts(fenced.run, staged);
-  return !putter.run.empty() && !other.empty() && other != putter.run &&
-         (IsUntouched(staged) || (authors.all_of_run && authors.run.name == putter.run));
+  return !putter.run.empty() && !other.empty() && !IsSameRun(other, putter.run) &&
+         (IsUntouched(staged) || (authors.all_of_run && IsSameRun(authors.run.name, putter.run)));
 }
 
 Status AwaitEndOf(const WriterLease& fenced, Rank disputed, const StagedStep& staged, Rank rank) {
@@ -249,7 +249,7 @@ void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank ran
                 const Author& author) {
   const Putter putter = PutterOf(stream, staged, rank, author);
   Authors& authors = staged.authors;
-  const bool same_run = putter.run == authors.run.name;
+  const bool same_run = IsSameRun(putter.run, authors.run.name);
   if (putter.opened_at != 0) {
     const bool first = authors.newest_open == 0;
     authors.all_of_run = !putter.run.empty() && (first || (authors.all_of_run && same_run));
@@ -258,11 +258,34 @@ void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank ran
   }
   if (!putter.run.empty()) authors.run_died = false;
   // A job's name does not replace that of one of its steps, which tells more runs apart.
-  const bool says_less =
-      putter.run.size() <= authors.run.name.size() && IsSameRun(putter.run, authors.run.name);
+  const bool says_less = putter.run.size() <= authors.run.name.size() && same_run;
   if (!putter.run.empty() && !says_less) {
     authors.run = {std::string(putter.run), putter.launched};
     ReckonStep(state, staged);
+  }
+}
+
+// A named run that has filled a step alone has every rank, unless some that are in use lie past it.
+void EndClashIfWon(const State& state, Stream& stream, const StagedStep& complete) {
+  Writers& writers = stream.writers;
+  const Authors& winner = complete.authors;
+  if (!writers.clash || !winner.all_of_run || winner.newest_open < writers.clash->fenced_at ||
+      IsSameRun(winner.run.name, writers.clash->first_run)) {
+    return;
+  }
+  Step ranks_in_use = writers.clash->ranks.End();
+  writers.leases.ForEachAttached(
+      [&](Rank rank, const Leases::Entry& /*writer*/, SessionId /*session*/) {
+        if (!writers.lost.contains(rank)) ranks_in_use = std::max<Step>(ranks_in_use, rank + 1);
+      });
+  const auto may_be_anothers = [&](Step step) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    return !IsUntouched(staged) &&
+           !(staged.authors.all_of_run && IsSameRun(staged.authors.run.name, winner.run.name));
+  };
+  if (complete.declaration().participants >= ranks_in_use &&
+      std::ranges::none_of(stream.steps.unfinished, may_be_anothers)) {
+    writers.clash.reset();
   }
 }
 

@@ -44,5 +44,7 @@ void NoteFencedAlive(Stream& stream, Rank rank, Token token);
 // Once the put has added to the step.
 void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
                 const Author& author);
+// For a step that has just become complete.
+void EndClashIfWon(const State& state, Stream& stream, const StagedStep& complete);
 
 }  // namespace sluice::core
