@@ -6,8 +6,8 @@
 
 **Cause.** A step was owed only to the ranks that its own declaration named.
 
-**Fix.** A declaration that enlarges a group deals the group's unfinished steps anew, to all the ranks. Exports carry that size. A running reader that has released such a step releases it again unseen, so it never gets one twice. [The design](../who-is-owed-a-step.md) has the other options.
+**Fix.** A declaration that enlarges a group deals the group's unfinished steps anew, to all the ranks. Exports carry that size. A rank that had released such a step gets it again only if it restarts. [The design](../who-is-owed-a-step.md) has the other options.
 
-**Cost.** A restarted rank, a script or a program of 0.4.0 gets a step again that it had released but its group had not finished. A rank that opens steps by number must release the backlog too.
+**Cost.** A restarted rank gets a step again that it had released but its group had not finished. A new rank that opens steps by number must release the backlog too.
 
 **Tests.** `test_added_analysis_rank_skips_backlog`, `OwedSteps.*` and `tests/bugs/readers/test_steps_that_are_owed.py`.

@@ -142,7 +142,7 @@ Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank pa
 }
 
 Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consumer,
-                                        std::uint32_t ranks) const {
+                                        std::optional<std::uint32_t> ranks) const {
   const Status named = core::CheckName("stream", stream).and_then([&] {
     return core::CheckName("consumer group", consumer.group);
   });
@@ -151,8 +151,9 @@ Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consu
   return Reader(std::make_shared<ReaderHandle>(
       driver_, std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
                                                          .consumer = std::move(consumer),
-                                                         .ranks = ranks,
-                                                         .subscribed_ranks = subscribed})));
+                                                         .ranks = ranks.value_or(0),
+                                                         .subscribed_ranks = subscribed,
+                                                         .of_script = ranks.has_value()})));
 }
 
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,

@@ -50,9 +50,10 @@ class ArchiveCalls {
   [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
                                                 const WriterOptions& options,
                                                 Timeout timeout) const;
-  // Its releases are refused unless its group has so many ranks. With 0, it does not say.
+  // With `ranks` it is a script's, and its releases are refused unless its group has so many. With
+  // 0, the script does not say.
   [[nodiscard]] Result<Reader> OpenReader(std::string stream, core::Consumer consumer,
-                                          std::uint32_t ranks = 0) const;
+                                          std::optional<std::uint32_t> ranks = {}) const;
   // As Client::Declare, and says the stream's first step.
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;

@@ -31,7 +31,7 @@ std::uint32_t StatedRanksOf(const ReaderState& reader) {
 
 Step KnownTo(const ReaderState& reader) {
   const Step opened_to = reader.opened.empty() ? 0 : reader.opened.rbegin()->first + 1;
-  return std::max(reader.releases.known_to(), opened_to);
+  return std::max(reader.known_to, opened_to);
 }
 
 TakenNews NewsTakenBy(const ReaderState& reader) {
@@ -44,7 +44,7 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   // One rewind at a time, so that the caller hears of each.
   reader.heard.value().epoch = asked_in + 1;
   const Step first = error.step.value_or(0);
-  reader.releases.NoteRewind(first);
+  reader.known_to = std::min(reader.known_to, first);
   reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
   reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
 }
@@ -167,7 +167,7 @@ std::set<Step> ReaderState::OwnSteps() const {
 
 void ReaderState::Inform(wire::Open& open, bool next) const {
   if (next) open.next_after = OwnSteps();
-  if (next && !is_worker()) open.known_to = KnownTo(*this);
+  if (next && !is_worker() && !of_script) open.known_to = KnownTo(*this);
   open.ranks = StatedRanksOf(*this);
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
@@ -196,13 +196,14 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     const Status confirmed = co_await ConfirmForOthers(tries, reader);
     if (!confirmed) co_return Fail(confirmed.error());
   }
+  const bool runs_on = reader.blind || (reader.of_script && reader.ranks == 0);
   const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
-      wire::Resume{reader.consumer, !reader.heard}};
+      wire::Resume{reader.consumer, !reader.heard, runs_on}};
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
-  if (outcome) reader.releases.AccountFor(outcome->first_step);
+  if (outcome) reader.known_to = std::max(reader.known_to, outcome->first_step);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
@@ -296,6 +297,7 @@ Session::Steps<Session::StepPtr> Session::OpenAhead(Tries& tries, ReaderPtr read
 }
 
 Session::Steps<void> Session::PrepareToOpen(Tries& tries, ReaderState& reader) {
+  reader.blind = false;
   if (!reader.heard) {
     const Result<wire::Outcome> resumed = co_await Resume(tries, reader);
     if (!resumed) co_return Fail(resumed.error());
@@ -361,14 +363,6 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
     reader->life = answer->life;
-    // Its job has not changed, so it has read its part.
-    if (!step && answer->dealt_anew && reader->releases.Has(epoch, answer->step)) {
-      auto releasing = Release(tries, opened);
-      if (Status released = co_await releasing; !released && !IsNews(released.error())) {
-        co_return Fail(released.error());
-      }
-      continue;
-    }
     if (answer->notable) {
       auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
       co_await noted;
@@ -543,7 +537,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.subscribed_ranks = reader.subscribed_ranks;
   if (release.opened_at != 0 &&
       (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
-    reader.releases.AccountFor(step + 1);
+    reader.known_to = std::max(reader.known_to, step + 1);
   }
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
@@ -554,7 +548,6 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
     NoteRefused(reader, step, release.opened_at);
   }
   co_return outcome.map([&](const auto&) {
-    if (release.opened_at != 0) reader.releases.NoteReleased(epoch, step);
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);
   });

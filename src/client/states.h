@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "client/cut_short_put.h"
-#include "client/own_releases.h"
 #include "client/past_plans.h"
 #include "client/past_put.h"
 #include "client/pieces.h"
@@ -123,8 +122,9 @@ struct ReaderState {
   std::uint32_t ranks = 0;             // Of its job, if that is known.
   std::uint32_t subscribed_ranks = 0;  // As its client had subscribed the group, at its opening.
   wire::ReaderRole role = wire::ReaderRole::kRank;
-  Instant last_turn{};  // When a wait for any of many readers last chose it.
-  OwnReleases releases{};
+  Instant last_turn{};     // When a wait for any of many readers last chose it.
+  Step known_to = 0;       // See core/streams/read_marks.h.
+  bool of_script = false;  // Its rank has a new reader for each call.
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }

@@ -23,6 +23,7 @@
 #include "core/rules/late_commands.h"
 #include "core/rules/rules.h"
 #include "core/rules/subscriptions.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/moves.h"
 #include "core/steps/prefetch.h"
@@ -81,7 +82,12 @@ bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action)
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(
       [&]<class Action>(Action& action) -> Status {
-        if constexpr (std::is_same_v<Action, Sync> || std::is_same_v<Action, Resume>) {
+        if constexpr (std::is_same_v<Action, Sync>) {
+          return {};
+        } else if constexpr (std::is_same_v<Action, Resume>) {
+          if (action.is_new && !action.runs_on) {
+            NoteRestarted(context.state, context.stream, action.consumer);
+          }
           return {};
         } else if constexpr (std::is_same_v<Action, Confirm>) {
           // A reader that took the news itself had its size checked then.

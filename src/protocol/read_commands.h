@@ -54,11 +54,12 @@ struct Release {
   std::uint32_t subscribed_ranks = 0;
 };
 
-// Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it
+// Its outcome has the epoch that the consumer's reader goes on in, from which it
 // hears of each later rewind.
 struct Resume {
   Consumer consumer;
-  bool is_new = true;  // Otherwise the reader has been in the command's epoch.
+  bool is_new = true;    // Otherwise the reader has been in the command's epoch.
+  bool runs_on = false;  // A new reader is no restart of its rank. See core/steps/group_ranks.h.
 };
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {

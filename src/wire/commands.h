@@ -108,6 +108,7 @@ struct Release {
 struct Resume {
   core::Consumer consumer;
   bool is_new = true;
+  bool runs_on = false;
 };
 struct Confirm {
   core::Consumer consumer;

@@ -60,8 +60,7 @@ struct Opened {
   std::vector<StepRange> skipped{};
   std::uint32_t delivery = 1;
   std::vector<EnclosedPut>
-      enclosed{};           // Those of `plan`, if they are small and the gateway has them.
-  bool dealt_anew = false;  // Its declared group has changed size since the step was declared.
+      enclosed{};  // Those of `plan`, if they are small and the gateway has them.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

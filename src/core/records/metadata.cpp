@@ -182,6 +182,9 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
                       ? AddedRanksMetadata(staged.declaration().consumers[place].ranks, ranks)
                       : SubscribedGroupMetadata(group.subscriber, ranks);
   }
+  for (const RankSet& ranks : std::views::values(staged.holders.released_earlier)) {
+    subscribed += RanksCost(ranks.members.size());
+  }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
   std::uint64_t runs = NameCost(staged.authors.run.name);
@@ -228,6 +231,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   }
   for (const auto& [named, marks] : stream.readers.read_to) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
+  }
+  for (const auto& [named, resizing] : stream.readers.resized) {
+    bytes += kGroup + NameCost(named) + resizing.gone_on.notes() * kNote;
   }
   bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {

@@ -128,6 +128,8 @@ struct Fences {
 struct StepHolders {
   std::vector<GroupProgress> groups;  // As in the declaration, and then its subscribers.
   bool awaits_subscriber = false;
+  // By a declared group's place: who released it in a group of another size. See group_ranks.h.
+  std::map<std::uint32_t, RankSet> released_earlier;
 };
 
 // rules/read_rules.cpp has its rules.

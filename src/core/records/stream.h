@@ -159,11 +159,18 @@ struct StreamNews {
   std::optional<std::uint64_t> learnt_from{};  // The source of the last record that was imported.
 };
 
+// A declared group whose held steps have been dealt anew. steps/group_ranks.h has its rules.
+struct Resizing {
+  std::uint32_t ranks = 0;  // As last declared.
+  StepSet gone_on{};        // The ranks that have released some step since.
+};
+
 // rules/read_rules.cpp has its rules.
 struct Readers {
   WithdrawnOpens withdrawn{};
   std::set<Retiree> retired{};
   std::map<std::string, RankRuns<Step>> read_to{};  // By group. See streams/read_marks.h.
+  std::map<std::string, Resizing> resized{};
 };
 
 // streams/news.h begins each attempt, and streams/doubt.h each era.

@@ -177,6 +177,7 @@ struct Tags<core::Stream> {
     field(641, stream.news.leavers);
     field(642, stream.readers.read_to);
     field(643, stream.subscriptions.waiting.strides);
+    field(644, stream.readers.resized);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
   }
@@ -239,6 +240,7 @@ struct Tags<core::StagedStep> {
     field(640, staged.fill.late);
     field(641, staged.fill.returns);
     field(642, staged.repeats);
+    field(643, staged.holders.released_earlier);
   }
 };
 

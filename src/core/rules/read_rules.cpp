@@ -7,6 +7,7 @@
 #include "core/budget/reckoning.h"
 #include "core/rules/rules.h"
 #include "core/rules/subscriptions.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
@@ -193,6 +194,7 @@ Status Apply(StreamContext& context, const Release& release) {
   ReckonStep(state, *staged);
   if (gives_up || staged->opens.pins.empty()) state.Touch(*staged);
   FreeIfReleased(state, *staged);
+  NoteGoneOn(state, context.stream, consumer);
   return {};
 }
 

@@ -24,22 +24,58 @@ std::uint32_t DeclaredAfter(const std::map<Step, Generation>& steps,
   return 0;
 }
 
-// Calls `visit(staged, place, ranks)` for each group that holds an earlier step with fewer ranks.
-void ForEachOutgrown(State& state, const Stream& stream, Step step, const Declaration& declaration,
-                     const auto& visit) {
+std::uint32_t SubscribedRanks(const Stream& stream, const std::string& group) {
+  const auto subscriber = stream.subscriptions.groups.find(group);
+  return subscriber != stream.subscriptions.groups.end() ? subscriber->second.terms.ranks : 0;
+}
+
+// Calls `visit(staged, place, ranks)` for each group that holds an earlier step with other ranks
+// than are due. It has too many if the steps that declared those have gone.
+void ForEachResized(State& state, const Stream& stream, Step step, const Declaration& declaration,
+                    const auto& visit) {
   const auto& live = stream.steps.live;
   for (const auto& [name, ranks] : declaration.consumers) {
-    if (ranks == 1 || !stream.news.groups.contains(name)) continue;
+    const auto resized = stream.readers.resized.find(name);
+    const bool shrinks = resized != stream.readers.resized.end() && ranks < resized->second.ranks &&
+                         live.upper_bound(step) == live.end();
+    if (!shrinks && (ranks == 1 || !stream.news.groups.contains(name))) continue;
+    std::uint32_t due = std::max(ranks, SubscribedRanks(stream, name));
     for (auto earlier = std::reverse_iterator(live.lower_bound(step)); earlier != live.rend();
          ++earlier) {
       StagedStep& staged = state.steps.at(earlier->second);
       const auto place = FindGroup(staged.declaration(), name);
       if (!place) continue;
+      const std::uint32_t declared = staged.declaration().consumers[*place].ranks;
       // That declaration has seen to the steps before it.
-      if (staged.declaration().consumers[*place].ranks >= ranks) break;
+      if (!shrinks && declared >= ranks) break;
+      due = std::max(due, declared);
       const GroupProgress& group = staged.holders.groups[*place];
-      if (StillHolds(group) && group.released.members.size() < ranks) visit(staged, *place, ranks);
+      const std::size_t dealt = group.released.members.size();
+      if (StillHolds(group) && (shrinks ? dealt != due : dealt < due)) visit(staged, *place, due);
     }
+  }
+}
+
+bool HasReleasedEarlier(const StagedStep& staged, std::size_t place, Rank rank) {
+  const auto earlier = staged.holders.released_earlier.find(place);
+  return earlier != staged.holders.released_earlier.end() &&
+         rank < earlier->second.members.size() && earlier->second.Has(rank);
+}
+
+// Calls `visit(staged, place)` for each such step that the consumer's group still holds.
+void ForEachReleasedEarlier(State& state, const Stream& stream, const Consumer& consumer,
+                            const auto& visit) {
+  for (auto live = stream.steps.live.begin(); live != stream.steps.live.end();) {
+    StagedStep& staged = state.steps.at(live++->second);
+    if (staged.holders.released_earlier.empty()) continue;
+    const std::optional<std::size_t> place = FindGroup(staged, consumer.group);
+    if (!place || !StillHolds(staged.holders.groups[*place]) ||
+        !HasReleasedEarlier(staged, *place, consumer.rank)) {
+      continue;
+    }
+    visit(staged, *place);
+    state.Touch(staged);
+    FreeIfReleased(state, staged);
   }
 }
 
@@ -50,46 +86,78 @@ std::uint32_t RanksDue(const State& state, const Stream& stream, const StagedSte
   const auto& [name, declared] = staged.declaration().consumers[place];
   const auto noted = stream.news.groups.find(name);
   if (noted == stream.news.groups.end() || noted->second.ranks <= declared) return declared;
-  const auto subscriber = stream.subscriptions.groups.find(name);
-  return std::max(
-      {declared, DeclaredAfter(stream.steps.live, state.steps, staged.step, name),
-       DeclaredAfter(stream.steps.remembered, state.remembered, staged.step, name),
-       subscriber != stream.subscriptions.groups.end() ? subscriber->second.terms.ranks : 0});
+  return std::max({declared, DeclaredAfter(stream.steps.live, state.steps, staged.step, name),
+                   DeclaredAfter(stream.steps.remembered, state.remembered, staged.step, name),
+                   SubscribedRanks(stream, name)});
 }
 
-void SetRanks(const State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks) {
+void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks) {
   GroupProgress& group = staged.holders.groups[place];
   if (group.released.members.size() == ranks) return;
+  if (group.subscriber.empty()) {
+    RankSet earlier{std::vector<bool>(ranks)};
+    for (Rank rank = 0; rank < std::min<std::size_t>(ranks, group.released.members.size());
+         ++rank) {
+      if (HasReleased(staged, place, rank)) earlier.Add(rank);
+    }
+    staged.holders.released_earlier.erase(place);
+    if (earlier.count > 0) {
+      staged.holders.released_earlier[place] = std::move(earlier);
+      state.streams.at(staged.stream).readers.resized[staged.GroupName(place)].gone_on = {};
+    }
+  }
   group.released = {std::vector<bool>(ranks)};
   group.since = state.index;
   EndPinsOf(staged, staged.GroupName(place), ranks, kMaxRanks);
 }
 
-bool WasDealtAnew(const StagedStep& staged, const std::string& group) {
-  const auto place = FindGroup(staged.declaration(), group);
-  return place && staged.holders.groups[*place].since != 0;
-}
-
 std::uint64_t GrownGroupsMetadata(State& state, const Stream& stream, Step step,
                                   const Declaration& declaration) {
   std::uint64_t bytes = 0;
-  ForEachOutgrown(state, stream, step, declaration,
-                  [&](const StagedStep& staged, std::size_t place, std::uint32_t ranks) {
-                    const RankSet& released = staged.holders.groups[place].released;
-                    bytes += AddedRanksMetadata(released.members.size(), ranks);
-                  });
+  ForEachResized(state, stream, step, declaration,
+                 [&](const StagedStep& staged, std::size_t place, std::uint32_t ranks) {
+                   const RankSet& released = staged.holders.groups[place].released;
+                   bytes += AddedRanksMetadata(released.members.size(), ranks);
+                 });
   return bytes;
 }
 
-void GrowGroupsBefore(State& state, const Stream& stream, Step step,
-                      const Declaration& declaration) {
-  ForEachOutgrown(state, stream, step, declaration,
-                  [&](StagedStep& staged, std::size_t place, std::uint32_t ranks) {
-                    SetRanks(state, staged, place, ranks);
-                    ApplyRetirements(stream, staged);
-                    ReckonStep(state, staged);
-                    state.Touch(staged);
-                  });
+void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declaration& declaration) {
+  ForEachResized(state, stream, step, declaration,
+                 [&](StagedStep& staged, std::size_t place, std::uint32_t ranks) {
+                   SetRanks(state, staged, place, ranks);
+                   ApplyRetirements(stream, staged);
+                   ReckonStep(state, staged);
+                   state.Touch(staged);
+                   stream.readers.resized.try_emplace(staged.GroupName(place));
+                 });
+  for (auto& [name, resizing] : stream.readers.resized) {
+    if (const auto place = FindGroup(declaration, name)) {
+      resizing.ranks = declaration.consumers[*place].ranks;
+    }
+  }
+}
+
+bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank) {
+  return staged.holders.groups[place].released.Has(rank) || HasReleasedEarlier(staged, place, rank);
+}
+
+void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer) {
+  const auto resized = stream.readers.resized.find(consumer.group);
+  if (resized == stream.readers.resized.end() || resized->second.gone_on.Has(consumer.rank)) return;
+  resized->second.gone_on.Add(consumer.rank);
+  ForEachReleasedEarlier(state, stream, consumer, [&](StagedStep& staged, std::size_t place) {
+    staged.holders.groups[place].released.Add(consumer.rank);
+  });
+}
+
+void NoteRestarted(State& state, Stream& stream, const Consumer& consumer) {
+  if (!stream.readers.resized.contains(consumer.group)) return;
+  ForEachReleasedEarlier(state, stream, consumer, [&](StagedStep& staged, std::size_t place) {
+    staged.holders.released_earlier.at(place).Erase(consumer.rank);
+    staged.holders.groups[place].released.Erase(consumer.rank);
+    ApplyRetirements(stream, staged);
+  });
 }
 
 }  // namespace sluice::core

@@ -3,6 +3,10 @@
 // Each rank reads its part, and the parts go by the size of the job that runs now. So a step that
 // the group has yet to finish is owed to as many ranks as it declares, as a later step declares,
 // or as the group has subscribed with, whichever is most.
+//
+// A rank that had released the step is not given it again, since it may just be running on. But the
+// step stays until that rank shows so, by releasing another. If it restarts instead, it has another
+// part to read, and is owed the step anew.
 #pragma once
 
 #include "core/records/state.h"
@@ -12,15 +16,17 @@ namespace sluice::core {
 // `place` is the group's in the step's declaration.
 [[nodiscard]] std::uint32_t RanksDue(const State& state, const Stream& stream,
                                      const StagedStep& staged, std::size_t place);
-// With another number, each rank has another part of the step, so none has read its own.
-void SetRanks(const State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks);
-// Whether that has happened to a group that the step declares.
-[[nodiscard]] bool WasDealtAnew(const StagedStep& staged, const std::string& group);
+void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks);
 
 // For the steps before one that is being declared.
 [[nodiscard]] std::uint64_t GrownGroupsMetadata(State& state, const Stream& stream, Step step,
                                                 const Declaration& declaration);
-void GrowGroupsBefore(State& state, const Stream& stream, Step step,
-                      const Declaration& declaration);
+void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declaration& declaration);
+
+// In a group of any size. `place` is in StepHolders::groups.
+[[nodiscard]] bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank);
+// The consumer has released a step.
+void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer);
+void NoteRestarted(State& state, Stream& stream, const Consumer& consumer);
 
 }  // namespace sluice::core

@@ -27,8 +27,8 @@ void RemoveGroup(StagedStep& staged, std::size_t place) {
 }
 
 // Makes the step's groups agree with one subscription.
-void Deal(const State& state, StagedStep& staged, const std::string& name,
-          const Subscriber& subscriber, bool missed) {
+void Deal(State& state, StagedStep& staged, const std::string& name, const Subscriber& subscriber,
+          bool missed) {
   const Subscription& terms = subscriber.terms;
   std::optional<std::size_t> place = FindGroup(staged, name);
   if (!place) {

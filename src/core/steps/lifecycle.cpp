@@ -127,7 +127,7 @@ StagedStep& CreateStep(State& state, const std::string& stream_name, Step step,
   staged.lists.room = std::min(stream.lists.table_bytes, staged.expected_bytes);
   staged.sealed.members.resize(staged.declaration().participants);
   FixGroups(state, stream, staged);
-  GrowGroupsBefore(state, stream, step, staged.declaration());
+  ResizeGroupsBefore(state, stream, step, staged.declaration());
 
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/steps/group_ranks.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
@@ -253,7 +254,7 @@ Result<const StagedStep*> StepToRead(const State& state, const std::string& name
     return Fail(Code::kAlreadyFreed, "group {} has skipped {}, as its max_lag lets it",
                 Quoted(consumer.group), staged->Name());
   }
-  if (staged->holders.groups[*group].released.Has(consumer.rank)) {
+  if (HasReleased(*staged, *group, consumer.rank)) {
     return Fail(Code::kAlreadyFreed, "consumer {} of group {} has already released {}",
                 consumer.rank, Quoted(consumer.group), staged->Name());
   }
@@ -273,7 +274,7 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
     if (!FindGroup(staged, consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(staged, consumer);
     if (!group && unknown) return Fail(group.error());
-    if (group && !staged.holders.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
+    if (group && !HasReleased(staged, *group, consumer.rank) && !skip.contains(step))
       return &staged;
   }
   if (given_up) {

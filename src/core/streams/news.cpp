@@ -97,6 +97,7 @@ void MakeRoomForGroup(Stream& stream) {
       std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
   stream.readers.read_to.erase(oldest->first);
+  stream.readers.resized.erase(oldest->first);
   stream.news.groups.erase(oldest);
 }
 

@@ -5,7 +5,6 @@
 
 #include "core/cluster/disk_copies.h"
 #include "core/recovery/withheld_steps.h"
-#include "core/steps/group_ranks.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "node/gateway/enclosures.h"
@@ -418,7 +417,6 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(staged), open.pin.consumer.group, staged.step);
     opened.delivery = lookups_.DeliveryFor(open, staged);
-    opened.dealt_anew = core::WasDealtAnew(staged, open.pin.consumer.group);
     const bool shows_ends = open.resumes || !opened.skipped.empty();
     auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
     wire::Reply::What answer = co_await telling;

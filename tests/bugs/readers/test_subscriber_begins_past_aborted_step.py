@@ -7,14 +7,14 @@ def test_subscriber_begins_past_aborted_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client = cluster.connect()
     with client.writer("s") as model:
-        for step in range(3):
-            model.put(step, filled(100, step), declaration(100))
+        for number in range(3):
+            model.put(number, filled(100), declaration(100))
         if trigger:
             client.declare("s", 1000, declaration(100))
             client.abort("s", 1000)
         worker = client.worker("s", "plots", timeout=10)
-        for step in range(3, 10):
-            model.put(step, filled(100, step), declaration(100))
+        for number in range(3, 10):
+            model.put(number, filled(100), declaration(100))
     for step in client.reader("s", "g"):
         step.release()
 

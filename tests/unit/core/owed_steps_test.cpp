@@ -87,7 +87,21 @@ TEST_F(OwedSteps, GoToAllRanksOfAGroupThatHasGrown) {
   Read({"g", 1}, 1);
   ocean_.declaration.consumers = {{"g", 3}};
   ASSERT_TRUE(ocean_.Puts(3, 4));
+  EXPECT_EQ(ocean_.Next({"g", 1}), 2);
+  BeginReading({"g", 1});
   for (const Rank rank : {0, 1, 2}) EXPECT_THAT(ocean_.ReadAll({"g", rank}), ElementsAre(1, 2, 3));
+}
+
+TEST_F(OwedSteps, StayUntilARankOfAGrownGroupShowsThatItRunsOn) {
+  ocean_.declaration.consumers = {{"g", 2}};
+  ASSERT_TRUE(ocean_.Puts(0, 1));
+  Read({"g", 1}, 0);
+  ocean_.declaration.consumers = {{"g", 3}};
+  ASSERT_TRUE(ocean_.Puts(1, 2));
+  for (const Rank rank : {0, 2}) Read({"g", rank}, 0);
+  EXPECT_THAT(ocean_.Live(), ElementsAre(0, 1));
+  Read({"g", 1}, 1);
+  EXPECT_THAT(ocean_.Live(), ElementsAre(1));
 }
 
 TEST_F(OwedSteps, StayForTheRanksThatAGroupHasLost) {

@@ -1,0 +1,26 @@
+"""A program is told if a script reads and releases its consumer's steps."""
+
+from lab import Lab, error_of, expect, open_bug
+
+
+@open_bug("script_takes_running_readers_steps")
+def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    for number in range(4):
+        cluster.put(number, b"x")
+    cluster.sluice("close", "s").must()
+    reader, seen = cluster.connect().reader("s", "consumers"), [0]
+    reader.next().release()
+    for _ in range(2 if trigger else 0):
+        number = int(cluster.sluice("next", "s", "--consumer", 0).must().out)
+        cluster.sluice("get", "s", number, "--consumer", 0, "-o", f"step{number}").must()
+        cluster.sluice("release", "s", number, "--consumer", 0).must()
+
+    def read() -> None:
+        for step in reader:
+            seen.append(step.number)
+            step.release()
+
+    expect(
+        error_of(read) or seen == [0, 1, 2, 3], f"the program ended cleanly with the steps {seen}"
+    )
