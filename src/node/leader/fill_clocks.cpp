@@ -22,10 +22,11 @@ bool Renews(const core::Writers& writers, Rank rank) {
          !writers.lost.contains(rank);
 }
 
-bool HasClosed(const core::Writers& writers, Rank rank) {
-  const core::Leases::Entry* const lease = writers.leases.Locate(rank).second;
-  return lease != nullptr ? lease->state == core::Attachment::kClosed
-                          : writers.former.closed.Has(rank);
+// Not if that was before the stream was reopened, by a job whose ranks may open in turn.
+bool HasClosed(const core::Stream& stream, Rank rank) {
+  const core::Leases::Entry* const lease = stream.writers.leases.Locate(rank).second;
+  return lease != nullptr && lease->state == core::Attachment::kClosed &&
+         lease->opened_at >= stream.ending.reopened_at;
 }
 
 }  // namespace
@@ -268,7 +269,7 @@ std::optional<Rank> FillClocks::LateAfterClosing(const core::StagedStep& staged,
   if (staged.fill.expired || staged.fill.late || (!staged.has_room() && stream.HasLiveWriter())) {
     fill.awaited_since = now_;
   }
-  if (stream.writers.closed == 0 && stream.writers.former.closed.empty()) return std::nullopt;
+  if (stream.writers.closed == 0) return std::nullopt;
   if (!IsTooLong(staged, fill, now_ - fill.awaited_since)) return std::nullopt;
   const Duration lately =
       std::max<Duration>(staged.declaration().fill_timeout, Timeouts(state_).suspect);
@@ -280,7 +281,7 @@ std::optional<Rank> FillClocks::LateAfterClosing(const core::StagedStep& staged,
       return std::nullopt;
     }
     const bool has_own_clock = staged.has_room() && fill.begun.contains(rank);
-    if (!late && !puts && !has_own_clock && HasClosed(stream.writers, rank)) late = rank;
+    if (!late && !puts && !has_own_clock && HasClosed(stream, rank)) late = rank;
   }
   return late;
 }
