@@ -84,9 +84,9 @@ std::optional<core::Attempt> Lineage::DiscardedAt(Step step) const {
   if (!had_in) return std::nullopt;
   core::Attempt began = epochs.attempt - epochs.rewinds.size();
   for (const core::PastRewind& rewind : epochs.rewinds) {
-    if (++began > *had_in && rewind.first <= step && rewind.kind != core::RewindKind::kRestore) {
-      return began;
-    }
+    const std::optional<Step> from =
+        rewind.kind == core::RewindKind::kRestore ? rewind.written_from : rewind.first;
+    if (++began > *had_in && from && *from <= step) return began;
   }
   return std::nullopt;
 }

@@ -31,8 +31,8 @@ struct Lineage {
 
   // The last attempt in which the cluster is known to have had that saved step.
   [[nodiscard]] std::optional<core::Attempt> HadIn(Step step) const;
-  // If a rewind that was no restore's has discarded it since: the attempt that the first such
-  // began.
+  // The attempt that began with the first rewind to have discarded it since. A restore's counts
+  // only where a writer went on.
   [[nodiscard]] std::optional<core::Attempt> DiscardedAt(Step step) const;
   // If any rewind has discarded it since, here or before the export: from which number on.
   [[nodiscard]] std::optional<Step> DiscardedFrom(Step step) const;

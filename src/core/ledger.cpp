@@ -28,6 +28,7 @@
 #include "core/steps/moves.h"
 #include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
@@ -316,9 +317,12 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
   if (room && reveals) NoteRevealedLoss(context.stream, command.epoch);
   const bool rested = AtRest(context.stream);
+  const bool was_only_restored = IsOnlyRestored(context.stream);
   const bool must_last = MustLast(state_, context.stream, command.action);
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
-  const bool wakes = rested && !AtRest(context.stream);
+  // The next restore must know that a writer has gone on after this one.
+  const bool wakes =
+      (rested && !AtRest(context.stream)) || (was_only_restored && !IsOnlyRestored(context.stream));
   if (wakes) context.stream.disk.in_use_since = state_.index;
   if ((must_last && !outcome.error) || wakes) {
     MakeEntryDue(state_, context.stream);

@@ -75,6 +75,7 @@ struct PastRewind {
   Step first = 0;
   Token token{};
   RewindKind kind = RewindKind::kRequested;
+  std::optional<Step> written_from{};  // As in Beginning, by the next salvage or rewind.
 };
 
 // News that a consumer has been shown, and has yet to confirm.

@@ -9,6 +9,7 @@
 #include "core/rules/subscriptions.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/skips.h"
+#include "core/streams/beginnings.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/holders.h"
@@ -88,6 +89,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     if (!restores) loss->dropped.EraseFrom(rewind.first);
     loss->was_closed &= restores;
   }
+  NoteWhereWritten(stream);
   NoteRewind(stream, rewind);
   if (stream.epochs.rewinds.back().kind != RewindKind::kRequested ||
       rewind.first <= stream.beginning.written_from) {

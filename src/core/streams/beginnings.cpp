@@ -19,7 +19,8 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, 
   // The import may have been cut short, and the last steps may have been aborted.
   const Step end = stream.history.freed.FirstAbsentFrom(std::min(restored_to, stream.End()));
   if (std::min(next, stream.beginning.written_from.value_or(next)) <= end || !in_doubt) return;
-  const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
+  const bool untold = stream.loss && stream.loss->Covers(stream.loss->first) &&
+                      !AllKnowOfLoss(stream, *stream.loss);
   const Step first = untold ? std::min(end, stream.loss->first) : end;
   NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
 }
@@ -58,6 +59,18 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
 
 void DoubtBeginning(Stream& stream) {
   if (const std::optional<Step> first = stream.Lowest()) DoubtStepsBefore(stream, *first);
+}
+
+bool IsOnlyRestored(const Stream& stream) {
+  return !stream.beginning.written_from && !stream.epochs.rewinds.empty() &&
+         stream.epochs.rewinds.back().kind == RewindKind::kRestore;
+}
+
+void NoteWhereWritten(Stream& stream) {
+  const std::optional<Step> from = stream.beginning.written_from;
+  if (!from || stream.epochs.rewinds.empty()) return;
+  std::optional<Step>& noted = stream.epochs.rewinds.back().written_from;
+  noted = std::min(noted.value_or(*from), *from);
 }
 
 bool AwaitsWriter(const Stream& stream) {

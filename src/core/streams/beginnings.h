@@ -16,6 +16,11 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
 // For a stream that began before the ledger knew that it may lack some.
 void DoubtBeginning(Stream& stream);
 
+// Its last rewind was a restore's, and no writer has declared a step since.
+[[nodiscard]] bool IsOnlyRestored(const Stream& stream);
+// Before a salvage or a rewind hides that a writer went on after the last rewind.
+void NoteWhereWritten(Stream& stream);
+
 // A salvage has put it in doubt, and no writer has gone on since.
 [[nodiscard]] bool AwaitsWriter(const Stream& stream);
 // An import brings its steps before `end`. If it may have had later ones, those are reported as

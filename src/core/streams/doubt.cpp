@@ -73,6 +73,7 @@ void SalvageRecord(const State& state, Stream& stream) {
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);
   if (drops) stream.ending.Open();
   stream.ForgetWriters();
+  NoteWhereWritten(stream);
   stream.beginning.written_from.reset();
   stream.epochs.attempt_at_era = stream.epochs.attempt;
   stream.disk.due = state.disk_due;

@@ -26,6 +26,8 @@ def test_import_after_model_start_skips_subscriber(lab: Lab, trigger: bool) -> N
     if trigger:
         expect(imported.code == 1 and "has freed step 4" in imported.err, imported)
         expect(second.steps("ocean") == [], "the refused import has put steps")
+        second.sluice("import", "--from", "saved", "--keep-open", "--skip-gaps").must()
+        assert second.steps("ocean") == [0, 1, 2, 3]
         return
     imported.must()
     run(second, range(4, 8))

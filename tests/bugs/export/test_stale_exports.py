@@ -37,6 +37,8 @@ def test_import_mixes_attempts(lab: Lab, export_saw_rewind: bool, options: list[
     refused = load(cluster, *options)
     expect(cluster.steps() == [0], "the discarded attempt's steps follow the new one's")
     expect(refused.code == 1 and "step 0" in refused.err, refused)
+    assert load(cluster, "--skip-gaps").code == 1
+    assert cluster.steps() == [0]
     load(cluster, "--restore", "--skip-gaps").must()
     assert cluster.steps() == [0, 1, 2]
 
