@@ -37,6 +37,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Commands that act on more than their callers saw](late-commands.md) | Rewinds, declarations and releases name what they saw too, and only a delivered step counts as read |
 | [Opening an earlier release's ledger](migration.md) | Each release's ledger is a sealed archive that replays its own log. Its state is converted by structure |
 | [A protocol that linked models can keep](client-protocol.md) | Numbered fields, a negotiated version, and commands that the gateway translates |
+| [Sealing 0.4.0](sealing-0.4.0.md) | Catalogs keep a format of their own, since lost pages are made again byte for byte |
 
 ## Steps and streams
 
@@ -61,6 +62,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A window and a cap for each stream](windows.md) | One rule for room. A program declares its window, or one function estimates it |
 | [An ensemble beside a greedy neighbour](ensembles.md) | 155 streams, and why backlogs do not give way on the links |
 | [Room for what nobody has declared](undeclared-needs.md) | Which needs admission can foresee, and why no rule covers every program |
+| [Who is owed a step](who-is-owed-a-step.md) | Subscribing frees no waiting step unasked, and a second reader of one consumer is told |
 
 ## Moving bytes
 
@@ -137,6 +139,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A missing disk is absent, not lost](missing-disks.md) | A salvage past the parity waits or asks, so the ledger has one history. This narrows "no operator" |
 | [Folders and mounts](folders-and-mounts.md) | A node writes nothing beneath a bare mount point, and follows mounts while it runs |
 | [What no survivor knows](what-no-survivor-knows.md) | Why five answers after a loss past the parity cannot be better |
+| [Never destroying what may be the only copy](only-copies.md) | Files stay until their end is on disk, consent names its loss, and a folder is known by its last start |
 
 ## Commands, sites and languages
 
@@ -161,6 +164,10 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [ADIOS2 programs](adios2-plugin.md) | A plugin that states ADIOS2's private layouts, and checks them at run time |
 | [Long work in clients](long-work-in-clients.md) | Keeping leases and timeouts going during work on large index lists |
 | [How an export records holes](holes-in-exports.md) | In the form in which the step was put: boxes, and packed runs along a list's own axes |
+| [Which rows of an archive stand](archive-rows-that-stand.md) | The stream's record decides, and rows that are taken back are set aside |
+| [Missing integers in an archive](marks-for-integers.md) | An array gains a mark when it first needs one |
+| [Judging an import](judging-imports.md) | Every step is judged before anything changes, and a restore's rewind has a kind of its own |
+| [When an ADIOS2 stream ends](when-an-adios2-stream-ends.md) | What `Close` means for a program that appends |
 
 ## Checking
 
