@@ -112,6 +112,12 @@ bool LogFile::Save() {
   return true;
 }
 
+bool LogFile::RewriteIfDeleted() {
+  if (log_.empty()) return true;
+  const Status found = directory_.Read(overflows_ ? kOverflowMarkName : kName, 0, {});
+  return found || found.error().code != Code::kDataLost || Rewrite();
+}
+
 void LogFile::BringBack() {
   if (!overflows_ || log_.empty()) return;
   // Enough for it to grow, and be replaced.

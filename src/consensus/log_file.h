@@ -49,7 +49,8 @@ class LogFile {
   [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
   // Leaves the overflow folder, if there is room again. That costs a snapshot.
   void BringBack();
-  // Writes the whole file, as after it was deleted.
+  // Writes the file again if it was deleted, which otherwise only the next entry would show.
+  [[nodiscard]] bool RewriteIfDeleted();
   [[nodiscard]] bool Rewrite();
   // Swaps in another log, all or nothing, and restores the host from it.
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);

@@ -86,6 +86,7 @@ class RaftMember final : public Member {
     }
     if (clock_.now() < bring_back_at_) return;
     file_.BringBack();
+    if (raft_seat_.live()) std::ignore = file_.RewriteIfDeleted();
     bring_back_at_ = clock_.now() + kBringBackPeriod + DeliveryAllowance(file_.state_bytes());
   }
 
@@ -101,7 +102,7 @@ class RaftMember final : public Member {
     if (Leading()) steering_.Step(nodes, losses);
   }
 
-  bool RewriteLog() override { return !HasLog() || file_.Rewrite(); }
+  bool RewriteLog() override { return file_.RewriteIfDeleted(); }
 
   void DropLog() override {
     file_.Clear();

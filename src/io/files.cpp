@@ -301,26 +301,6 @@ class RealMapping final : public MappedFile {
     return true;
   }
 
-  Status MoveTo(const fs::path& path) override {
-    const Descriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
-    if (!file || ftruncate(file.get(), static_cast<off_t>(size_)) < 0)
-      return Cannot("create", path);
-    Bytes piece;
-    for (off_t at = lseek(descriptor(), 0, SEEK_DATA); at >= 0;
-         at = lseek(descriptor(), at, SEEK_DATA)) {
-      const off_t end = lseek(descriptor(), at, SEEK_HOLE);
-      if (end < 0 || lseek(file.get(), at, SEEK_SET) < 0) return Cannot("write", path);
-      for (; at < end; at += std::ssize(piece)) {
-        const ByteSpan part = bytes().subspan(
-            at, std::min<std::size_t>(end - at, kHugePageBytes - at % kHugePageBytes));
-        piece.assign(part.begin(), part.end());
-        GiveUp(part);
-        if (!WriteAll(file, piece)) return Cannot("write", path);
-      }
-    }
-    return {};
-  }
-
   void LeaveFree(std::uint64_t bytes) override { left_free_ = bytes; }
 
   [[nodiscard]] bool CanSpare(std::uint64_t bytes) const override {
@@ -431,6 +411,32 @@ bool IsInMemory(const fs::path& path) {
                        no_device)
           .filename();
   return device.starts_with("ram") || device.starts_with("zram");
+}
+
+Status MoveDeletedFile(Descriptor& file, const fs::path& path) {
+  Descriptor created = OpenFile(path, O_RDWR | O_CREAT | O_EXCL);
+  if (!created || ftruncate(created.get(), lseek(file.get(), 0, SEEK_END)) < 0)
+    return Cannot("create", path);
+  const Descriptor old = std::exchange(file, std::move(created));
+  Bytes piece;
+  for (off_t at = lseek(old.get(), 0, SEEK_DATA); at >= 0; at = lseek(old.get(), at, SEEK_DATA)) {
+    const off_t end = lseek(old.get(), at, SEEK_HOLE);
+    if (end < 0) return Cannot("write", path);
+    for (; at < end; at += std::ssize(piece)) {
+      piece.resize(std::min<std::size_t>(end - at, kHugePageBytes - at % kHugePageBytes));
+      if (pread(old.get(), piece.data(), piece.size(), at) != std::ssize(piece))
+        return Cannot("write", path);
+      fallocate(old.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, std::ssize(piece));
+      // Another program may take the room that has just come free.
+      const Instant deadline = std::chrono::steady_clock::now() + 30s;
+      while (lseek(file.get(), at, SEEK_SET) < 0 || !WriteAll(file, piece)) {
+        if (errno != ENOSPC || std::chrono::steady_clock::now() > deadline)
+          return Cannot("write", path);
+        std::this_thread::sleep_for(10ms);
+      }
+    }
+  }
+  return {};
 }
 
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {

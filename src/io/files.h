@@ -19,6 +19,10 @@ enum class Caching { kBuffered, kDirect };
 [[nodiscard]] bool WasDeleted(const Descriptor& open);
 // Whether a reboot empties its file system, which is a tmpfs, a ramfs or on a RAM disk.
 [[nodiscard]] bool IsInMemory(const std::filesystem::path& path);
+// For a file that was deleted, and that no thread uses any more. Moves its bytes to a new file, a
+// piece at a time, so that they never take their room twice. `file` becomes the new one as soon as
+// that exists, and a later failure leaves it what has been moved.
+[[nodiscard]] Status MoveDeletedFile(Descriptor& file, const std::filesystem::path& path);
 
 // Creates the folder, for its owner only, if it is missing. Another user's is refused, then or
 // later. A buffered one is followed when it moves. A direct one can be read and written only while
@@ -37,10 +41,6 @@ class MappedFile : public Pages {
   virtual ~MappedFile() = default;
   [[nodiscard]] virtual ByteSpan bytes() const = 0;
   [[nodiscard]] virtual int descriptor() const = 0;
-  // For a file that was deleted, and that no thread uses any more. Moves its bytes to a new file, a
-  // piece at a time, so that they never take their room twice. A failure leaves what has been
-  // moved.
-  [[nodiscard]] virtual Status MoveTo(const std::filesystem::path& path) = 0;
   // How much of its file system CanSpare keeps free. It comes before any other thread's call.
   virtual void LeaveFree(std::uint64_t bytes) = 0;
 };

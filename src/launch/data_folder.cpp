@@ -11,7 +11,6 @@
 
 #include "base/checksum.h"
 #include "io/ownership.h"
-#include "launch/machine.h"
 #include "node/arena_file.h"
 #include "wire/settings_file.h"
 
@@ -128,11 +127,11 @@ Status DataFolder::Remove() const {
   return Fail(wire::FileError("remove", path, error.value()));
 }
 
-Status DataFolder::Sign(const fs::path& node_folder) const {
+Status DataFolder::Sign(const fs::path& node_folder, const std::string& machine) const {
   const std::string signature = fs::absolute(node_folder);
   if (kind == DataKind::kMemory) {
     return WriteIfChanged(path / kSignatureName, signature).and_then([&] {
-      return WriteIfChanged(path / kMachineName, HostName());
+      return WriteIfChanged(path / kMachineName, machine);
     });
   }
   if (::setxattr(path.c_str(), kFlashSignature, signature.data(), signature.size(), 0) == 0) {

@@ -45,8 +45,9 @@ struct DataFolder {
   [[nodiscard]] std::uint64_t BytesUsed() const;
   [[nodiscard]] Status Remove() const;
 
-  // The path of the node's own folder, as of its last start.
-  [[nodiscard]] Status Sign(const std::filesystem::path& node_folder) const;
+  // The path of the node's own folder, as of its last start. Memory also bears the machine's name.
+  [[nodiscard]] Status Sign(const std::filesystem::path& node_folder,
+                            const std::string& machine) const;
   [[nodiscard]] std::optional<std::filesystem::path> Signer() const;
   // Of flash: the founding whose steps it holds. 0 if it does not say.
   void NoteFounding(FoundingId founding) const;

@@ -215,7 +215,7 @@ Status RemakeMemoryFolder(const NodeRecord& record) {
   const DataFolder memory{record.memory_folder};
   return CreateFolders(memory.path.parent_path())
       .and_then([&] { return CreatePrivateFolder(memory.path); })
-      .and_then([&] { return memory.Sign(record.home); })
+      .and_then([&] { return memory.Sign(record.home, record.signed_on); })
       .map([&] { WriteMemoryNote(record); });
 }
 

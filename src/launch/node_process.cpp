@@ -58,9 +58,11 @@ struct Tenancy {
 // One node's way from its command line to a running daemon, and to its stop.
 class NodeProcess {
  public:
-  NodeProcess(const NodeOptions& options, std::optional<Tenancy>& tenancy)
+  NodeProcess(const NodeOptions& options, std::optional<Tenancy>& tenancy,
+              node::OpenMemoryFiles& memory_files)
       : options_(options),
         tenancy_(tenancy),
+        memory_files_(memory_files),
         folder_(Meets() ? NodeFolder::In(fs::absolute(options.shared_dir), options.id)
                         : NodeFolder(WithoutLastSlash(options.state_dir))) {}
 
@@ -282,7 +284,9 @@ class NodeProcess {
 
   Status OpenMemory() {
     record_.cluster_id = cluster_.credentials.cluster_id;
-    const Result<std::uint64_t> arena_bytes = node::ArenaBytes(record_.memory_folder);
+    const Result<std::uint64_t> arena_bytes =
+        memory_files_.arena ? Result<std::uint64_t>(::lseek(memory_files_.arena.get(), 0, SEEK_END))
+                            : node::ArenaBytes(record_.memory_folder);
     if (!arena_bytes) return Fail(arena_bytes.error());
     const bool kept = *arena_bytes != 0;
     kept_memory_ = kept;
@@ -349,9 +353,10 @@ class NodeProcess {
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
           Wake(record_.memory_folder);  // The last process may have been killed at rest.
-          return DataFolder{record_.memory_folder}.Sign(folder_.path());
+          return DataFolder{record_.memory_folder}.Sign(folder_.path(), record_.signed_on);
         })
-        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_); });
+        .and_then(
+            [&] { return daemon_->OpenMemory(record_.memory_folder, shares_, memory_files_); });
   }
 
   // Records the folder before creating it, so that no crash can hide it from `sluice down`.
@@ -411,7 +416,7 @@ class NodeProcess {
   // Without it, `sluice clean` only says less.
   void SignFlash() const {
     const DataFolder flash{.path = record_.flash_folder, .kind = DataKind::kFlash};
-    if (flash.Exists()) std::ignore = flash.Sign(folder_.path());
+    if (flash.Exists()) std::ignore = flash.Sign(folder_.path(), record_.signed_on);
   }
 
   void RenameFlash() {
@@ -630,6 +635,7 @@ class NodeProcess {
 
   const NodeOptions& options_;
   std::optional<Tenancy>& tenancy_;  // Empty while the folder's device is not mounted.
+  node::OpenMemoryFiles& memory_files_;
   NodeFolder folder_;
   NodeRecord record_;
   std::mutex record_mutex_;  // While the daemon's threads run.
@@ -667,9 +673,11 @@ Status RunNode(const NodeOptions& options) {
   std::signal(SIGUSR1, SIG_IGN);  // A job's warning of its time limit may reach all its steps.
   node::PrepareProcess();
   std::optional<Tenancy> tenancy;
+  node::OpenMemoryFiles memory_files;
   Result<bool> again = true;
   for (NodeOptions next = options; again.value_or(false); next.unreleased = Unreleased::kRefuse) {
-    again = NodeProcess(next, tenancy).Live();  // --discard speaks only for the first start.
+    again = NodeProcess(next, tenancy, memory_files)
+                .Live();  // --discard speaks only for the first start.
   }
   // Others take a free folder for a process that is gone.
   if (tenancy) std::move(tenancy->lock).KeepOpenUntilExit();

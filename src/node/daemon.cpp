@@ -10,10 +10,12 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <thread>
 
 #include "base/text.h"
+#include "consensus/log_file.h"
 #include "core/ledger.h"
 #include "core/recovery/salvage.h"
 #include "io/descriptor.h"
@@ -83,9 +85,28 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
   }
 }
 
+// The files of the last releases are still being deleted, and the next job would take any that were
+// left for unreleased steps.
+void LetFlashEmpty(const Node& node) {
+  constexpr Duration kPatience = 1s;
+  const core::State& state = node.ledger().state();
+  if (!state.steps.empty() || state.kept_files) return;
+  Instant progress_at = std::chrono::steady_clock::now();
+  for (std::uint64_t used = node.Usage().flash_used;
+       used > 0 && std::chrono::steady_clock::now() - progress_at < kPatience;) {
+    std::this_thread::sleep_for(2ms);
+    const std::uint64_t before = std::exchange(used, node.Usage().flash_used);
+    if (used < before) progress_at = std::chrono::steady_clock::now();
+  }
+}
+
 // An exception ends the process, as on the other threads. Unwinding would wait for AwaitExit, and
 // leave a node that holds its ports and its lock but answers nothing.
 void RunOrAbort(io::EventLoop& loop) noexcept { loop.Run(); }
+
+std::filesystem::path PathToOpenFile(const io::Descriptor& open) {
+  return fmt::format("/proc/self/fd/{}", open.get());
+}
 
 std::vector<io::Loop*> AsLoops(const std::vector<io::EventLoop*>& loops) {
   return {loops.begin(), loops.end()};
@@ -142,20 +163,24 @@ Result<Daemon> Daemon::Bind(const Address& control, std::vector<std::string> oth
   return daemon;
 }
 
-Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares) {
+Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares,
+                          OpenMemoryFiles& held) {
   const std::uint64_t arena_bytes = shares.arena_bytes;
   auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
   if (!log) return Fail(log.error());
   if (Status noted = NoteBoot(**log, ArenaIn(folder)); !noted) return noted;
   const Result<std::uint64_t> kept = ArenaBytes(folder);
   if (!kept) return Fail(kept.error());
-  if (*kept == 0)
+  if (*kept == 0 && !held.arena)
     ::unlink(ArenaIn(folder).c_str());  // It may be a link to a holder that has ended.
-  auto arena = io::MappedFile::Open(ArenaIn(folder), arena_bytes, FirstBytesOf(arena_bytes));
+  auto arena = io::MappedFile::Open(held.arena ? PathToOpenFile(held.arena) : ArenaIn(folder),
+                                    arena_bytes, FirstBytesOf(arena_bytes));
   if (!arena) return Fail(arena.error());
   // For the log. A node starts only with twice that to spare, so one that just fits gets its arena.
   (*arena)->LeaveFree(shares.ledger_bytes / 2);
   memory_folder_ = folder;
+  held_ = &held;
+  held.arena = io::Descriptor(::fcntl((*arena)->descriptor(), F_DUPFD_CLOEXEC, 0));
   log_ = std::move(*log);
   arena_ = std::move(*arena);
   return {};
@@ -222,6 +247,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
                  .disk = disk_.get(),
                  .flash = flash_.get()};
   node_io.peak_rss_bytes = options.peak_rss_bytes;
+  node_io.before_log_is_read = [this] { WriteHeldLogBack(); };
   node_io.on_founded = options.on_founded;
   node_io.on_disk_counts = options.on_disk_counts;
   node_io.on_flash_given_up = options.on_flash_given_up;
@@ -253,10 +279,17 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   // take its room in both.
   RunOrAbort(control);
   const Exit why = exit.get();
-  if (arena_place() == ArenaPlace::kDeleted && options.keeps_deleted_arena(why)) {
+  if (why == Exit::kStopped) LetFlashEmpty(node);
+  const auto keeps = [&] { return options.keeps_deleted_arena(why); };
+  if (arena_place() == ArenaPlace::kDeleted) {
     threads.reset();
-    WriteMemoryBack(node);
+    WriteArenaBack(keeps);
   }
+  if (why == Exit::kRestarting ||
+      PlaceOfArena(memory_folder_, held_->arena.get()) == ArenaPlace::kInPlace)
+    node.RewriteLog();
+  held_->log = io::Descriptor(::open((memory_folder_ / "log" / consensus::LogFile::kName).c_str(),
+                                     O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (::fdatasync(arena_->descriptor()) == 0) NoteCleanStop(*log_);
   const core::State& state = node.ledger().state();
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
@@ -274,10 +307,27 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   return Ending{why, needed, std::move(holdings), uneventful, core::NeedsItsDisks(state), refusal};
 }
 
-void Daemon::WriteMemoryBack(Node& node) {
-  node.RewriteLog();
-  if (const Status moved = arena_->MoveTo(ArenaIn(memory_folder_)); !moved) {
-    spdlog::error("part of its memory is lost: {}", moved.error().message);
+// The new file may be deleted in its turn.
+void Daemon::WriteArenaBack(const std::function<bool()>& keeps) {
+  constexpr int kTries = 5;
+  for (int tries = 0;
+       tries < kTries && PlaceOfArena(memory_folder_, held_->arena.get()) == ArenaPlace::kDeleted;
+       ++tries) {
+    const Status moved =
+        keeps() ? io::MoveDeletedFile(held_->arena, ArenaIn(memory_folder_)) : Status();
+    if (!moved) spdlog::error("it could not write all its memory back: {}", moved.error().message);
+  }
+}
+
+void Daemon::WriteHeldLogBack() {
+  const io::Descriptor held = std::move(held_->log);
+  if (!held || !io::WasDeleted(held)) return;
+  std::ifstream file(PathToOpenFile(held), std::ios::binary);
+  const std::string contents(std::istreambuf_iterator<char>(file), {});
+  if (const Status written =
+          log_->Write(consensus::LogFile::kName, std::as_bytes(std::span(contents)));
+      !written) {
+    spdlog::error("{}", written.error().message);
   }
 }
 

@@ -24,6 +24,12 @@ void PrepareProcess();
 // From now on the signals that stop a node wait until it runs. Returns them.
 sigset_t BlockStopSignals();
 
+// What passes from one start to the next within a process, since their names may go in between.
+struct OpenMemoryFiles {
+  io::Descriptor arena;
+  io::Descriptor log;
+};
+
 // Each step comes apart from the next because a node must know its port to meet its peers, and
 // must have met them to know its share of the machine. Call them in order, on the main thread.
 class Daemon {
@@ -67,7 +73,8 @@ class Daemon {
   [[nodiscard]] std::uint16_t control_port() const { return control_listener_->port(); }
 
   // Each takes back what an earlier process left in `folder`.
-  [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares);
+  [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, const MemoryShares& shares,
+                                  OpenMemoryFiles& held);
   [[nodiscard]] static Result<std::unique_ptr<io::Directory>> OpenFlash(
       const std::filesystem::path& folder);
   void UseDisk(std::unique_ptr<io::Directory> disk) { disk_ = std::move(disk); }  // See DiskCopy.
@@ -86,8 +93,10 @@ class Daemon {
   Daemon() = default;
 
   [[nodiscard]] Result<io::EventLoop*> AddLoop();
-  void WriteMemoryBack(Node& node);
+  void WriteArenaBack(const std::function<bool()>& keeps);
+  void WriteHeldLogBack();
 
+  OpenMemoryFiles* held_ = nullptr;
   std::filesystem::path memory_folder_;
   // In this order, so that each outlives whatever may still refer to it.
   std::unique_ptr<io::MappedFile> arena_;

@@ -118,6 +118,7 @@ class StagingNode final : public Node {
     if (config.disk_is_absent && !store_->Generations().empty()) {
       peers_.SpeakFor(config.past.last_served);
     }
+    io_.before_log_is_read();
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes, io_.disk);
     if (!member) return Fail(member.error());

@@ -84,6 +84,7 @@ struct NodeIo {
   io::Directory* disk = nullptr;   // Buffered, and outlives a reboot: for a copy of the ledger.
   io::Directory* flash = nullptr;  // Direct; null for none.
   std::function<std::uint64_t()> peak_rss_bytes;
+  std::function<void()> before_log_is_read = [] {};
   // Called on the control loop once the node has been removed from the cluster, and may exit. Or
   // with the reason why it may not join.
   std::function<void(const std::optional<Error>& refusal)> on_removed;
@@ -109,7 +110,7 @@ class Node {
   virtual void AcceptControl(std::unique_ptr<io::Channel> channel) = 0;
   virtual void AcceptData(std::size_t loop, std::unique_ptr<io::Channel> channel) = 0;
 
-  // Once the loops have stopped, if NodeIo::log was emptied: writes what the next process needs.
+  // Once the control loop has stopped: writes the log again, if it was deleted.
   virtual void RewriteLog() = 0;
 
   // For metrics and checks. The first two may be used from any thread, the rest on the control one.
