@@ -72,6 +72,7 @@ Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unrelea
   const DataFolder home{in_place ? best->path : record.NameNewFlash(place)};
   record.flash_folder = home.path;
   Status gathered = CreateFolders(place).and_then([&] { return CreatePrivateFolder(home.path); });
+  record.TakeOverFlash(home);
   record.flash_mount = MountPointOf(home.path);
   for (const DataFolder& other : found) {
     if (gathered && other.path != home.path) gathered = MergeFlash(other, home);

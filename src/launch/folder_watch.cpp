@@ -257,7 +257,9 @@ Status FolderWatch::Finish() {
   const std::vector<DataFolder> found = record.FindFlash(paths_.flash_place);
   if (found.empty()) return {};
   const DataFolder same{record.flash_folder};
-  return CopySpillFiles(flash_->Reach(), same.Exists() ? same.path : found.front().path);
+  const DataFolder& into = same.Exists() ? same : found.front();
+  record.TakeOverFlash(into);
+  return CopySpillFiles(flash_->Reach(), into.path);
 }
 
 }  // namespace sluice::launch

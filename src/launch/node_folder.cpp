@@ -179,6 +179,10 @@ std::vector<DataFolder> NodeRecord::FindFlash(const fs::path& place) const {
   return found;
 }
 
+void NodeRecord::TakeOverFlash(const DataFolder& folder) const {
+  if (unrelated.contains(folder.Founding()) && folder.IsEmpty()) folder.NoteFounding(founding);
+}
+
 bool NodeRecord::HasSpillFilesIn(const fs::path& place) const {
   return std::ranges::any_of(FindFlash(place), [&](const DataFolder& data) {
     return data.path.parent_path() == place && !data.IsEmpty() &&

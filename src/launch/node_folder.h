@@ -72,6 +72,8 @@ struct NodeRecord {
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
   // The node's flash folders in `place`, and then wherever it has had one.
   [[nodiscard]] std::vector<DataFolder> FindFlash(const std::filesystem::path& place) const;
+  // Before files go into one of those, which may be an empty one of an unrelated founding.
+  void TakeOverFlash(const DataFolder& folder) const;
   // Other than those of `flash_folder`, or of a copy of that.
   [[nodiscard]] bool HasSpillFilesIn(const std::filesystem::path& place) const;
   [[nodiscard]] std::filesystem::path NameNewFlash(const std::filesystem::path& place) const;
@@ -169,11 +171,11 @@ class NodeFolder {
   // Removes its data folders and its copy of the ledger.
   [[nodiscard]] Status RemoveData() const;
   void RemoveLedger() const;
+  void SetLedgerAside(FoundingId founding) const;
   // Removes the data and the folder's own files, and the folder if that empties it.
   [[nodiscard]] Status Remove() const;
 
  private:
-  void SetLedgerAside(FoundingId founding) const;
   void RemoveLedgerFiles(std::string_view prefix) const;
   [[nodiscard]] Result<NodeRecord> ReadRecord(const char* name) const;
   [[nodiscard]] node::Holdings LastWord(const NodeRecord& record) const;

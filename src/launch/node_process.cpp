@@ -579,9 +579,11 @@ class NodeProcess {
     if (!empty_devices_due_ || std::chrono::steady_clock::now() < *empty_devices_due_) return;
     empty_devices_due_.reset();
     // An older copy beneath the mount point would bring back steps that were released since.
-    const bool hides_copy = folder_.Read().value_or(NodeRecord{}).founding == record_.founding;
-    if (!tenancy_ && !hides_copy) record_.home_mount.clear();
-    if (!DataFolder{record_.flash_folder}.Exists()) record_.flash_mount.clear();
+    const bool hides_copy = folder_.IsUnmounted(record_) &&
+                            folder_.Read().value_or(NodeRecord{}).founding == record_.founding;
+    if (!tenancy_ && hides_copy) folder_.SetLedgerAside(record_.founding);
+    if (!record_.FindsItsFlash()) record_.flash_mount.clear();
+    if (!tenancy_) record_.home_mount.clear();
   }
 
   void ForgetMissingFlash() {

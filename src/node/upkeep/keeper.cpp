@@ -56,6 +56,9 @@ void Keeper::OnChanges(const core::Changes& changes) {
       Forget(generation);
     }
   }
+  if (changes.on_disk) {
+    for (const Generation ended : unclaimed_.GiveUp(/*room_is_needed=*/false)) Forget(ended);
+  }
   for (const Generation generation : changes.evicted) Evict(*steps_.Find(generation));
   if (room_.LoanHasChanged()) room_.Lend();
 }
