@@ -60,6 +60,23 @@ void FoundingNotes::NoteLandmark(FoundingId founding, const core::Landmark& land
   std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
 }
 
+void FoundingNotes::NoteStarts(std::uint64_t starts) const {
+  const auto rewrite = [&](nlohmann::json note) -> Status {
+    if (note.value("starts", std::uint64_t{0}) == starts) return {};
+    note["starts"] = starts;
+    return wire::WriteJson(founded_file_, note);
+  };
+  if (!is_own_) std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
+}
+
+std::uint64_t FoundingNotes::StartsOr(std::uint64_t recorded) const {
+  const auto interpret = [&](const nlohmann::json& note) -> Result<std::uint64_t> {
+    return note.value("starts", recorded);
+  };
+  const auto noted = wire::ReadJson(founded_file_, interpret, wire::Trust::kOwn);
+  return noted.value_or(!noted && noted.error().code == Code::kUnavailable ? 0 : recorded);
+}
+
 void FoundingNotes::NoteEnd(const wire::FoundingEnd& end) const {
   if (is_own_) return;
   std::ignore = wire::WriteJson(ended_file_, {{"cluster_id", cluster_id_},

@@ -24,6 +24,9 @@ class FoundingNotes {
   // The entry at which this node's disk replaced another. Every sound salvage has that entry, and
   // the folder that was replaced lacks it.
   void NoteLandmark(FoundingId founding, const core::Landmark& landmark) const;
+  // As in NodeRecord. It is here too, since this note is put back with a backup, or deleted.
+  void NoteStarts(std::uint64_t starts) const;
+  [[nodiscard]] std::uint64_t StartsOr(std::uint64_t recorded) const;
   void NoteEnd(const wire::FoundingEnd& end) const;
 
  private:

@@ -441,6 +441,7 @@ class NodeProcess {
     const std::uint64_t before = record_.starts;
     if (IsAtHome()) ++record_.starts;
     if (!Save()) record_.starts = before;
+    Notes().NoteStarts(record_.starts);
   }
 
   Result<Daemon::Ending> Serve() {
@@ -565,6 +566,7 @@ class NodeProcess {
     SaveOrWarn();
     WriteMemoryNote(record_);
     notes.NoteServing(founding);
+    notes.NoteStarts(record_.starts);
   }
 
   // It is of a founding that this ledger knows nothing of, and keeps its files if it returns.

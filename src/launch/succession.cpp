@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "launch/addresses.h"
+#include "launch/founding_notes.h"
 #include "launch/machine.h"
 #include "launch/mounts.h"
 #include "node/arena_file.h"
@@ -22,8 +23,11 @@ Status CheckMayStartWithout(const Stake& stake, std::string_view cause, std::str
 
 std::optional<NodeRecord> NoteOf(const NodeOptions& options, const wire::ClusterFile& cluster) {
   if (options.Meets()) return std::nullopt;
-  const auto note = ReadRecordNote(options.cluster_file, options.id);
-  return note && note->cluster_id == cluster.credentials.cluster_id ? note : std::nullopt;
+  auto note = ReadRecordNote(options.cluster_file, options.id);
+  if (!note || note->cluster_id != cluster.credentials.cluster_id) return std::nullopt;
+  const FoundingNotes notes(wire::ClusterFileIn(options.cluster_file), /*is_own=*/false, *note);
+  note->starts = notes.StartsOr(note->starts);
+  return note;
 }
 
 // Its machine, that is. What an earlier stay left here has the same path, but not the signature.
@@ -119,6 +123,14 @@ class Succession {
   // The node may have run from another folder since this record was written.
   Status CheckAgainstNotes() {
     NodeRecord beside = NoteOf(options_, *cluster_).value_or(NodeRecord{});
+    if (Careful() && beside.folder_id == record_.folder_id && record_.starts < beside.starts &&
+        beside.home == folder_.path() && IsCovered(folder_.path(), beside.home_mount)) {
+      return Fail(
+          Code::kConflict,
+          "{} is an older copy of the folder that node {} last ran in, which a mount now covers: "
+          "unmount it, and copy again. --discard starts the node from this copy",
+          Quoted(folder_.path().native()), record_.id);
+    }
     record_.starts = std::max(record_.starts, beside.starts);
     record_.flash_starts = std::max(record_.flash_starts, beside.flash_starts);
     beside.founding = wire::ReadFounding(record_.founded_file, record_.cluster_id);
