@@ -106,7 +106,12 @@ void ChooseFirstDomains(State& state) { NumberDomains(state, LiveHosts(state) >=
 
 void ReviewDomains(State& state) {
   if (state.domains_are_hosts ? HasTooFewHosts(state) : LiveHosts(state) >= kMinHostDomains) {
-    ChangeDomainsIf(state, [&] { return !state.domains_are_hosts || HoldsAllWindows(state); });
+    // Between two runs there is no window to go by.
+    const std::int64_t half_the_room = TotalRoom(state) / 2;
+    ChangeDomainsIf(state, [&] {
+      return !state.domains_are_hosts ||
+             (TotalRoom(state) > half_the_room && HoldsAllWindows(state));
+    });
   }
 }
 
@@ -125,8 +130,8 @@ std::string WhyHostsAreExposed(const Overview& state) {
   }
   if (LiveHosts(state) < kMinHostDomains) return "";
   return fmt::format(
-      "its {} hosts could not hold the streams' windows in stripes across hosts; add a node on the "
-      "smallest, or restart any node once fewer streams are open",
+      "stripes across its {} hosts would leave too little room for the streams' windows; add nodes "
+      "on the smallest, or restart any node once fewer streams are open",
       LiveHosts(state));
 }
 

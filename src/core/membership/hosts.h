@@ -1,8 +1,9 @@
 // Which host a node is on, and whether hosts or nodes are the failure domains.
 //
-// Hosts are, once three or more can hold the streams' windows. A cluster that has grown to that may
-// shrink again. One that was founded so keeps two hosts as its domains, since it has lost the
-// third, but goes back to nodes on a single host, where it could otherwise serve nothing.
+// Hosts are, once three or more can hold the streams' windows, and leave most of the room. A
+// cluster that has grown to that may shrink again. One that was founded so keeps two hosts as its
+// domains, since it has lost the third, but goes back to nodes on a single host, where it could
+// otherwise serve nothing.
 #pragma once
 
 #include <functional>
