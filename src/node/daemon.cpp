@@ -100,6 +100,25 @@ void LetFlashEmpty(const Node& node) {
   }
 }
 
+// Its ledger stood at `loaded` when it started.
+Daemon::Ending EndingOf(const Node& node, const NodeConfig& config, LogIndex loaded,
+                        Daemon::Exit why, const std::optional<Error>& refusal) {
+  const core::State& state = node.ledger().state();
+  const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
+                       state.nodes[config.id].stored_bytes == 0;
+  Holdings holdings = Holdings::Of(state);
+  holdings.current = state.index > loaded;
+  for (const Generation stored : node.store().Generations())
+    holdings.Add({.newest_stored = stored});
+  const wire::NodeAddresses listed = config.cluster.Contacts();
+  const bool all_listed = std::ranges::all_of(state.nodes, [&](const core::Node& other) {
+    return other.removed || listed.contains(other.info.id);
+  });
+  const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
+  const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
+  return {why, needed, std::move(holdings), uneventful, core::NeedsItsDisks(state), refusal};
+}
+
 // An exception ends the process, as on the other threads. Unwinding would wait for AwaitExit, and
 // leave a node that holds its ports and its lock but answers nothing.
 void RunOrAbort(io::EventLoop& loop) noexcept { loop.Run(); }
@@ -291,20 +310,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   held_->log = io::Descriptor(::open((memory_folder_ / "log" / consensus::LogFile::kName).c_str(),
                                      O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (::fdatasync(arena_->descriptor()) == 0) NoteCleanStop(*log_);
-  const core::State& state = node.ledger().state();
-  const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
-                       state.nodes[config.id].stored_bytes == 0;
-  Holdings holdings = Holdings::Of(state);
-  holdings.current = state.index > loaded;
-  for (const Generation stored : node.store().Generations())
-    holdings.Add({.newest_stored = stored});
-  const wire::NodeAddresses listed = config.cluster.Contacts();
-  const bool all_listed = std::ranges::all_of(state.nodes, [&](const core::Node& other) {
-    return other.removed || listed.contains(other.info.id);
-  });
-  const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
-  const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
-  return Ending{why, needed, std::move(holdings), uneventful, core::NeedsItsDisks(state), refusal};
+  return EndingOf(node, config, loaded, why, refusal);
 }
 
 // The new file may be deleted in its turn.

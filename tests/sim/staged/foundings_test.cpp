@@ -149,6 +149,7 @@ TEST_P(FoundingsTest, TwoFoundingsThatMeetKeepApartAndPutTheirStreamsBeginningsI
   EXPECT_TRUE(Ok(Put(2)));
   const User::ReaderPtr reader = User::OpenReader("s");
   EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "goes on at step 1"));
+  EXPECT_TRUE(FailsWith(Open(0), Code::kDataLost));
   EXPECT_TRUE(Ok(Get(Must(Hear(reader)))));
   EXPECT_THAT(user().GetStatus().foreign_nodes, testing::ElementsAre(3, 4, 5, 6));
   for (const NodeId late : joiners) EXPECT_EQ(StateOf(late).founding(), first_);
