@@ -68,7 +68,7 @@ def test_adios_get_waits_for_absent_nodes(lab: Lab) -> None:
     reading = "begin; get-later x; end"
     calls = f"read s; begin; get-later x; pause; try end; pause; {reading}; last; begin; close"
     reader = Paused(calls, OpenTimeoutSecs=5)
-    cluster.kill(3, 4)
+    cluster.kill(*cluster.two_holders())
     reader.resume()
     reader.await_pause(2)
     cluster.up()

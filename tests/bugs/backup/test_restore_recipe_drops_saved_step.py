@@ -31,7 +31,7 @@ def test_restore_recipe_drops_saved_step(lab: Lab, trigger: bool) -> None:
     if trigger:  # The same export, after the releases.
         cluster.sluice("export", "--to", "saved").must()
 
-    cluster.reboot(3, 4)
+    cluster.reboot(*cluster.two_holders())
     cluster.await_status(lambda now: now["buffers"] and now["buffers"][0]["state"] == "lost")
     restored = cluster.sluice("import", "--from", "saved", "--restore")
     if "has been freed" in restored.err:

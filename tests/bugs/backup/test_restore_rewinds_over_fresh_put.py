@@ -13,9 +13,10 @@ def test_restore_rewinds_over_fresh_put(lab: Lab, trigger: bool) -> None:
     cluster.start_all()
     cluster.put(0, noise(2 * MIB))
     cluster.sluice("export", "--to", "saved").must()
-    cluster.power_off(3, 4)
-    cluster.start(3)
-    cluster.start(4)
+    holders = cluster.two_holders()
+    cluster.power_off(*holders)
+    for node in holders:
+        cluster.start(node)
     cluster.await_status(lambda now: [step["state"] for step in now["buffers"]] == ["lost"])
     if not trigger:
         cluster.put(1, b"fresh")

@@ -15,8 +15,9 @@ def test_final_slash_invents_missing_flash(lab: Lab, trigger: bool) -> None:
         cluster.put(step, content(step))
     cluster.await_protected(5)
 
-    cluster.wipe(3, 4)
-    for node in (3, 4):
+    holders = cluster.two_holders()
+    cluster.wipe(*holders)
+    for node in holders:
         cluster.start(node)
 
     def is_told() -> bool:

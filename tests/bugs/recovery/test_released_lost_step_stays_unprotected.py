@@ -9,9 +9,10 @@ def test_released_lost_step_stays_unprotected(lab: Lab, trigger: bool) -> None:
     client = cluster.connect()
     with client.writer("s") as model:
         model.put(0, filled(8 * MIB), declaration(8 * MIB, keep_newest=trigger))
-    cluster.power_off(3, 4)
-    cluster.start(3)
-    cluster.start(4)
+    holders = cluster.two_holders()
+    cluster.power_off(*holders)
+    for node in holders:
+        cluster.start(node)
     cluster.await_status(lambda now: [step["state"] for step in now["buffers"]] == ["lost"])
 
     client.reader("s", "g").release(0)
