@@ -4,6 +4,7 @@
 #include "archive/archive.h"
 #include "archive/files.h"
 #include "archive/lineage.h"
+#include "archive/rewound_steps.h"
 #include "archive/series/follow.h"
 #include "archive/step_export.h"
 #include "archive/stream_record.h"
@@ -320,8 +321,9 @@ class Exporter {
   // An import declares each step before it completes the last, so one that has more to bring shows.
   [[nodiscard]] Status CheckImported(const std::string& name) const {
     const auto first = importing_from_.find(name);
-    if (first == importing_from_.end() ||
-        index_.streams.at(name).steps.at(first->second).fingerprint)
+    if (first == importing_from_.end()) return {};
+    const Index::Stream& saved = index_.streams.at(name);
+    if (saved.steps.at(first->second).fingerprint && !FirstToRestore(saved, first->second))
       return {};
     return Fail(Code::kConflict,
                 "an import has yet to bring its steps from {} on. Keep the folder that they are "

@@ -16,7 +16,8 @@ Result<FolderLock> LockFolder(const std::filesystem::path& folder,
                   .file = io::Descriptor(::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666))};
   if (!lock.file) return Fail(wire::FileError("open", file, errno));
   const auto lock_file = [&](io::Descriptor turn) -> Status {
-    if (::flock(lock.file.get(), LOCK_EX | LOCK_NB) == 0) {
+    // A file system with no locks leaves only the turn, as does one whose locks stay within a host.
+    if (::flock(lock.file.get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS) {
       lock.turn = std::move(turn);
       return {};
     }

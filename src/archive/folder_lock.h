@@ -15,7 +15,7 @@ struct FolderLock {
 };
 
 // `file` is made if it is missing. kUnavailable if another process has the lock for all of
-// `timeout`. It fails where files cannot be locked.
+// `timeout`.
 [[nodiscard]] Result<FolderLock> LockFolder(const std::filesystem::path& folder,
                                             const std::filesystem::path& file, Timeout timeout);
 

@@ -295,8 +295,9 @@ Status AdvanceAny(std::list<StreamImport>& streams) {
 
 class Importer {
  public:
-  Importer(StepImport::Context& context, const Index& index, const ImportChoices& choices)
-      : context_(context), index_(index), choices_(choices) {}
+  Importer(StepImport::Context& context, const Index& index, const ImportChoices& choices,
+           std::set<std::string> unnamed)
+      : context_(context), index_(index), choices_(choices), unnamed_(std::move(unnamed)) {}
 
   Status Run() {
     const Timeout patience = context_.options.patience;
@@ -313,8 +314,12 @@ class Importer {
       });
       BeginMore();
       if (waiting_.empty()) BeginStepless();
-      if (active_.empty())
-        return SetQuotas().and_then([&] { return shortfall_.Verdict("imported"); });
+      if (active_.empty()) {
+        Status verdict = shortfall_.Verdict("imported");
+        const bool is_final = verdict || verdict.error().code == Code::kIncomplete;
+        if (Status set = SetQuotas(is_final); !set) return set;
+        return verdict;
+      }
       Status advanced = AwaitParts(
           patience, [&] { return Advance(); }, [&] { return WrittenBytes(); });
       if (!advanced) return advanced;
@@ -331,7 +336,7 @@ class Importer {
   }
 
   // They come last, since the steps may be past them. A cluster's own word on a quota stands.
-  Status SetQuotas() {
+  Status SetQuotas(bool is_final) {
     if (index_.quotas.empty() || !context_.options.part.Leads()) return {};
     const Result<ClusterStatus> status =
         GetQuorateStatus(context_.client, context_.options.patience);
@@ -344,6 +349,13 @@ class Importer {
       if (std::ranges::none_of(index_.streams, is_brought) ||
           std::ranges::count(status->quotas, quota.first, &QuotaStatus::streams) > 0)
         continue;
+      const auto covers = [&](const std::string& name) { return core::Matches(quota.first, name); };
+      if (!is_final || std::ranges::any_of(unnamed_, covers)) {
+        context_.options.tell(
+            fmt::format("Note: the quota of {} was not set, since steps are still to be imported",
+                        Quoted(quota.first)));
+        continue;
+      }
       Status set = context_.client.SetQuota(quota.first, quota.second, context_.options.patience);
       if (!set) return set;
       context_.options.tell(fmt::format("Imported the quota of {}", Quoted(quota.first)));
@@ -399,6 +411,7 @@ class Importer {
   StepImport::Context& context_;
   const Index& index_;
   const ImportChoices& choices_;
+  std::set<std::string> unnamed_;  // The folder's other streams.
   bool surveyed_in_wait_ = false;  // Since it last began to wait for room.
   std::deque<std::string> waiting_;
   // The ledger may lack room for all the names, so these go last, or when the others lack room.
@@ -416,9 +429,11 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
               const ImportChoices& choices, const Options& options) {
   Result<Index> index = ReadExport(folder, streams);
   if (!index) return Fail(index.error());
-  std::erase_if(index->streams, [&](const auto& stream) {
-    return !streams.empty() && !streams.contains(stream.first);
-  });
+  std::set<std::string> unnamed;
+  for (const std::string& name : std::views::keys(index->streams)) {
+    if (!streams.empty() && !streams.contains(name)) unnamed.insert(name);
+  }
+  for (const std::string& name : unnamed) index->streams.erase(name);
   for (auto& [name, saved] : index->streams) {
     if (!choices.restore) break;
     if (Status taken = TakeRewound(saved, choices.attempt, choices.skip_gaps); !taken) {
@@ -428,7 +443,7 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
   }
   return Connect(options).and_then([&](const Connected& connected) {
     StepImport::Context context{folder, options, connected.client, connected.cluster};
-    return Importer(context, *index, choices).Run();
+    return Importer(context, *index, choices, std::move(unnamed)).Run();
   });
 }
 
