@@ -35,7 +35,15 @@ None of them looks for a version in a node's record. A record that none can pars
 `down` of 0.1.0 and 0.2.0 then deletes the folder. Each release's own programs now run against this one's folders in
 `test_earlier_releases_delete_nothing`.
 
+## What the first fixes broke
+
+A new tester had half an hour with these rules, and found a dozen faults that they had brought. Two lost data. Both came from a state that was right only
+for a moment: an arena that was safe once it had a name again, and a folder that was the node's own while it was empty. Others stopped a next job
+or a restored backup, because a rule that waits also waits where nobody is coming. Each has its page, such as `second_logout_empties_running_nodes`.
+
 ## What remains
 
 - On a full disk that flash shares with the ledger's copy, files still go before their step's end is on disk. Nothing else makes room there.
+- A container's volume looks the same whether or not its host has mounted the device. The mount's root would tell, but it also differs for every job
+  whose `/tmp` is a private mount, and such a job must start with no operator. This was reasoned, and not tried.
 - Containers with addresses of their own look like hosts. Only the boot id shows otherwise, and namespaces that stand for hosts share that too.
