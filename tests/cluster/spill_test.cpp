@@ -248,6 +248,7 @@ TEST_F(BadFlash, WhenFullRefusesPutsAsRetryableUntilReadersCatchUp) {
   Step waiting = refused + 1;
   EXPECT_TRUE(Eventually([&] {
     waiting = FillUp(flow(), waiting, 1s);
+    if (waiting < refused + refused * 2 / 3) return false;
     return waiting >= 2 * refused || std::ranges::any_of(GetStatus().nodes, [&](const auto& node) {
              return cluster().Log(node.id).find("is shunned") != std::string::npos;
            });
