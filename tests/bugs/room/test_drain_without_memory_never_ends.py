@@ -15,7 +15,9 @@ from lab import MIB, Lab, expect, noise, open_bug
 def test_drain_without_memory_never_ends(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5, "--data-fragments", 2)
     for step in range(64 if trigger else 30):
-        cluster.put(step, noise(MIB, step))
+        if cluster.try_put(step, noise(MIB, step), wait=10).code != 0:
+            cluster.sluice("abort", "s", step)  # Fewer fit if a node has been shunned.
+            break
     cluster.await_protected()
     codes = [cluster.sluice("drain", node, "--wait", 15).code for node in (4, 3)]
     protected = cluster.reaches(lambda now: now["protected"], 10)

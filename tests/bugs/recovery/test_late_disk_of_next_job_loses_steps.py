@@ -1,0 +1,34 @@
+"""A new job keeps its durable steps if its disks, which the last job used, are mounted late."""
+
+import time
+
+from lab import THREE, Lab, expect
+from lab.disks import Devices
+from lab.flash import FLASH, content, put_backlog, unreadable
+
+
+def test_late_disk_of_next_job_loses_steps(lab: Lab, trigger: bool) -> None:
+    cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "data")
+    devices.mount()
+    for node in THREE:
+        cluster.start(node, "--state-dir", devices.points[node] / "sluice")
+    cluster.await_protected(3)
+    cluster.put(0, content(0), stream="earlier")
+    cluster.release(0, stream="earlier").must()
+    time.sleep(2)
+    cluster.stop()
+    cluster.power_off(*THREE)
+    devices.unmount()
+    for disk in [] if trigger else devices.disks:
+        next(disk.glob("sluice/*flash*")).rmdir()
+
+    cluster.start_all()
+    durable = put_backlog(cluster, range(24))
+    devices.mount()
+    time.sleep(5)
+    cluster.reaches(lambda now: now["protected"], 20)
+    print(cluster.sluice("status").out.decode(), cluster.log_file(0).read_text())
+    gone = unreadable(cluster, durable, wait=2)
+    expect(
+        not gone, f"of {durable}, {gone} are unreadable: {gone and cluster.get(gone[0], wait=5)}"
+    )
