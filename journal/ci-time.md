@@ -73,3 +73,27 @@ Two whole runs in fresh clones took 25 min 19 s and 26 min 11 s, so the 25 minut
 
 That is about 28,500 CPU seconds, or 15 minutes of 32 cores. From that sum the guess had been 18 minutes, which was too low. The sanitizers' tests waited 3 minutes for their builds, two of them for
 ThreadSanitizer's, which AddressSanitizer's tests do not need. Letting those start earlier is the next thing to try.
+
+## After 0.4.0
+
+A run had grown to 31 minutes, and the suite then gained some 350 tests on real processes. The 908 tests in `tests/bugs` take 12,300 s in all, but only 4,200 CPU seconds. In one pool with the others they would hold
+its 24 places for over 8 minutes, before the sanitizers' tests could begin.
+
+They now have a CTest of their own, with a place for every two cores, beside all the other stages. It took 821 s, and ended before the other tests of the plain build did. The three that need a quiet machine run when all else has ended.
+That was at a load average of 100 to 130, so a whole run on a quiet machine has not been timed yet.
+
+| Option | Why not |
+|---|---|
+| More places in the one pool | The history checker and the cluster's tests would get them too, and they are not idle |
+| A stage of their own, before or after the others | By arithmetic it saves half as much, and it adds a tail |
+
+### Earlier releases
+
+Some tests run the four earlier releases. Building their programs takes 6,900 CPU seconds without optimisation, or under 4 minutes of 32 cores. They never change, so they are kept in the user's cache, and only a new machine pays.
+Only the bugs' tests wait for them. CPU seconds for three files of 0.2.0:
+
+| `-O0`, as chosen | `-O1` | With fmt and spdlog compiled | And a precompiled header |
+|---|---|---|---|
+| 26 | 27 | 23 | 26 |
+
+I had expected the header to halve the time. The tenth that compiled libraries save was not worth overriding an old release's build.

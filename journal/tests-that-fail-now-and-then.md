@@ -73,3 +73,43 @@ That round missed the third failure below, which the same library showed at once
 | An `srun` of two parts never returned | Slurm's. In the hangs that were looked at, its tasks had ended. The test now waits for the tasks | 10 of 48 | 0 of 48 |
 | Files vanished after a loss was accepted | The test's. It counted the draft of a spill that the power cut had interrupted. The test of a waiting salvage, above, shares that function, so its failure may have had this cause too | 4 of 32, each a draft | 0 of 64 |
 | Parts of an archive stopped, saying that their group had changed its size | The product's. The model declared the group with three ranks. A part that restarted just after a rewind subscribed it with one, and the others had stated no size. Every part now states it | Once in a whole run, and 0 of 39 alone. A new test stages it | The new test passes |
+
+## After 0.4.0
+
+The suite had just gained 272 tests of open bugs, and an open bug's test still fails CI if its set-up breaks. So the question was asked again, this time with the delaying library
+kept in the project, as [`stalls.c`](../tests/bugs/lab/stalls.c). It holds every thread for up to 0.4 s, about once in 4 s. The machine's load average was 50 to 155.
+
+| Tests | With the load alone | With stalls too |
+|---|---|---|
+| The new tests of bugs, on 0.4.0 | 0 of 266 failed by chance, and 0 of 267 controls | 2 of 265 |
+| The older tests of bugs, on 0.4.0 | 0 of 552 | 6 of 551 |
+| The cluster's and the command's, without those of memory | Not run | 2 of 344 |
+| The new tests again, after the first fixes and the mending below | Not run | 1 of 379 |
+
+So load alone found nothing, and stalls found eleven. Nearly every failure had one cause, the shunned node of the section above. A put then leaves that node out, and takes more room.
+
+| The test counted on | Tests | Now |
+|---|---|---|
+| Any two nodes holding a step | About a dozen, most of them found by searching for the pattern | They lose `two_holders()`, the two fullest nodes |
+| A backlog that only just fits | `export_hides_unfinished_import`, `drain_without_memory_never_ends`, `late_mount_loses_unevicted_steps` | They have room to spare, or go on with what did fit |
+| The same backlog fitting twice | `BadFlash.WhenFull*` | It must, unless a node was shunned, and then two thirds must. I first allowed a ninth less, which is the ratio of 3+1 to 2+1, and 1 run of 6 still failed |
+| No node being shunned at some moment | `freed_step_holds_observer` | It pauses any node that is not |
+| The first wait being the one for a full ledger | `Admission.ALatePutOfManyBoxes*` | It fills until the status gives that reason |
+| Releases not having reached disk | `rewind_after_salvage` | A full disk keeps them from it |
+| An admitted put finding room | `dead_node_stalls_fitting_step` | Unchanged. It is right, and [the product is not](bugs/shunned_node_strands_admitted_put.md) |
+
+`history.disasters` failed by [a bug](bugs/repeated_abort_after_salvage_gives_data_lost.md), which is fixed.
+
+`refusal_of` used to repeat a call that gave `unavailable`, for fear of slow machines. In all these rounds no call of it did, so it now fails on that.
+Three tests with limits of 1 to 5 s had been loosened or taken out. They have their limits again, passed 3 runs of 3 under the load, and run alone in CI.
+
+### What can still fail by chance
+
+| Test | When | What it needs |
+|---|---|---|
+| `dead_node_stalls_fitting_step` | A node stays shunned through its put | The product's fix |
+| `crowded_out_copy_called_lost` | Under stalls, fewer than 40 steps reached flash. Probably narrow stripes fill some nodes' flash first | To wait for a full flash, and not for a count |
+| `BadFlash.WhenFull*` | In 1 run of 12 under stalls, the leader logged no warning of a full flash. Not traced | |
+| The tie test | The sound voter is away for a whole round, so one witness and its copy win | `ReplicaChecker::OnApplied` could close such a round only once the absent voter is dead. Not built |
+
+The paused writer did not vanish again, and the late report of a dead rank was not looked into.

@@ -17,4 +17,4 @@ Letting the old connection answer the requests themselves was not built. Two gat
 **What remains true.** If no gateway's reason arrives within the timeout and its half second of grace, the error is `unavailable`, which is then all that the client knows.
 
 **Tests.** `BackpressureEndsAShortPutThatHasLeftItsGateway` in the simulator failed in both its seeds before. The test on real processes holds only while the nodes answer within a second, which a busy machine does not promise.
-So it is now run by hand, unchanged, as tests/bugs/clients/measure_short_put.py.
+So `test_short_put_misses_backpressure` runs alone.
