@@ -147,14 +147,13 @@ class Put {
   [[nodiscard]] Status DrainPipes(const Writer& writer, std::span<InputFile> inputs) {
     constexpr std::uint64_t kUnaskedBytes = 16 * kMiB;
     std::optional<Result<std::uint64_t>> size;
-    const auto pipe = std::ranges::find_if(inputs, &InputFile::IsInheritedPipe);
-    if (pipe != inputs.end()) {
-      connection_.Excuse(pipe->AwaitBytes());
-      size = DeclaredBytes(writer);
-      if (!*size && IsRetryable(size->error().code)) return Fail(size->error());
-    }
     std::uint64_t earlier = 0;
     for (InputFile& input : inputs) {
+      if (input.IsInheritedPipe() && !size) {
+        connection_.Excuse(input.AwaitBytes());
+        size = DeclaredBytes(writer);
+        if (!*size && IsRetryable(size->error().code)) return Fail(size->error());
+      }
       Status drained = input.Drain([&](std::uint64_t bytes, Duration waited) -> Status {
         connection_.Excuse(waited);
         if (earlier + bytes < kUnaskedBytes) return {};

@@ -300,7 +300,8 @@ void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::ui
         continue;
       Refuse(
           "step {} is not published: {} of the {} elements of variable {} were not put, and a Put "
-          "has failed or Close came before EndStep. If the step is meant so, call EndStep first",
+          "has failed or Close came before EndStep. If the step is meant so, call BeginStep and "
+          "EndStep on every rank",
           run_.step, holes, whole, Quoted(variable.name));
     }
   };

@@ -6,6 +6,7 @@ import enum
 import math
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -69,7 +70,7 @@ class Writer:
     def __init__(self, handle: Handle[_native.Writer]) -> None:
         self._handle = handle
         self._pending: list[PendingPut] = []
-        self._last_in_parts: int | None = None  # The step of its last put that did not seal.
+        self._in_parts: deque[int] = deque(maxlen=1024)  # The last steps of puts that did not seal.
         self._collecting = threading.RLock()  # A signal handler may call in during a wait.
 
     def __repr__(self) -> str:
@@ -162,10 +163,10 @@ class Writer:
     ) -> Sequence[_native.Piece]:
         """A Dataset that is the whole of its step brings its coordinates."""
         sources = flatten(pieces, start)
-        if not seal:
-            self._last_in_parts = step
-        is_whole = start is None and step != self._last_in_parts
-        if is_whole and hasattr(pieces, "coords") and declaration and declaration.participants == 1:
+        if not seal and step not in reversed(self._in_parts):
+            self._in_parts.append(step)
+        is_whole = hasattr(pieces, "coords") and start is None and step not in self._in_parts
+        if is_whole and declaration and declaration.participants == 1:
             return [*sources, *_coordinates(pieces, declaration)]
         return sources
 

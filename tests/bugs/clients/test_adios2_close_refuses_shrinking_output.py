@@ -1,20 +1,10 @@
-"""A right ADIOS2 model without `BeginStep` now dies in `Close` when a rank has nothing to put, and
-the advice kills it too.
+"""The advice of a `Close` that refuses new holes works, also on a rank that has put nothing."""
 
-Trigger: Open with Append, Put, Close for each output. Rank 1 puts no block in the second, as when
-its sea ice has melted. Close throws "If the step is meant so, call EndStep first". With that
-EndStep, rank 1 throws "EndStep was called outside a step".
-Cause: `StepWriter::EndStep` (bindings/adios2/step_writer.cpp) asks only its own rank whether a step
-has begun, and the rank that makes the holes is the one that has put nothing. `Close` asks all
-ranks.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 
 
-@open_bug("adios2_close_refuses_shrinking_output")
-def test_adios2_close_refuses_shrinking_output(lab: Lab, trigger: bool) -> None:
+def test_adios2_close_refuses_shrinking_output(lab: Lab) -> None:
     lab.up()
 
     def model(stream: str, begin: str, end: str) -> list[str]:
@@ -26,8 +16,6 @@ def test_adios2_close_refuses_shrinking_output(lab: Lab, trigger: bool) -> None:
         )
 
     plain = model("plain", "", "")
-    advised = model("advised", "" if trigger else "begin", "end")
-    expect(
-        not plain or not advised,
-        f"the model said {plain}, and after following that advice {advised}",
-    )
+    advised = model("advised", "begin" if "BeginStep" in str(plain) else "", "end")
+    assert plain
+    expect(not advised, f"the model said {plain}, and after following that advice {advised}")

@@ -1,10 +1,4 @@
-"""A lone writer that puts its coordinates itself, as 0.4.0 required, now gets `conflict` and is
-told to rewind.
-
-Trigger: it has two steps under way, so the coordinates of step 1 come between those of step 0 and
-that step's Dataset.
-Cause: `Writer._last_in_parts` (bindings/python/sluice/_writer.py) remembers one step only.
-"""
+"""A writer with two steps under way may put their coordinates itself."""
 
 from typing import Any
 
@@ -12,10 +6,9 @@ import numpy as np
 import xarray
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("dataset_repeats_coordinates")
 def test_dataset_repeats_coordinates(lab: Lab, trigger: bool) -> None:
     writer = lab.up().connect().writer("s", 0)
     arrays = [sluice.Array(name, "float64", 3, dims=("lat",)) for name in ("lat", "t")]
