@@ -139,7 +139,14 @@ class Workload:
         log_status(self._log, status, asked_ns)
         if status is not None and drop_kept_steps:
             self._drop_kept_step(status)
+            self._drop_lost_files(status)
         return status is not None and is_healthy(status) and is_empty(status)
+
+    def _drop_lost_files(self, status: Event) -> None:
+        """An accepted loss keeps its steps' files until the operator lets them go."""
+        if is_healthy(status) and status["keeps_lost_files"] and not status["buffers"]:
+            self._log.write("forgetting")
+            run_sluice(self._settings.sluice, "forget", f"--cluster={self._settings.cluster}")
 
     def _drop_kept_step(self, status: Event) -> None:
         """Only one that is alone, complete and released, so that any other stays to be seen."""
