@@ -98,7 +98,8 @@ So load alone found nothing, and stalls found eleven. Nearly every failure had o
 | Releases not having reached disk | `rewind_after_salvage` | A full disk keeps them from it |
 | An admitted put finding room | `dead_node_stalls_fitting_step` | Unchanged. It is right, and [the product is not](bugs/shunned_node_strands_admitted_put.md) |
 
-`history.disasters` failed by [a bug](bugs/repeated_abort_after_salvage_gives_data_lost.md), which is fixed.
+`history.disasters` failed by [a bug](bugs/repeated_abort_after_salvage_gives_data_lost.md), which is fixed. `history.mounts` failed in runs that had accepted a loss, because its files now stay until `sluice forget`.
+The checker's operator now runs that, and flash must then be empty. `history.disasters` had hinted at it by taking 140 s in place of 52, which I had put aside because it passed.
 
 `refusal_of` used to repeat a call that gave `unavailable`, for fear of slow machines. In all these rounds no call of it did, so it now fails on that.
 Three tests with limits of 1 to 5 s had been loosened or taken out. They have their limits again, passed 3 runs of 3 under the load, and run alone in CI.
@@ -110,6 +111,7 @@ Three tests with limits of 1 to 5 s had been loosened or taken out. They have th
 | `dead_node_stalls_fitting_step` | A node stays shunned through its put | The product's fix |
 | `crowded_out_copy_called_lost` | Under stalls, fewer than 40 steps reached flash. Probably narrow stripes fill some nodes' flash first | To wait for a full flash, and not for a count |
 | `BadFlash.WhenFull*` | In 1 run of 12 under stalls, the leader logged no warning of a full flash. Not traced | |
+| History runs under ThreadSanitizer | Two failed at a load of 170, with gets 3 to 6 s past their timeouts. In a run that passed, clients waited 54 s for a core and ran for 19 s, while the probe of stalls, which mostly sleeps, saw 0.3 s. That this caused the failures is inferred | Each client could record its own wait for a core |
 | The tie test | The sound voter is away for a whole round, so one witness and its copy win | `ReplicaChecker::OnApplied` could close such a round only once the absent voter is dead. Not built |
 
 The paused writer did not vanish again, and the late report of a dead rank was not looked into.
