@@ -1,14 +1,27 @@
-"""An archive of release 0.4.0 stops at a rewind that it cannot judge, and the new one goes on."""
+"""The nodes are upgraded under a running archive of release 0.4.0, and the model then rewinds."""
 
 import signal
 
 import numpy as np
 
-from lab import PATIENCE, Lab, LocalCluster, declaration, filled, release, run, wait_until
+from lab import (
+    PATIENCE,
+    Lab,
+    LocalCluster,
+    declaration,
+    expect,
+    filled,
+    open_bug,
+    release,
+    run,
+    wait_until,
+)
 from lab.archives import opened
 
 
+@open_bug("upgrade_stops_running_archive")
 def test_upgrade_stops_running_archive(lab: Lab) -> None:
+    """It cannot decode the stream's new record. Nothing is lost, and the new program goes on."""
     old = release("0.4.0") / "bin/sluice"
     cluster = lab.use(LocalCluster(lab.folder / "cluster"))
     run(old, "up", "--dir", cluster.folder, "--memory=64MiB", "--wait", PATIENCE).must()
@@ -27,8 +40,9 @@ def test_upgrade_stops_running_archive(lab: Lab) -> None:
     with client.writer("s") as writer:
         for step in range(2, 5):
             writer.put(step, filled(64, 10 + step), declaration(64))
-    assert archive.wait(PATIENCE) == 1
-    assert cluster.steps() == [2, 3, 4]
+    code = archive.wait(PATIENCE)
+    assert cluster.steps() == ([2, 3, 4] if code else [])
 
     cluster.sluice(*words).must()
     assert np.array_equal(opened()["a"], [filled(64, value)["a"] for value in (0, 1, 12, 13, 14)])
+    expect(code == 0, f"the running archive exited with {code}")
