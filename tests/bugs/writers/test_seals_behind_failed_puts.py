@@ -1,9 +1,10 @@
 """No seal passes a non-blocking put that is not saved."""
 
 import numpy as np
+import pytest
 
 import sluice
-from lab import Lab, error_of, expect
+from lab import Lab, error_of, expect, wait_until
 from sluice.errors import CancelledError, RetryableError
 
 ONES = np.ones(4)
@@ -41,12 +42,22 @@ def test_a_new_writer_may_seal_without_the_put(lab: Lab) -> None:
     expect(error_of(lambda: client.writer("s").put(1, {}, LAYOUT)) is None, "it was refused")
 
 
-def test_a_corrected_put_may_be_sealed(lab: Lab) -> None:
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_a_corrected_put_may_be_sealed(lab: Lab, has_failed: bool) -> None:
+    """The seal is refused as it starts if the wrong put has failed by then, and otherwise later."""
     client = lab.up().connect()
     writer = client.writer("s")
     wrong = writer.start_put(0, {"u": ONES}, LAYOUT, start=(1,))
-    blind = writer.start_put(0, {"v": ONES}, LAYOUT, buffer=ONES.nbytes)
-    assert error_of(wrong.wait)
-    expect(isinstance(error_of(blind.wait), CancelledError), "a seal passed an unseen refusal")
+    if has_failed:
+        wait_until(wrong.done, "the wrong put to fail")
+    started = []
+
+    def seal_blindly() -> None:
+        started.append(writer.start_put(0, {"v": ONES}, LAYOUT, buffer=ONES.nbytes))
+        assert error_of(wrong.wait)
+        started[0].wait()
+
+    expect(isinstance(error_of(seal_blindly), CancelledError), "a seal passed an unseen refusal")
     writer.put(0, {"u": ONES}, LAYOUT, seal=False)
-    expect(error_of(blind.retry) is None, "the seal is still refused")
+    error = error_of(lambda: started[0].retry() if started else writer.put(0, {"v": ONES}, LAYOUT))
+    expect(error is None, "the seal is still refused")
