@@ -115,3 +115,10 @@ Three tests with limits of 1 to 5 s had been loosened or taken out. They have th
 | The tie test | The sound voter is away for a whole round, so one witness and its copy win | `ReplicaChecker::OnApplied` could close such a round only once the absent voter is dead. Not built |
 
 The paused writer did not vanish again, and the late report of a dead rank was not looked into.
+
+## A checker that had the old fill clock
+
+`history.ailments` once reported `incomplete` 0.61 s after a put, under a timeout of 1 s. The record showed that the named
+rank had closed 3 s before, with no put of that step, and that the put was another rank's. Since each rank has
+[a clock of its own](fill-clocks.md), that report is due. The checker now judges each named rank by its own clock, and
+passes the same record.

@@ -159,6 +159,17 @@ def incomplete_names_the_missing(record: Record) -> Iterator[str]:
             yield f"{call}, when at least ranks {least} were missing, and at most {most}"
 
 
+def _may_have_closed(record: Record, call: Call, number: int) -> bool:
+    own = [each for each in record.calls if each.rank == (call.rank.stream, "", number)]
+    opens = [each for each in own if each.op == "attach" and record.done_before(each, call)]
+    return any(
+        close.op == "close"
+        and record.may_explain(close, call)
+        and not any(record.done_before(close, later) for later in opens)
+        for close in own
+    )
+
+
 def incomplete_waits_for_the_timeout(record: Record) -> Iterator[str]:
     producers = producers_of(record)
     for call in _overdue_steps(record):
@@ -166,13 +177,21 @@ def incomplete_waits_for_the_timeout(record: Record) -> Iterator[str]:
         parts = parts_of(record.beside(call, "put"))
         starts = [record.order.earliest(part[0].invoked, machine) for part in parts]
         received = [
-            start
+            (part[0].rank.number, start)
             for start, part in zip(starts, parts, strict=True)
             # A put with neither bytes nor a seal brings the step nothing.
             if (part[0].details["bytes"] > 0 or part[0].details["seal"])
             and any(record.done_before(put, call) for put in part)
         ]
-        quiet = call.returned.seconds - max(received, default=min(starts, default=inf))
+        first = min(starts, default=inf)
+        since = max((start for _, start in received), default=first)
+        # Others' puts give no more time to a rank that has begun the step, or has closed.
+        for number in named_ranks(call):
+            own = [put for part in parts for put in part if put.rank.number == number]
+            has_begun = any(record.may_explain(put, call) for put in own)
+            if has_begun or _may_have_closed(record, call, number):
+                since = min(since, max((at for by, at in received if by == number), default=first))
+        quiet = call.returned.seconds - since
         lost = any(each.may_be_lost(call) for each in producers[stream.name].values())
         if quiet < stream.fill_timeout_ms / 1000 - TICK_SECONDS and not lost:
             yield f"{call}, {quiet:.2f} s after a put, and with no producer silent"

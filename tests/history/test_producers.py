@@ -123,6 +123,15 @@ class IncompleteTest(DoctoredHistory):
         self.history.notes.append(pause)
         self.assert_violates()
 
+    def test_soon_after_anothers_put_only_if_the_missing_rank_has_closed(self) -> None:
+        self.history.call("p1 attach", "p1", "attach", 0.2)
+        self.history.put("more", "p0", 11.1, 1, "ee")
+        self.calls["more"] |= {"part": 1, "seal": False}
+        self.calls["c0 told"] |= {"at": 11.4, "took": 0.1}
+        self.assert_violates("incomplete_waits_for_the_timeout")
+        self.history.call("p1 close", "p1", "close", 9)
+        self.assert_violates()
+
     def test_soon_after_a_put_unless_that_brought_nothing(self) -> None:
         self.history.call("p1 attach", "p1", "attach", 0.2)
         self.history.put("more", "p1", 11.1, 1, "ee")
