@@ -1,4 +1,4 @@
-add_library(sluice_ledger_rig STATIC rig.cpp)
+add_library(sluice_ledger_rig STATIC catalog_nodes.cpp rig.cpp)
 target_include_directories(sluice_ledger_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sluice_ledger_rig PUBLIC sluice_node)
 

@@ -11,55 +11,13 @@
 #include "core/records/metadata.h"
 #include "core/steps/moves.h"
 #include "core/views.h"
-#include "node/leader/catalog_policy.h"
 #include "node/timeouts.h"
+#include "scenarios/catalog_nodes.h"
 #include "support/results.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {
 namespace {
-
-// Plays the leader's policy and the holders of pages.
-class CatalogNodes {
- public:
-  explicit CatalogNodes(Rig& rig, const node::CatalogLimits& limits = {})
-      : rig_(rig), state_(rig.state()), policy_(state_, limits) {}
-
-  std::vector<core::Command> Commands() {
-    std::vector<core::Command> commands = policy_.Review(now_ += 200ms);
-    for (const auto& [generation, record] : state_.catalogs.records) {
-      if (!record.edition) continue;
-      const core::Edition& edition = *record.edition;
-      const core::StagedStep& staged = *state_.FindStep(generation);
-      Bytes& whole = written_[{generation, edition.cut_at}];
-      if (whole.empty()) whole = core::EncodeCatalog(staged);
-      for (const NodeId node : core::HoldersOffDisk(edition)) {
-        const core::ReportPages report{rig_.ReceiptOf(node), edition.cut_at, edition.checksum,
-                                       core::PagesOnNode::kHeld};
-        commands.emplace_back(core::StepCommand{generation, report});
-      }
-      if (staged.catalog.stage != core::CatalogStage::kReturning) continue;
-      for (std::uint32_t page = 0; page < edition.pages.size(); ++page) {
-        const auto bytes = ByteView(whole).subspan(edition.OffsetOf(page), edition.LengthOf(page));
-        commands.emplace_back(
-            core::StepCommand{generation, core::ReturnPage{page, {bytes.begin(), bytes.end()}}});
-      }
-    }
-    return commands;
-  }
-  void Settle(int rounds = 8) {
-    for (int round = 0; round < rounds; ++round) {
-      if (auto commands = Commands(); !commands.empty()) rig_.Apply(std::move(commands));
-    }
-  }
-
- private:
-  Rig& rig_;
-  const core::State& state_;
-  node::CatalogPolicy policy_;
-  Instant now_{1s};
-  std::map<std::pair<Generation, LogIndex>, Bytes> written_;
-};
 
 // Puts steps that nobody reads, until one gets no room. Returns how many it has put.
 Step PileUp(Rig& rig, CatalogNodes& nodes, Step most, Rank ranks, std::uint64_t bytes_a_rank,
