@@ -123,6 +123,9 @@ class Archive {
         "Take the group from the folder or the program that has it, which gets no more steps");
     app.add_flag("--trust-filters", choices_.trust_filters,
                  "Release steps even before --every, and each name of --arrays, has matched one");
+    app.add_flag(
+        "--exact-integers", choices_.exact_integers,
+        "Among integers beyond 2^53, store a number that xarray does not mask for what is missing");
     app.add_option("--group", choices_.group, "The consumer group that the archive is")
         ->capture_default_str()
         ->check(NotEmpty());

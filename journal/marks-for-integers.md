@@ -38,5 +38,6 @@ Two details were not foreseen:
 ## What cannot be had
 
 xarray cannot show both an integer beyond 2^53 and a missing one. Such an array keeps its values exact, and its missing
-elements read as a number near -9.2e18, or 1.8e19 if it is unsigned. An attribute and `NAME_step_count` say so.
-Refusing such a step was the other choice, but it would stall a model whose bytes can be stored rightly.
+elements read as a number near -9.2e18, or 1.8e19 if it is unsigned. At first only an attribute said so, which let
+[a missing value pass for data](bugs/missing_large_integers_read_as_data.md). Now the archive asks for consent, although that
+stalls a model whose bytes can be stored rightly.

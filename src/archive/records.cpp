@@ -259,6 +259,11 @@ bool Manifest::HasHoles(std::size_t array) const {
   return Filled(array).Elements() != geometry::Elements(shape);
 }
 
+ZarrForm Manifest::FormOf(std::size_t array) const {
+  return forms.empty() ? ZarrForm::For(declaration.arrays[array], HasHoles(array), mark)
+                       : forms[array];
+}
+
 Result<Manifest> Manifest::Read(const fs::path& step_folder) {
   return ReadRecord(step_folder, [](const Json& contents) {
     Manifest manifest{contents.at("fingerprint"), DeclarationFrom(contents.at("declaration")),
@@ -268,16 +273,27 @@ Result<Manifest> Manifest::Read(const fs::path& step_folder) {
     manifest.mark = contents.value("mark", kUsualMark);
     manifest.is_compact = contents.value("compact", false);
     CheckSound(manifest);
+    for (const ArraySpec& array : manifest.declaration.arrays) {
+      const std::size_t number = manifest.forms.size();
+      manifest.forms.push_back(
+          contents.contains("stored")
+              ? ZarrForm::From(contents["stored"].at(number), array)
+              : ZarrForm::Unrecorded(array, manifest.HasHoles(number), manifest.mark));
+    }
     return manifest;
   });
 }
 
 Status Manifest::Write(const fs::path& step_folder) const {
+  Json stored = Json::array();
+  while (stored.size() < declaration.arrays.size())
+    stored.push_back(FormOf(stored.size()).ToJson());
   return WriteRecord(step_folder, {{"fingerprint", fingerprint},
                                    {"declaration", DeclarationJson(declaration)},
                                    {"coverages", Each(coverages, CoverageJson)},
                                    {"coverage_of", coverage_of},
                                    {"mark", mark},
+                                   {"stored", stored},
                                    {"compact", is_compact},
                                    {"findings", FindingsJson(findings)}});
 }

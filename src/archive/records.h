@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "archive/coverage.h"
+#include "archive/zarr_form.h"
 #include "base/checksum.h"
 #include "core/records/stream.h"
 #include "sluice/model.h"
@@ -65,9 +66,6 @@ struct Findings {
   [[nodiscard]] Status Write(const std::filesystem::path& folder) const;
 };
 
-// Marks are below 2^53, because xarray compares as float64.
-inline constexpr std::uint64_t kUsualMark = 8'765'432'101'234'567;
-
 // One step, exactly.
 struct Manifest {
   std::uint64_t fingerprint = 0;
@@ -79,6 +77,7 @@ struct Manifest {
   std::uint64_t mark = kUsualMark;  // Of the holes among 64-bit integers.
   // Its chunks are compressed, and its small arrays share files. Before format 4 neither was so.
   bool is_compact = true;
+  std::vector<ZarrForm> forms{};  // By array, if it was read from a folder.
 
   [[nodiscard]] const Coverage& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];
@@ -86,6 +85,7 @@ struct Manifest {
   [[nodiscard]] std::uint64_t FilledBytes(std::size_t array) const;
   [[nodiscard]] std::uint64_t FilledBytes() const;
   [[nodiscard]] bool HasHoles(std::size_t array) const;
+  [[nodiscard]] ZarrForm FormOf(std::size_t array) const;
 
   // What it returns is a valid declaration, with boxes that lie inside their arrays.
   [[nodiscard]] static Result<Manifest> Read(const std::filesystem::path& step_folder);

@@ -1,7 +1,6 @@
 #include "archive/storage.h"
 
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 #include <limits>
 
@@ -9,22 +8,13 @@
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
-#include "packing/conversion.h"
+#include "packing/marks.h"
 
 namespace sluice::archive {
 namespace {
 
 template <std::integral T>
-constexpr int kWideBits = std::min<int>(16 * sizeof(T), 64);
-template <std::integral T>
-using Wide = std::conditional_t<std::is_signed_v<T>, typename boost::int_t<kWideBits<T>>::exact,
-                                typename boost::uint_t<kWideBits<T>>::exact>;
-
-template <std::integral T>
-Wide<T> MarkOf(std::uint64_t of_step) {
-  if (sizeof(T) == sizeof of_step) return static_cast<Wide<T>>(of_step);
-  return std::min<std::uint64_t>(std::numeric_limits<Wide<T>>::max(), kUsualMark);
-}
+using Wide = boost::int_t<std::min<int>(16 * sizeof(T), 64)>::exact;
 
 template <class T>
 T ElementOf(ByteView chunk, std::size_t index) {
@@ -38,141 +28,68 @@ void SetElement(ByteSpan chunk, std::size_t index, T value) {
   std::memcpy(&chunk[index * sizeof value], &value, sizeof value);
 }
 
-// Unless puts narrow it, one beyond the range of float32 stays as it is, since zeros or infinities
-// would pass for it.
-double MarkAsHeld(const ArraySpec& spec, double mark) {
-  if (IsShortFloat(spec.dtype) || spec.convertible) return packing::NarrowedMark(spec.dtype, mark);
-  const auto rounded = static_cast<float>(mark);
-  return rounded == 0 || std::isinf(rounded) ? mark : rounded;
-}
-
-// Empty if no element of that type is the number.
-Bytes IntegerElement(DType dtype, long double number) {
-  return WithType(dtype, [&]<class T>(T) -> Bytes {
-    if constexpr (std::integral<T>) {
-      using Limits = std::numeric_limits<T>;
-      const bool fits = number >= Limits::min() && number <= Limits::max();
-      if (fits && std::trunc(number) == number) return FillValue(static_cast<T>(number));
+// A float that no element stands for stays as it is. Such an integer is left out.
+void ShowAsRead(const ArraySpec& spec, Attribute& marks) {
+  const DType real = spec.dtype == DType::kComplex64 ? DType::kFloat32 : spec.dtype;
+  const bool is_narrow_float = IsShortFloat(real) || real == DType::kFloat32;
+  if (IsComplex(marks.dtype) || (!is_narrow_float && packing::TypeAsRead(spec) == spec.dtype))
+    return;
+  Bytes shown;
+  packing::ForEachNumber(&marks, [&](DType dtype, ByteView mark) {
+    Bytes element = packing::StoredMark(spec, dtype, mark);
+    if (is_narrow_float) {
+      element = FillValue(static_cast<double>(element.empty() ? packing::RealOf(dtype, mark)
+                                                              : packing::RealOf(real, element)));
     }
-    return {};
+    std::ranges::copy(element, std::back_inserter(shown));
   });
-}
-
-// It stays as it is unless `element_for` gives an element of that type for each number.
-void ConvertNumbers(Attribute& attribute, DType dtype, auto element_for) {
-  Bytes elements;
-  const std::size_t count = attribute.numbers.size() / SizeOf(attribute.dtype);
-  WithType(attribute.dtype, [&]<class T>(T) {
-    if constexpr (std::is_arithmetic_v<T>) {
-      for (std::size_t index = 0; index < count; ++index) {
-        std::ranges::copy(element_for(ElementOf<T>(attribute.numbers, index)),
-                          std::back_inserter(elements));
-      }
-    }
-    return true;
-  });
-  if (elements.size() != count * SizeOf(dtype)) return;
-  attribute.dtype = dtype;
-  attribute.numbers = std::move(elements);
+  if (shown.empty()) return;
+  marks.dtype = is_narrow_float ? DType::kFloat64 : packing::TypeAsRead(spec);
+  marks.numbers = std::move(shown);
 }
 
 }  // namespace
 
-std::uint64_t DrawMark(std::uint64_t fingerprint) {
-  constexpr std::uint64_t kLeast = std::uint64_t{1} << 52U;
-  return kLeast + HashOf(fingerprint) % kLeast;
-}
-
-// Each unsigned type follows the signed one of its width.
-DType TypeAsRead(const ArraySpec& spec) {
-  const Attribute* const said = FindAttribute(spec.attributes, "_Unsigned");
-  if (said == nullptr || said->texts.size() != 1 || !IsInteger(spec.dtype)) return spec.dtype;
-  const auto number = static_cast<unsigned>(spec.dtype);
-  if (said->texts.front() == "true") return DType(number | 1U);
-  return said->texts.front() == "false" ? DType(number & ~1U) : spec.dtype;
-}
-
-std::vector<Attribute> AttributesAsRead(const ArraySpec& spec) {
-  std::vector<Attribute> attributes = spec.attributes;
-  const DType read = TypeAsRead(spec);
-  for (Attribute& each : attributes) {
-    if (each.is_text || (each.name != "_FillValue" && each.name != "missing_value")) continue;
-    if (IsShortFloat(spec.dtype) || spec.dtype == DType::kFloat32) {
-      ConvertNumbers(each, DType::kFloat64, [&](long double mark) {
-        return FillValue(MarkAsHeld(spec, static_cast<double>(mark)));
-      });
-    } else if (read != spec.dtype) {
-      ConvertNumbers(each, read, [&](long double mark) {
-        const Bytes element = IntegerElement(read, mark);
-        return element.empty() ? IntegerElement(spec.dtype, mark) : element;
-      });
-    }
-  }
-  return attributes;
-}
-
 std::vector<Attribute> StoredAttributes(const ArraySpec& spec, const Bytes& fill) {
-  std::vector<Attribute> attributes = AttributesAsRead(spec);
-  const auto own = std::ranges::find(attributes, "_FillValue", &Attribute::name);
-  if (own != attributes.end() && IsInteger(spec.dtype) && (fill.empty() || fill == own->numbers)) {
-    *own = *FindAttribute(spec.attributes, own->name);
+  std::vector<Attribute> attributes = spec.attributes;
+  for (Attribute& each : attributes) {
+    if (each.is_text || std::ranges::count(packing::kMarkAttributes, each.name) == 0) continue;
+    ShowAsRead(spec, each);
+    // Readers give Zarr's fill value its sign themselves.
+    const bool is_fill = each.name == "_FillValue" && each.numbers == fill;
+    if (is_fill && each.dtype == packing::TypeAsRead(spec)) each.dtype = spec.dtype;
   }
   return attributes;
 }
 
-Bytes MarkInAttributes(const ArraySpec& spec) {
-  for (const char* name : {"_FillValue", "missing_value"}) {
-    const Attribute* const attribute = FindAttribute(spec.attributes, name);
-    if (attribute == nullptr || attribute->numbers.empty() || !IsInteger(spec.dtype)) continue;
-    Bytes element = WithType(attribute->dtype, [&]<class Given>(Given) {
-      if constexpr (std::is_arithmetic_v<Given>) {
-        return IntegerElement(spec.dtype, ElementOf<Given>(attribute->numbers, 0));
-      }
-      return Bytes();
-    });
-    if (!element.empty()) return element;
+std::vector<Bytes> OwnMarks(const ArraySpec& spec) {
+  std::vector<Bytes> marks = packing::StoredMarks(spec);
+  if (spec.dtype == DType::kInt64 && boost::contains(spec.units, " since ")) {
+    marks.push_back(FillValue(std::numeric_limits<std::int64_t>::min()));
   }
-  return {};
+  return marks;
 }
 
-Bytes OwnMark(const ArraySpec& spec) {
-  Bytes named = MarkInAttributes(spec);
-  const bool is_time = spec.dtype == DType::kInt64 && boost::contains(spec.units, " since ");
-  return named.empty() && is_time ? FillValue(std::numeric_limits<std::int64_t>::min()) : named;
-}
-
-Storage::Storage(const ArraySpec& spec, Bytes mark)
+Storage::Storage(const ArraySpec& spec, ZarrForm form)
     : declared_(spec.dtype),
-      stored_(declared_ == DType::kBool ? DType::kUint8 : declared_),
-      fill_(std::move(mark)),
-      fill_is_reserved_(fill_ != OwnMark(spec)) {}
+      stored_(form.dtype),
+      widened_from_(packing::TypeAsRead(spec)),
+      fill_(std::move(form.fill)),
+      fill_is_reserved_(IsInteger(stored_) && fill_.size() == SizeOf(declared_) &&
+                        std::ranges::count(OwnMarks(spec), fill_) == 0) {
+  if (DTypeName(stored_).starts_with('u')) widened_from_ = std::max(widened_from_, declared_);
+}
 
 Storage::Storage(const Manifest& manifest, std::size_t array)
-    : Storage(manifest.declaration.arrays[array], manifest.HasHoles(array), manifest.mark) {
-  // Mending must write the bytes that the checksums are of, and format 1 ignored that attribute.
-  if (manifest.Filled(array).of_format_1) is_unsigned_ = false;
+    : Storage(manifest.declaration.arrays[array], manifest.FormOf(array)) {
+  // Mending must write the bytes that the checksums are of, and format 1 ignored `_Unsigned`.
+  if (manifest.Filled(array).of_format_1) widened_from_ = declared_;
 }
 
-Storage::Storage(const ArraySpec& spec, bool has_holes, std::uint64_t mark)
-    : declared_(spec.dtype), stored_(declared_), is_unsigned_(TypeAsRead(spec) > spec.dtype) {
-  // A declared fill value marks what is missing, unless it is zero or true, which may well be data.
-  if (declared_ != DType::kBool &&
-      std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
-    fill_ = spec.fill;
-  } else if (has_holes) {
-    fill_ = WithType(declared_, [&]<class T>(T) {
-      if constexpr (std::integral<T>) {
-        stored_ = DTypeOf<Wide<T>>();
-        marked_ = true;
-        return FillValue(MarkOf<T>(mark));
-      } else {
-        return FillValue(T(std::numeric_limits<float>::quiet_NaN()));
-      }
-    });
-  }
-  if (declared_ != DType::kBfloat16) return;
-  stored_ = DType::kFloat32;
-  if (!fill_.empty()) fill_ = FillValue<float>(ElementOf<Bfloat16>(fill_, 0));
+Bytes Storage::Stored(Bytes element) const {
+  element.resize(SizeOf(stored_));
+  std::ignore = Encode(element, [] { return std::vector{true}; });
+  return element;
 }
 
 void Storage::Prepare(ByteSpan chunk) const {
@@ -193,36 +110,37 @@ bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& p
       SetElement<float>(chunk, index, ElementOf<Bfloat16>(chunk, index));
     }
   }
-  if (!marked_ && !fill_is_reserved_) return true;
+  const bool widens = IsInteger(stored_) && SizeOf(stored_) > SizeOf(declared_);
+  if (widens) Widen(chunk, put());
+  if (!fill_is_reserved_) return true;
   const std::vector<bool> is_data = put();
   return WithType(declared_, [&]<class T>(T) {
-    bool distinct = true;
     if constexpr (std::integral<T>) {
-      if (fill_is_reserved_) {
-        const T reserved = ElementOf<T>(fill_, 0);
-        for (std::size_t index = 0; distinct && index < is_data.size(); ++index) {
-          distinct = ElementOf<T>(chunk, index) != reserved || !is_data[index];
-        }
-        return distinct;
+      const T reserved = ElementOf<T>(fill_, 0);
+      for (std::size_t index = 0; index < is_data.size(); ++index) {
+        if (ElementOf<T>(chunk, index) == reserved && is_data[index]) return false;
       }
+    }
+    return true;
+  });
+}
+
+void Storage::Widen(ByteSpan chunk, const std::vector<bool>& is_data) const {
+  WithType(widened_from_, [&]<class T>(T) {
+    if constexpr (std::integral<T>) {
       const auto mark = ElementOf<Wide<T>>(fill_, 0);
       // From the end, so that no element is overwritten before it is read.
       for (std::size_t index = is_data.size(); index-- > 0;) {
-        const T narrow = ElementOf<T>(chunk, index);
-        const Wide<T> wide =
-            is_unsigned_ ? static_cast<Wide<T>>(static_cast<std::make_unsigned_t<T>>(narrow))
-                         : Wide<T>{narrow};
-        const Wide<T> value = is_data[index] ? wide : mark;
-        if (is_data[index] && value == mark) distinct = false;
-        SetElement(chunk, index, value);
+        const auto value = static_cast<Wide<T>>(+ElementOf<T>(chunk, index));
+        SetElement(chunk, index, is_data[index] ? value : mark);
       }
     }
-    return distinct;
+    return true;
   });
 }
 
 void Storage::Decode(ByteSpan chunk) const {
-  if (stored_ == declared_) return;
+  if (SizeOf(stored_) == SizeOf(declared_)) return;
   WithType(declared_, [&]<class T>(T) {
     if constexpr (std::integral<T>) {
       for (std::size_t index = 0; index < chunk.size() / sizeof(Wide<T>); ++index) {

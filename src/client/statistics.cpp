@@ -7,7 +7,9 @@
 #include "client/session.h"
 #include "client/shared_values.h"
 #include "geometry/box.h"
+#include "packing/marks.h"
 #include "sluice/client.h"
+#include "summary/scan.h"
 #include "summary/total.h"
 
 namespace sluice {
@@ -67,6 +69,12 @@ Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
     if (!piece) co_return Fail(piece.error());
     const Numbered<Target> wanted{*number, &(pieces[at] = *std::move(piece))};
     summary::Total& total = at_first.emplace_back(array, regions[at].skips_marks);
+    if (!summary::CanScan(total.elements())) {
+      co_return Fail(Code::kInvalidArgument,
+                     "array {} names more missing values than the {} that statistics can leave "
+                     "out: get its values instead",
+                     Quoted(array.name), packing::kMostMarks);
+    }
     if (geometry::Elements(wanted.piece->box.count) == 0) continue;
     if (!array.shared) stored.push_back(wanted);
     if (Status added = AddShared(step, wanted, total); !added) co_return added;

@@ -14,35 +14,16 @@
 namespace sluice::packing {
 namespace {
 
-// The bits of a real number as a float64. Nothing for a complex one.
-std::optional<std::uint64_t> AsFloat64(DType dtype, const std::byte* element) {
-  if (dtype == DType::kFloat32) return Widened(Load<std::uint32_t>(element));
-  if (dtype == DType::kFloat64) return Load<std::uint64_t>(element);
-  if (IsShortFloat(dtype)) {
-    std::array<std::byte, sizeof(double)> wide{};
-    Recast(dtype, {element, SizeOf(dtype)}, DType::kFloat64, wide, {});
-    return Load<std::uint64_t>(wide.data());
-  }
-  if (!IsInteger(dtype)) return std::nullopt;
-  const std::size_t bytes = SizeOf(dtype);
-  const bool is_signed = dtype == DType::kInt8 || dtype == DType::kInt16 ||
-                         dtype == DType::kInt32 || dtype == DType::kInt64;
-  std::int64_t whole = is_signed && Load<std::int8_t>(element + bytes - 1) < 0 ? -1 : 0;
-  std::memcpy(&whole, element, bytes);
-  return std::bit_cast<std::uint64_t>(is_signed
-                                          ? static_cast<double>(whole)
-                                          : static_cast<double>(static_cast<std::uint64_t>(whole)));
-}
-
 // As float64.
 std::vector<std::uint64_t> DeclaredMarks(const ArraySpec& array) {
   std::vector<std::uint64_t> marks;
   const auto add = [&](DType dtype, ByteView element) {
-    const std::optional<std::uint64_t> mark = AsFloat64(dtype, element.data());
-    if (mark && std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
+    const auto mark = std::bit_cast<std::uint64_t>(static_cast<double>(RealOf(dtype, element)));
+    if (std::ranges::count(marks, mark) == 0) marks.push_back(mark);
   };
   if (!array.fill.empty()) add(array.dtype, array.fill);
-  ForEachNamedMark(array, add);
+  for (const char* name : kMarkAttributes)
+    ForEachNumber(FindAttribute(array.attributes, name), add);
   return marks;
 }
 
@@ -115,14 +96,23 @@ Conversion::Conversion(const ArraySpec& array, DType from, DType to, std::uint32
 
 inline std::uint32_t Conversion::Resized(std::uint64_t value) const {
   const std::uint32_t nearest = Narrowed(value);
-  bool taken = false;
-  for (const auto& [wide, narrow] : marks_) {
-    if (value == wide) return narrow;
-    taken = taken || nearest == narrow || (nearest | narrow) == Float32::kSign;
+  if (const auto mark = std::ranges::find(marks_, value, &Mark::wide); mark != marks_.end()) {
+    return mark->narrow;
   }
-  if (!taken || value << 1U == 0) return nearest;
-  const bool is_largest = (nearest & ~Float32::kSign) == Float32::kInfinity - 1;
-  return value < Widened(nearest) || is_largest ? nearest - 1 : nearest + 1;
+  const auto is_taken = [&](std::uint32_t bits) {
+    return std::ranges::any_of(marks_, [&](Mark mark) {
+      return bits == mark.narrow || (bits | mark.narrow) == Float32::kSign;
+    });
+  };
+  if (!is_taken(nearest) || value << 1U == 0) return nearest;
+  // Marks may lie side by side. It stays finite, and keeps its sign.
+  const std::uint32_t towards = value < Widened(nearest) ? -1 : 1;
+  for (std::uint32_t distance = 1;; ++distance) {
+    for (const std::uint32_t beside :
+         {nearest + towards * distance, nearest - towards * distance}) {
+      if ((beside & ~Float32::kSign) < Float32::kInfinity && !is_taken(beside)) return beside;
+    }
+  }
 }
 
 inline std::uint64_t Conversion::Resized(std::uint32_t value) const {

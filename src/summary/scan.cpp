@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "packing/marks.h"
+#include "packing/real_types.h"
 #include "packing/unaligned.h"
 
 namespace sluice::summary {
@@ -160,7 +161,7 @@ void Scan::Take(std::int64_t origin, ByteView bytes) {
       at += chunk.size() - running.tail_bytes;
       running.tail_bytes = chunk.size() % size;
       std::ranges::copy(chunk.last(running.tail_bytes), partial.tail.begin());
-      WithRealType(elements.dtype, [&]<class T> {
+      packing::WithRealType(elements.dtype, [&]<class T> {
         running.sum += FastestAddChunk<T>()(chunk, elements.marks, partial);
       });
     }

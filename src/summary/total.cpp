@@ -2,67 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
-#include <optional>
 
-#include "packing/conversion.h"
 #include "packing/marks.h"
 #include "packing/plain_arithmetic.h"
+#include "packing/real_types.h"
 #include "packing/unaligned.h"
 #include "summary/scan.h"
 
 namespace sluice::summary {
 namespace {
-
-// NaN for a complex number.
-long double RealOf(DType dtype, ByteView element) {
-  long double real = std::numeric_limits<long double>::quiet_NaN();
-  WithRealType(dtype, [&]<class T> {
-    if constexpr (std::is_same_v<T, bool>) {
-      real = element[0] != std::byte{0} ? 1 : 0;
-    } else {
-      real = packing::Load<T>(element.data());
-    }
-  });
-  return real;
-}
-
-// An attribute may have another type than its array. Floats take the nearest, as a put does.
-template <class T>
-std::optional<T> AsMark(long double mark, bool is_convertible) {
-  if constexpr (std::is_integral_v<T>) {
-    const bool fits = mark >= std::numeric_limits<T>::lowest() &&
-                      mark <= std::numeric_limits<T>::max() && mark == std::trunc(mark);
-    return fits ? std::optional(static_cast<T>(mark)) : std::nullopt;
-  } else {
-    if (IsShortFloat(DTypeOf<T>()) || (is_convertible && std::is_same_v<T, float>)) {
-      mark = packing::NarrowedMark(DTypeOf<T>(), static_cast<double>(mark));
-    }
-    const auto nearest = static_cast<T>(static_cast<double>(mark));
-    const double became = nearest;
-    const bool fits =
-        !std::isnan(mark) && (became == 0) == (mark == 0) && std::isinf(became) == std::isinf(mark);
-    return fits ? std::optional(nearest) : std::nullopt;
-  }
-}
-
-Bytes MarksOf(const ArraySpec& array) {
-  Bytes marks;
-  std::vector<long double> seen;
-  const auto add = [&](DType dtype, ByteView element) {
-    WithRealType(array.dtype, [&]<class T> {
-      const std::optional<T> mark = AsMark<T>(RealOf(dtype, element), array.convertible);
-      if (!mark || std::ranges::count(seen, static_cast<long double>(*mark)) > 0) return;
-      seen.push_back(*mark);
-      std::ranges::copy(std::as_bytes(std::span(&*mark, 1)), std::back_inserter(marks));
-    });
-  };
-  // Zero and true are too often real data.
-  if (!array.fill.empty() && array.dtype != DType::kBool && RealOf(array.dtype, array.fill) != 0) {
-    add(array.dtype, array.fill);
-  }
-  packing::ForEachNamedMark(array, add);
-  return marks;
-}
 
 double FloatOfKey(std::uint64_t key) {
   return std::bit_cast<double>(key >= kKeyOfZero ? key ^ kKeyOfZero : ~key);
@@ -71,8 +19,10 @@ double FloatOfKey(std::uint64_t key) {
 }  // namespace
 
 Total::Total(const ArraySpec& array, bool skips_marks) : elements_{array.dtype} {
-  const PlainArithmetic arithmetic;
-  if (skips_marks) elements_.marks = MarksOf(array);
+  if (!skips_marks) return;
+  for (const Bytes& mark : packing::StoredMarks(array)) {
+    std::ranges::copy(mark, std::back_inserter(elements_.marks));
+  }
 }
 
 void Total::Add(ByteView encoded, const Part& part, Place fragment) {
@@ -134,7 +84,7 @@ Statistics Total::Finish() const {
   if (count_ == 0) return {};
   const PlainArithmetic arithmetic;
   Statistics found{.count = count_};
-  WithRealType(elements_.dtype, [&]<class T> {
+  packing::WithRealType(elements_.dtype, [&]<class T> {
     if constexpr (std::is_integral_v<T>) {
       using Wide = std::conditional_t<std::is_signed_v<T>, std::int64_t, std::uint64_t>;
       found.integer_minimum = static_cast<std::int64_t>(least_ ^ KeyOf(Wide{0}));

@@ -10,6 +10,7 @@
 #include "client/archive_calls.h"
 #include "convert.h"
 #include "packing/conversion.h"
+#include "packing/marks.h"
 #include "pieces.h"
 #include "sluice/client.h"
 
@@ -281,14 +282,28 @@ void BindClient(const py::module_& module) {
       .def("remove_node", OnNode(&Client::RemoveNode));
 }
 
+// The elements that a read gives for that attribute's marks, or without one for the fill value.
+py::bytes MarksAsRead(const Declaration& of_one_array,
+                      const std::optional<std::string>& attribute) {
+  const ArraySpec& array = of_one_array.arrays.at(0);
+  Bytes marks = attribute ? Bytes() : Bytes(array.fill);
+  packing::ForEachNumber(
+      FindAttribute(array.attributes, attribute.value_or("")), [&](DType dtype, ByteView mark) {
+        std::ranges::copy(packing::StoredMark(array, dtype, mark), std::back_inserter(marks));
+      });
+  if (array.dtype == DType::kBfloat16) {
+    const Bytes stored = std::exchange(marks, Bytes(2 * marks.size()));
+    packing::Conversion::ToRead(array, DType::kFloat32).Apply(stored, marks);
+  }
+  return {reinterpret_cast<const char*>(marks.data()), marks.size()};  // NOLINT(*-cast)
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
   module.def("nearest_bfloat16", [](double value) -> float { return Bfloat16(value); });
-  module.def("narrowed_mark", [](Arg dtype, double mark) {
-    return packing::NarrowedMark(ToDType(dtype, ""), mark);
-  });
+  module.def("marks_as_read", &MarksAsRead);
   module.def("check_timeout",
              [](Arg timeout) { return std::chrono::duration<double>(ToTimeout(timeout)).count(); });
   py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));

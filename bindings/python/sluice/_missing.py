@@ -4,16 +4,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping
-from functools import partial
 from typing import Any, TypeAlias
 
 import numpy as np
 import xarray
 from numpy.typing import NDArray
 
-from . import _native
 from ._lists import IndexList
-from ._model import Array
+from ._model import Array, marks_in_reads
 from ._variable import Variable
 
 _Index = tuple[int | slice | IndexList, ...]
@@ -31,27 +29,16 @@ def is_time(attrs: Mapping[str, Any]) -> bool:
 
 
 def marks_as_read(array: Array) -> dict[str, Any]:
-    """The attributes that mark missing data, where rounding has made other numbers of them."""
-    marks = {
-        name: np.asarray(given)
-        for name, given in array.attrs.items()
-        if name in ("_FillValue", "missing_value") and np.asarray(given).dtype.kind in "iuf"
-    }
-    held = array.dtype.name if array.convertible else array.element_type
-    if held in ("float16", "bfloat16") or (held == "float32" and array.convertible):
-        as_read = np.vectorize(partial(_native.narrowed_mark, held), [array.dtype])
-        return {name: as_read(given)[()] for name, given in marks.items()}
-    if array.dtype != np.float32:
-        return {}
-    return {name: _as_float32(given)[()] for name, given in marks.items()}
-
-
-def _as_float32(marks: NDArray[Any]) -> NDArray[Any]:
-    """Those beyond its range stay as they are, since zeros or infinities would pass for them."""
-    with np.errstate(all="ignore"):
-        rounded = marks.astype(np.float32)
-    fit = (np.isinf(rounded) == np.isinf(marks)) & ((rounded == 0) == (marks == 0))
-    return rounded if np.all(fit) else np.where(fit, rounded, marks)
+    """The attributes that mark missing data, as the numbers that its elements hold for them."""
+    shown = {}
+    for name in array.attrs.keys() & {"_FillValue", "missing_value"}:
+        marks = marks_in_reads(array, name)
+        kind = {"true": "u", "false": "i"}.get(str(array.attrs.get("_Unsigned")))
+        if kind and marks.dtype.kind in "iu" and name != "_FillValue":  # xarray converts that one.
+            marks = marks.view(f"{kind}{marks.itemsize}")
+        if marks.size:
+            shown[name] = marks if np.ndim(array.attrs[name]) else marks[0]
+    return shown
 
 
 def take_coding(array: Array, attrs: dict[str, Any], decode_times: bool) -> Coding:
@@ -77,6 +64,9 @@ def masked(variable: Variable, index: _Index, values: NDArray[Any], coding: Codi
     # Zero and True are too often real data to be marks.
     if (variable.fill == 0 or variable.dtype == bool) and missing.any():
         missing = _in_holes(variable, index)
+    if values.dtype.kind in "iu":  # As floats, the neighbours of a mark may pass for it.
+        for marks in marks_as_read(variable._array).values():
+            missing = np.asarray(missing | np.isin(values, np.ravel(marks).view(values.dtype)))
     if coding:
         values[missing] = 0 if missing.all() else values[~missing][0]  # One that is a valid time.
         values = _decoded(values, coding)

@@ -255,3 +255,9 @@ def compiled(declaration: Declaration) -> _native.Declaration:
     if not isinstance(declaration, Declaration):
         raise TypeError(f"expected a sluice.Declaration, not {type(declaration).__name__}")
     return declaration._compiled
+
+
+def marks_in_reads(array: Array, attribute: str | None) -> NDArray[Any]:
+    """What a read gives for the marks that an attribute names, or else for the fill value."""
+    marks = _native.marks_as_read(compiled(Declaration([array])), attribute)
+    return np.frombuffer(marks, array.dtype)

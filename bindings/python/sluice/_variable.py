@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ._access import Access
-from ._model import Array
+from ._model import Array, marks_in_reads
 from ._selection import Index, select
 from ._statistics import Statistics, statistics_of
 from ._tensors import Tensor, as_array
@@ -34,6 +34,8 @@ class Variable:
     def __init__(self, access: Access, array: Array) -> None:
         self.name, self.dtype, self.shape = array.name, array.dtype, array.shape
         self.units, self.fill = array.units, array.fill
+        if self.fill is not None and array.element_type == "bfloat16":
+            (self.fill,) = marks_in_reads(array, None)
         self.dims = None if array.shape and not array.dims else array.dims
         self._access = access
         self._array = array

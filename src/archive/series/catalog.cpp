@@ -53,27 +53,30 @@ Json SeriesJson(const Series& one) {
   return {{"declared", ArrayJson(one.declared)},
           {"since", one.since},
           {"coordinate", OptionalJson(one.coordinate)},
-          {"marks_holes", one.marks_holes},
+          {"stored", one.form.ToJson()},
           {"tile", std::vector<std::uint64_t>(one.tile)},
           {"variables", one.variables},
           {"dims", Each(one.dims, TextJson)},
           {"count_variable", one.count_variable},
-          {"late_mark", Hex(one.late_mark)},
+          {"has_late_mark", one.has_late_mark},
           {"hides_mark", one.hides_mark},
           {"spans", one.spans},
           {"descends", one.descends}};
 }
 
-Series SeriesFrom(const Json& json) {
-  return {.declared = ArrayFrom(json.at("declared")),
+Series SeriesFrom(const Json& json, std::uint64_t mark) {
+  const ArraySpec declared = ArrayFrom(json.at("declared"));
+  return {.declared = declared,
           .since = json.at("since"),
           .coordinate = OptionalFrom<Checksum>(json, "coordinate"),
-          .marks_holes = json.at("marks_holes"),
+          .form = json.contains("stored")
+                      ? ZarrForm::From(json["stored"], declared)
+                      : ZarrForm::Unrecorded(declared, json.at("marks_holes"), mark),
           .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
           .variables = json.at("variables"),
           .dims = Each(json.at("dims"), TextFrom),
           .count_variable = json.at("count_variable"),
-          .late_mark = BytesFrom(json.value("late_mark", "")),
+          .has_late_mark = json.value("has_late_mark", false),
           .hides_mark = json.value("hides_mark", false),
           .spans = json.value("spans", false),
           .descends = json.value("descends", false)};
@@ -153,12 +156,12 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
   ArraySpec variable = one.declared;
   variable.name = one.variables[statistic];
   variable.dims = one.dims;
-  const Storage storage = kind == Statistic::kMean
-                              ? Storage({"", TypeOfMean(variable.dtype), {}}, true, mark)
-                              : StorageOf(one);
-  variable.attributes = StoredAttributes(variable, storage.fill());
-  variable.dtype = storage.dtype();
-  variable.fill = storage.fill();
+  const ZarrForm form = kind == Statistic::kMean
+                            ? ZarrForm::For({"", TypeOfMean(variable.dtype), {}}, true, mark)
+                            : one.form;
+  variable.attributes = StoredAttributes(variable, form.fill);
+  variable.dtype = form.dtype;
+  variable.fill = form.fill;
   if (kind == Statistic::kMean) variable.keep_bits = 0;
   if (recipe.Reduces()) FitAttributes(*this, one, kind, variable.attributes);
   return variable;
@@ -172,13 +175,14 @@ bool Catalog::InOnePeriod(Step one, Step other) const {
 
 Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
   return ReadRecord(OwnFolder(archive), [](const Json& json) {
+    const auto series_from = [&](const Json& one) { return SeriesFrom(one, json.at("mark")); };
     return Catalog{RecipeFrom(json.at("recipe")),
                    json.at("version"),
                    json.at("first_step"),
                    json.at("period_start"),
                    json.at("mark"),
                    Each(json.at("attributes"), AttributeFrom),
-                   Each(json.at("series"), SeriesFrom),
+                   Each(json.at("series"), series_from),
                    json.value("id", std::uint64_t{}),
                    json.value("has_begun", json.at("mark") != 0)};
   });

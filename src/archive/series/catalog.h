@@ -23,19 +23,19 @@ struct Series {
   Step since = 0;      // which is this one.
   // It is named after its one axis, and so is stored once, with these values and no step axis.
   std::optional<Checksum> coordinate{};
-  bool marks_holes = false;
+  ZarrForm form{};
   Dims tile{};  // The shape of a chunk, without the step axis.
   // As the store has them. Only a clash makes them differ from what was declared.
   std::vector<std::string> variables{};  // One for each statistic.
   std::vector<std::string> dims{};
   std::string count_variable{};  // It exists only if some steps lack the array.
-  // For integers that are not widened, once some are missing. See integer_marks.h.
-  Bytes late_mark{};
-  bool hides_mark = false;  // From Zarr, since readers would round its values to mask that.
+  bool has_late_mark = false;    // Its form gained the fill value later. See integer_marks.h.
+  bool hides_mark = false;       // From Zarr, since readers would round its values to mask that.
   // It holds another array's bounds, so in place of a mean it gets the span of its steps.
   bool spans = false;
   bool descends = false;  // Its least stored number is its greatest value.
 
+  [[nodiscard]] Storage storage() const { return {declared, form}; }
   // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
   [[nodiscard]] Status CheckFits(const ArraySpec& now) const;
 };
@@ -55,10 +55,6 @@ struct Catalog {
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);
 
-  [[nodiscard]] Storage StorageOf(const Series& one) const {
-    if (!one.late_mark.empty()) return {one.declared, one.late_mark};
-    return {one.declared, one.marks_holes, mark};
-  }
   [[nodiscard]] bool HasOnlyMeans() const { return recipe.statistics.back() == Statistic::kMean; }
   // What a row holds of the recipe's statistic of that number.
   [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;

@@ -16,6 +16,7 @@ struct FollowChoices {
   std::optional<std::size_t> restart_points{};  // See restart_points.h.
   bool take_over = false;                       // The group, from another folder or program.
   bool trust_filters = false;                   // See probation.h.
+  bool exact_integers = false;                  // See integer_marks.h.
   // When the user gave the command. Steps that are declared later are no backlog.
   Instant given_at = std::chrono::steady_clock::now();
 };

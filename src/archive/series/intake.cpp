@@ -4,9 +4,11 @@
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
+#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "geometry/box.h"
+#include "packing/marks.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -18,12 +20,29 @@ bool IsCoordinate(const ArraySpec& array) {
          core::ArrayBytes(array) <= kBatchBytes;
 }
 
-// Integers are widened if some are missing, or if no variable shows their type. That takes a wider
-// type, and would lose a sign that only an attribute gives them.
+// Integers are widened if some are missing, or if no variable shows their type.
 bool IsMarkedAtOnce(const ArraySpec& array, bool misses_some, bool has_only_means) {
   if (!IsInteger(array.dtype) && array.dtype != DType::kBool) return true;
-  if (TypeAsRead(array) < array.dtype) return false;
   return has_only_means || (misses_some && SizeOf(array.dtype) < sizeof(std::uint64_t));
+}
+
+// What an earlier release has made of the array, if more such rows would be wrong too.
+std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
+  const ArraySpec& array = series.declared;
+  const ZarrForm& form = series.form;
+  if (catalog.recipe.statistics.back() > Statistic::kMean && !series.descends &&
+      !series.coordinate && HasNegativeScale(array)) {
+    return "swapped its minima and maxima, since it has a negative scale_factor";
+  }
+  if (packing::TypeAsRead(array) < array.dtype && form.dtype != array.dtype &&
+      DTypeName(form.dtype).starts_with('u')) {
+    return "dropped the sign that _Unsigned gives it";
+  }
+  const bool masks_zeros = !form.fill.empty() && !IsInteger(form.dtype) &&
+                           !packing::FillIsMark({.dtype = form.dtype, .fill = form.fill});
+  return masks_zeros && ZarrForm::For(array, true, 0).fill != form.fill
+             ? "taken its zeros for missing, since its fill value is -0.0"
+             : "";
 }
 
 // The ADIOS2 plugin's own. Their lengths vary, and their means would be nonsense.
@@ -33,7 +52,7 @@ bool IsAdiosMetadata(const ArraySpec& array) {
 
 Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
   const ArraySpec& spec = step.manifest().declaration.arrays[array];
-  const auto storage = std::make_shared<const Storage>(spec, false, 0);
+  const auto storage = std::make_shared<const Storage>(spec, ZarrForm::For(spec, false, 0));
   Bytes values(geometry::Elements(spec.shape) * SizeOf(storage->dtype()));
   const Chunk whole{.array = array,
                     .box = geometry::Whole(spec.shape),
@@ -86,6 +105,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       Result<Bytes> values = GetWhole(step, array, client);
       if (!values) return Fail(values.error());
       series.coordinate = ChecksumOf(*values);
+      series.form = ZarrForm::For(spec, false, 0);
       series.tile = spec.shape;
       new_coordinates[spec.name] = std::move(*values);
       continue;
@@ -94,9 +114,11 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
-    const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
-    series.marks_holes = IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans());
-    series.tile = TileShapeOf(catalog.recipe, manifest, array, catalog.StorageOf(series).dtype());
+    const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step ||
+                             (catalog.recipe.Reduces() && ValidRange::Of(spec));
+    series.form = ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans()),
+                                catalog.mark);
+    series.tile = TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);
     series.spans = bounds.contains(spec.name) && !spec.shape.empty() && spec.shape.back() == 2 &&
                    series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);
@@ -131,12 +153,9 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
     }
     is_known[*array] = true;
     status = CheckAgainst(catalog, series, step, *array, client);
-    if (catalog.recipe.statistics.back() > Statistic::kMean && !series.descends &&
-        HasNegativeScale(series.declared)) {
-      status = Fail(Code::kConflict,
-                    "array {} has a negative scale_factor, and the release that began this folder "
-                    "has swapped its minima and maxima",
-                    Quoted(series.declared.name));
+    if (const std::string_view fault = FaultOfOldRows(catalog, series); !fault.empty()) {
+      status = Fail(Code::kConflict, "for array {}, the release that began this folder has {}",
+                    Quoted(series.declared.name), fault);
     }
     const std::vector<Attribute>& attributes = declaration.arrays[*array].attributes;
     if (attributes != series.declared.attributes) {

@@ -8,8 +8,10 @@
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
+#include "archive/series/valid_range.h"
 #include "base/text.h"
 #include "geometry/box.h"
+#include "packing/marks.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -21,7 +23,7 @@ class HeldNumbers {
   explicit HeldNumbers(const ArraySpec& array)
       : bytes_(SizeOf(array.dtype)),
         ones_(~std::uint64_t{} >> (64 - 8 * bytes_)),
-        is_unsigned_(DTypeName(TypeAsRead(array)).starts_with('u')),
+        is_unsigned_(DTypeName(packing::TypeAsRead(array)).starts_with('u')),
         extreme_(is_unsigned_ ? ones_ : ones_ / 2 + 1) {}
 
   void Note(std::uint64_t bits) {
@@ -81,7 +83,7 @@ class IntegerMarker {
 
   // True if the series has changed.
   Result<bool> Update() {
-    if (catalog_.StorageOf(series_).fill().empty()) {
+    if (series_.form.fill.empty()) {
       return MissesSome() ? GiveMark().map([] { return true; }) : false;
     }
     if (series_.hides_mark || !MayHideMark()) return false;
@@ -90,8 +92,8 @@ class IntegerMarker {
 
  private:
   [[nodiscard]] bool MayHideMark() const {
-    return series_.late_mark.size() == sizeof(std::uint64_t) && !catalog_.HasOnlyMeans() &&
-           MarkInAttributes(series_.declared).empty();
+    return series_.has_late_mark && series_.form.fill.size() == sizeof(std::uint64_t) &&
+           !catalog_.HasOnlyMeans() && packing::StoredMarks(series_.declared).empty();
   }
 
   // A mean has NaN for a period that lacks the array.
@@ -100,7 +102,10 @@ class IntegerMarker {
     return (shows_absence && series_.since != catalog_.first_step) ||
            std::ranges::any_of(steps_, [&](const SourceStep& step) {
              const std::optional<std::size_t> array = step.Find(series_.declared.name);
-             return array ? step.manifest().HasHoles(*array) : shows_absence;
+             if (!array) return shows_absence;
+             const ArraySpec& spec = step.manifest().declaration.arrays[*array];
+             return step.manifest().HasHoles(*array) ||
+                    (catalog_.recipe.Reduces() && ValidRange::Of(spec));
            });
   }
 
@@ -108,10 +113,13 @@ class IntegerMarker {
     Status noted =
         NoteSteps().and_then([&] { return NoteRows(); }).and_then([&] { return NoteSums(); });
     if (!noted) return noted;
-    const Bytes own = OwnMark(series_.declared);
-    series_.late_mark = own.empty() ? held_.FreeElement() : own;
+    const bool is_bool = series_.declared.dtype == DType::kBool;
+    const std::vector<Bytes> own = OwnMarks(series_.declared);
+    series_.form = {is_bool ? DType::kUint8 : series_.declared.dtype,
+                    own.empty() ? held_.FreeElement() : own.front()};
+    series_.has_late_mark = true;
     series_.hides_mark = MayHideMark() && held_.pass_doubles();
-    if (!series_.late_mark.empty()) return {};
+    if (!series_.form.fill.empty()) return {};
     const LiveStep& last = steps_.back().live();
     return Fail(Code::kConflict,
                 "{} does not fit this archive: array {} is absent or has holes, and its earlier "
@@ -191,14 +199,22 @@ class IntegerMarker {
 
 Result<bool> MarkMissingIntegers(const std::filesystem::path& archive, const StepLog& log,
                                  std::deque<SourceStep>& steps, const Client& client,
-                                 Catalog& catalog) {
+                                 bool may_hide_marks, Catalog& catalog) {
   bool changed = false;
   for (std::size_t number = 0; number < catalog.series.size(); ++number) {
     const Series& series = catalog.series[number];
-    if (series.coordinate || series.marks_holes) continue;
+    if (series.coordinate) continue;
     if (geometry::Elements(series.declared.shape) == 0) continue;
+    const bool hid_mark = series.hides_mark;
     Result<bool> updated = IntegerMarker(archive, log, steps, client, catalog, number).Update();
     if (!updated) return updated;
+    if (series.hides_mark && !hid_mark && !may_hide_marks) {
+      return Fail(Code::kDenied,
+                  "array {} has integers beyond 2^53, and is absent or has holes in some step. "
+                  "xarray cannot show both. Give --exact-integers to store it with a number in "
+                  "place of what is missing, which you must then mask yourself",
+                  Quoted(series.declared.name));
+    }
     changed = changed || *updated;
   }
   return changed;

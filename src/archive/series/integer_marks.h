@@ -12,9 +12,11 @@
 namespace sluice::archive {
 
 // For steps that the catalog has taken in, and that follow the log's. True if it has changed the
-// catalog. Fails with kConflict if an array leaves no number free.
+// catalog. Fails with kConflict if an array leaves no number free, and with kDenied if one needs a
+// mark that readers cannot mask without rounding its values, unless `may_hide_marks`.
 [[nodiscard]] Result<bool> MarkMissingIntegers(const std::filesystem::path& archive,
                                                const StepLog& log, std::deque<SourceStep>& steps,
-                                               const Client& client, Catalog& catalog);
+                                               const Client& client, bool may_hide_marks,
+                                               Catalog& catalog);
 
 }  // namespace sluice::archive

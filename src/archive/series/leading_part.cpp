@@ -32,7 +32,8 @@ class LeadingPart {
         tenure_(folder, folder_id, recipe.stream, choices.group, options, connected),
         orders_(folder, options, [this] { return tenure_.Check(); }),
         crew_(options),
-        store_({folder, folder_id, options, orders_, crew_, choices.restart_points}),
+        store_({folder, folder_id, options, orders_, crew_, choices.restart_points,
+                choices.exact_integers}),
         feed_(recipe, choices, connected.client, options, crew_) {}
 
   Status Run() {

@@ -62,7 +62,7 @@ struct Publisher::Variable {
 bool Publisher::NeedsCount(std::uint32_t series) const {
   const Series& one = catalog_.series[series];
   if (one.coordinate) return false;
-  const bool has_fill = one.late_mark.empty() && !catalog_.StorageOf(one).fill().empty();
+  const bool has_fill = !one.has_late_mark && !one.form.fill.empty();
   if (!catalog_.recipe.Reduces() && has_fill) return false;
   return log_.AnyLacks(series) || log_.CountBelow(one.since) > 0;
 }
@@ -136,8 +136,8 @@ Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row
 // Without a fill value, Zarr does not say what a chunk that has no file holds. Only those that end
 // before the array came can lack one, and no other part writes those.
 Status Publisher::WriteEarlyChunks(const Series& series, std::size_t statistic) const {
-  const std::size_t element = series.late_mark.size();
-  const ChunkForm form(geometry::Elements(series.tile) * element, element, series.late_mark);
+  const std::size_t element = series.form.fill.size();
+  const ChunkForm form(geometry::Elements(series.tile) * element, element, series.form.fill);
   const std::size_t first = log_.CountBelow(series.since);
   const std::uint64_t rows = first < log_.steps().size() ? log_.steps()[first].row : log_.rows();
   // While its first period is open, nothing has been written to that row's chunk either.

@@ -17,8 +17,9 @@ bool NamesBounds(const Attribute& attribute) {
 
 // A mean has another type than its array, and other values.
 bool DescribesElements(const Attribute& attribute) {
-  return IsAmong(attribute, {"_FillValue", "missing_value", "_Unsigned", "dtype", "flag_values",
-                             "flag_masks", "flag_meanings"});
+  return IsAmong(attribute,
+                 {"_FillValue", "missing_value", "_Unsigned", "dtype", "flag_values", "flag_masks",
+                  "flag_meanings", "valid_range", "valid_min", "valid_max"});
 }
 
 // As CF has it, after what the model did.
@@ -81,6 +82,7 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
                    std::vector<Attribute>& attributes) {
   if (statistic == Statistic::kMean) std::erase_if(attributes, DescribesElements);
   std::erase_if(attributes, [&](const Attribute& each) {
+    if (each.name == "actual_range") return statistic != Statistic::kValue;
     return NamesBounds(each) &&
            (statistic > Statistic::kMean || !HasBoundsCalled(catalog, each.texts.front()));
   });

@@ -136,7 +136,8 @@ class Share::Pass {
   Status AddToSums(SourceStep& source) {
     return Read(source).map([&](const std::vector<ByteView>& values) {
       for (std::size_t tile = 0; tile < values.size(); ++tile) {
-        if (!values[tile].empty()) sums_[tile].Add(values[tile]);
+        const auto array = source.Find(catalog_.series[tiles_[tile].series].declared.name);
+        if (array) sums_[tile].Add(values[tile], source.manifest().declaration.arrays[*array]);
       }
     });
   }
@@ -190,13 +191,13 @@ Share::Share(fs::path archive, Catalog catalog)
   std::map<std::tuple<std::size_t, std::size_t, Bytes, bool>, std::shared_ptr<const ChunkForm>>
       known;
   for (const Series& series : catalog_.series) {
-    storages_.push_back(std::make_shared<const Storage>(catalog_.StorageOf(series)));
+    storages_.push_back(std::make_shared<const Storage>(series.storage()));
     auto& forms = forms_.emplace_back();
     while (!series.coordinate && forms.size() < series.variables.size()) {
       const ArraySpec variable = catalog_.Variable(series, forms.size());
       const std::size_t element = SizeOf(variable.dtype);
       const std::size_t row = geometry::Elements(series.tile) * element;
-      const bool is_late = !series.late_mark.empty();
+      const bool is_late = series.has_late_mark;
       auto& form = known[{row, element, variable.fill, is_late}];
       if (!form) form = std::make_shared<const ChunkForm>(row, element, variable.fill, is_late);
       forms.push_back(form);

@@ -141,8 +141,10 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
           additions.push_back(std::move(addition));
         });
   }
-  const Result<bool> marked = status.and_then(
-      [&] { return MarkMissingIntegers(folder_, log_, steps, arrival.client, catalog_); });
+  const Result<bool> marked = status.and_then([&] {
+    return MarkMissingIntegers(folder_, log_, steps, arrival.client, context_.exact_integers,
+                               catalog_);
+  });
   if (!marked) return Fail(marked.error());
   if (*marked || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(

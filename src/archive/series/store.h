@@ -20,6 +20,7 @@ class SeriesStore {
     Orders& orders;
     Crew& crew;
     std::optional<std::size_t> restart_points;
+    bool exact_integers = false;
   };
 
   // The ruling's fresh steps.

@@ -5,8 +5,10 @@
 #include <limits>
 
 #include "archive/compression.h"
+#include "archive/series/valid_range.h"
 #include "archive/with_type.h"
 #include "geometry/box.h"
+#include "packing/marks.h"
 
 namespace sluice::archive {
 namespace {
@@ -27,43 +29,7 @@ void WithRealType(DType dtype, auto use) {
 
 DType PartType(DType stored, const ArraySpec& declared) {
   if (IsComplex(stored)) return stored == DType::kComplex64 ? DType::kFloat32 : DType::kFloat64;
-  return stored == declared.dtype ? TypeAsRead(declared) : stored;
-}
-
-// The element that stands for the number, if there is one.
-template <class T>
-std::optional<Bytes> ElementFor(long double number) {
-  if constexpr (std::is_arithmetic_v<T>) {
-    using Limits = std::numeric_limits<T>;
-    const bool fits = std::isinf(number) ? Limits::has_infinity
-                                         : number >= Limits::lowest() && number <= Limits::max();
-    if (!fits || (std::integral<T> && std::trunc(number) != number)) return std::nullopt;
-    return FillValue(static_cast<T>(number));
-  } else {
-    return FillValue(T(static_cast<double>(number)));
-  }
-}
-
-// Those of the attribute's numbers that an element of so many parts can equal.
-void AddMarks(const Attribute* attribute, DType part, std::size_t parts,
-              std::vector<Bytes>& marks) {
-  if (attribute == nullptr || attribute->is_text) return;
-  std::vector<long double> numbers;  // Each real part, and its imaginary one.
-  WithRealType(PartType(attribute->dtype, {.dtype = attribute->dtype}), [&]<class T>(T) {
-    for (const T number : As<const T>(attribute->numbers)) {
-      numbers.push_back(number);
-      if (!IsComplex(attribute->dtype)) numbers.push_back(0);
-    }
-  });
-  WithRealType(part, [&]<class T>(T) {
-    for (std::size_t at = 0; at < numbers.size(); at += 2) {
-      std::optional<Bytes> mark = ElementFor<T>(numbers[at]);
-      const std::optional<Bytes> imaginary = ElementFor<T>(numbers[at + 1]);
-      if (!mark || !imaginary || (parts == 1 && numbers[at + 1] != 0)) continue;
-      if (parts == 2) mark->insert(mark->end(), imaginary->begin(), imaginary->end());
-      if (std::ranges::count(marks, *mark) == 0) marks.push_back(*mark);
-    }
-  });
+  return stored == declared.dtype ? packing::TypeAsRead(declared) : stored;
 }
 
 template <class T>
@@ -130,15 +96,15 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 Sums::Sums(const Catalog& catalog, const Series& series)
     : spans_(series.spans),
       least_(series.descends ? Statistic::kMax : Statistic::kMin),
-      statistics_(catalog.recipe.statistics) {
-  const Storage storage = catalog.StorageOf(series);
+      statistics_(catalog.recipe.statistics),
+      fill_(series.form.fill) {
+  const Storage storage = series.storage();
   part_type_ = PartType(storage.dtype(), series.declared);
   is_bool_ = series.declared.dtype == DType::kBool;
   parts_ = IsComplex(storage.dtype()) ? 2 : 1;
-  if (!storage.fill().empty()) missing_.push_back(storage.fill());
-  const std::vector<Attribute> attributes = AttributesAsRead(series.declared);
-  for (const char* name : {"_FillValue", "missing_value"}) {
-    AddMarks(FindAttribute(attributes, name), part_type_, parts_, missing_);
+  if (!fill_.empty()) missing_.push_back(fill_);
+  for (const Bytes& mark : OwnMarks(series.declared)) {
+    if (Bytes stored = storage.Stored(mark); stored != fill_) missing_.push_back(std::move(stored));
   }
   WithRealType(part_type_, [&]<class T>(T) {
     std::erase_if(missing_, [](const Bytes& mark) { return std::isnan(As<const T>(mark)[0]); });
@@ -160,9 +126,13 @@ Bytes Sums::OnesAndZeros(ByteView tile) const {
   return plain;
 }
 
-void Sums::Add(ByteView tile) {
-  const Bytes truths = is_bool_ ? OnesAndZeros(tile) : Bytes();
-  if (is_bool_) tile = truths;
+void Sums::Add(ByteView tile, const ArraySpec& array) {
+  Bytes mended = is_bool_ ? OnesAndZeros(tile) : Bytes();
+  if (const std::optional<ValidRange> valid = ValidRange::Of(array)) {
+    mended.assign(tile.begin(), tile.end());
+    valid->MarkOthers(part_type_, fill_, mended);
+  }
+  if (!mended.empty()) tile = mended;
   const bool is_first = steps_++ == 0;
   WithRealType(part_type_, [&]<class T>(T) {
     const std::span values = As<const T>(tile);

@@ -17,8 +17,8 @@ class Sums {
 
   Sums(const Catalog& catalog, const Series& series);
 
-  // `tile` is as the series' Storage has it.
-  void Add(ByteView tile);
+  // `tile` is as the series' Storage has it, and `array` as its step declares it.
+  void Add(ByteView tile, const ArraySpec& array);
   void Clear() { steps_ = 0; }
   // The row of the statistic of that number, which may lie in `scratch`. Empty if it has no steps.
   [[nodiscard]] ByteView Row(std::size_t statistic, ByteSpan scratch) const;
@@ -34,8 +34,9 @@ class Sums {
   bool spans_;
   Statistic least_;  // The one that keeps the least stored number.
   std::vector<Statistic> statistics_;
-  DType part_type_;             // Of an element, or of half a complex one.
-  std::size_t parts_;           // Of an element.
+  DType part_type_;    // Of an element, or of half a complex one.
+  std::size_t parts_;  // Of an element.
+  Bytes fill_;
   std::vector<Bytes> missing_;  // The elements that stand for none, but for NaN.
   std::vector<Bytes> totals_;   // One for each statistic. Sums are float64.
   std::uint64_t steps_ = 0;

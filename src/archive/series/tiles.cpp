@@ -38,8 +38,7 @@ std::vector<Bundle> BundlesOf(const Catalog& catalog) {
   for (std::size_t number = 0; number < catalog.series.size(); ++number) {
     const Series& series = catalog.series[number];
     if (series.coordinate || geometry::Elements(series.declared.shape) == 0) continue;
-    const std::uint64_t bytes =
-        geometry::Elements(series.tile) * SizeOf(catalog.StorageOf(series).dtype());
+    const std::uint64_t bytes = geometry::Elements(series.tile) * SizeOf(series.form.dtype);
     const auto has_room = [&](const Bundle& bundle) {
       return bundle.bytes + bytes <= kBundleBytes && bundle.tiles.size() < kTilesInBundle &&
              catalog.series[bundle.tiles.front().series].since == series.since;

@@ -70,7 +70,7 @@ def test_large_integers_stay_exact_beside_missing_ones(lab: Lab, history: str) -
     rows: dict[str, Any] = {"-": None, "s": np.arange(length), "b": 2**60 + np.arange(length)}
     for step, letter in enumerate(history):
         put(cluster, step, [{"id": rows[letter]}], length)
-        archive(cluster)
+        archive(cluster, "--exact-integers")
     store = opened()
     mark = store["id"].attrs["sluice_missing_value"]
     assert (store["id"].dtype.name, mark < -(2**62)) == ("int64", True)

@@ -1,21 +1,13 @@
-"""A field with the attribute `_FillValue` opens from the archive with two conflicting marks, and
-xarray refuses to save it again.
-
-Trigger: a float array that has CF's `_FillValue` or `missing_value`, no `fill` and no holes. The
-same step's `to_xarray` can be saved.
-Cause: `AddNewArrays` in src/archive/series/intake.cpp gives every float array the fill value NaN,
-and `KeepFillAttribute` in src/archive/zarr.cpp moves its own mark into `missing_value`.
-"""
+"""A field whose only mark is its `_FillValue` opens with that mark alone, so xarray can save it."""
 
 import numpy as np
 
 import sluice
-from lab import BUILD, Lab, expect, open_bug, run
+from lab import BUILD, Lab, expect, run
 from lab.archives import archived
 from lab.models import put_stream
 
 
-@open_bug("archived_field_cannot_be_saved_again")
 def test_archived_field_cannot_be_saved_again(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     sst = sluice.Array(

@@ -1,18 +1,12 @@
-"""An export shows an array with `_Unsigned = "false"` as other numbers if it has holes: -1 reads as
-255.
-
-Cause: the export's `Storage` (src/archive/storage.cpp) widens uint8 to uint16 to mark the holes,
-and does not extend the sign. Only the archive's `IsMarkedAtOnce` (series/intake.cpp) avoids that.
-"""
+"""An array with `_Unsigned = "false"` keeps its sign in an export, also if it has holes."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("export_loses_sign_beside_holes")
 def test_export_loses_sign_beside_holes(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     array = sluice.Array("a", "uint8", 3 if trigger else 2, attrs={"_Unsigned": "false"})

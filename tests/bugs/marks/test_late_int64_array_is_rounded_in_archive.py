@@ -13,7 +13,7 @@ def test_late_int64_array_is_rounded_in_archive(lab: Lab, trigger: bool) -> None
     without = ([sst], {"sst": np.ones(4, "float32")})
     full = ([sst, particles], {"sst": np.ones(4, "float32"), "id": ids})
 
-    store = put_and_archive(lab.up(), [without if trigger else full, full])
+    store = put_and_archive(lab.up(), [without if trigger else full, full], "--exact-integers")
     assert store is not None
     read = [int(each) for each in store["id"].sel(step=1).values]
     expect(read == ids.tolist(), f"the ids {ids.tolist()} read as {read}")

@@ -1,19 +1,12 @@
-"""With a fill value of -0.0, exports and archives show every zero that was put as missing.
-
-Trigger: no fault. A float array's fill value is -0.0. Statistics and `to_xarray` take that for 0,
-and keep the zeros. An import still gives the right bytes.
-Cause: `Storage` in src/archive/storage.cpp tests the fill value's bytes for zero, and not its
-number, so -0.0 becomes Zarr's fill value, which xarray finds equal to 0.0.
-"""
+"""A fill value of -0.0 is zero, so exports and archives do not take it for a mark."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import opened
 
 
-@open_bug("negative_zero_fill_hides_zeros")
 def test_negative_zero_fill_hides_zeros(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

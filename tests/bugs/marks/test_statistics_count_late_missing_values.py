@@ -1,27 +1,25 @@
-"""`statistics` counts values that equal the attribute `missing_value` if they come after its 16th.
-
-Trigger: an array with more than 16 missing values, such as a range of error codes. It is rare, but
-nothing is said, and `to_xarray` masks them all.
-Cause: `ForEachNamedMark` in src/packing/marks.h takes the first 16. Only docs/precision.md says so,
-and only for rounding.
-"""
+"""`statistics` leaves out every value of `missing_value`, or says that there are too many."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("statistics_count_late_missing_values")
 def test_statistics_count_late_missing_values(lab: Lab, trigger: bool) -> None:
     codes = np.arange(9001, 9021 if trigger else 9017, dtype="int16")
     values = np.concatenate([codes, np.array([1, 2, 3], "int16")])
     array = sluice.Array("a", "int16", values.shape, attrs={"missing_value": codes})
     client = lab.up().connect()
     layout = sluice.Declaration([array], consumers={"g": 1})
-    refusal = error_of(lambda: client.writer("s").put(0, {"a": values}, layout))
-    if refusal:
-        assert "missing_value" in str(refusal)
-        return
+    client.writer("s").put(0, {"a": values}, layout)
     found = client.reader("s", "g").next()["a"].statistics()
     expect((found.count, found.max) == (3, 3), found)
+
+    for step, count in (1, 256), (2, 257):
+        array = sluice.Array("a", "float64", 2**18, attrs={"missing_value": np.arange(count)})
+        layout = sluice.Declaration([array], consumers={"g": 1})
+        client.writer("s").put(step, {"a": np.arange(2.0**18)}, layout)
+    observer = client.observer("s")
+    assert observer.open(1)["a"].statistics().min == 256
+    assert "missing values" in str(error_of(observer.open(2)["a"].statistics))

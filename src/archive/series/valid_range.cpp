@@ -1,0 +1,91 @@
+#include "archive/series/valid_range.h"
+
+#include <cmath>
+#include <limits>
+
+#include "packing/marks.h"
+#include "packing/real_types.h"
+#include "packing/unaligned.h"
+
+namespace sluice::archive {
+namespace {
+
+constexpr long double kNoBound = std::numeric_limits<long double>::infinity();
+
+std::vector<long double> NumbersCalled(const ArraySpec& array, std::string_view name) {
+  std::vector<long double> numbers;
+  packing::ForEachNumber(FindAttribute(array.attributes, name), [&](DType dtype, ByteView number) {
+    numbers.push_back(packing::RealOf(dtype, number));
+  });
+  return numbers;
+}
+
+long double OnlyNumberOr(const ArraySpec& array, std::string_view name, long double otherwise) {
+  const std::vector<long double> numbers = NumbersCalled(array, name);
+  return numbers.size() == 1 ? numbers.front() : otherwise;
+}
+
+// With `_Unsigned`, a byte's bound of -6 means 250.
+long double WithSignAsRead(const ArraySpec& array, long double bound) {
+  const DType read = packing::TypeAsRead(array);
+  if (read == array.dtype) return bound;
+  const long double span = std::ldexp(1.0L, 8 * static_cast<int>(SizeOf(read)));
+  if (read > array.dtype) return bound < 0 && bound >= -span / 2 ? bound + span : bound;
+  return bound >= span / 2 && bound < span ? bound - span : bound;
+}
+
+bool HasBoundsOfOwnType(const ArraySpec& array) {
+  return std::ranges::all_of(array.attributes, [&](const Attribute& each) {
+    return !each.name.starts_with("valid_") || each.is_text || each.dtype == array.dtype;
+  });
+}
+
+// Rounding may carry a valid value past its bound, but no further than it carries the bound.
+long double AsRounded(const ArraySpec& array, long double bound) {
+  for (const std::uint32_t bits : {MantissaBits(array.dtype), array.keep_bits}) {
+    if (bits == 0 || !std::isnormal(bound)) continue;
+    const int shift = static_cast<int>(bits) - std::ilogb(bound);
+    bound = std::ldexp(std::nearbyint(std::ldexp(bound, shift)), -shift);
+  }
+  return bound;
+}
+
+}  // namespace
+
+std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
+  if (IsComplex(array.dtype) || array.dtype == DType::kBool) return std::nullopt;
+  std::vector<long double> given = NumbersCalled(array, "valid_range");
+  if (given.size() != 2) {
+    given = {OnlyNumberOr(array, "valid_min", -kNoBound),
+             OnlyNumberOr(array, "valid_max", kNoBound)};
+  }
+  ValidRange range{kNoBound, -kNoBound};
+  const auto admit = [&](long double least, long double most) {
+    if (least <= most) range = {std::min(range.least, least), std::max(range.most, most)};
+  };
+  admit(given[0], given[1]);
+  admit(WithSignAsRead(array, given[0]), WithSignAsRead(array, given[1]));
+  // CF wants stored numbers, in the array's type. Many programs give the decoded ones.
+  const long double scale = OnlyNumberOr(array, "scale_factor", 1);
+  const long double offset = OnlyNumberOr(array, "add_offset", 0);
+  const bool is_integer = IsInteger(array.dtype);
+  if ((scale != 1 || offset != 0) && !(is_integer && HasBoundsOfOwnType(array))) {
+    if (scale < 0) std::swap(given[0], given[1]);
+    for (long double& bound : given) bound = (bound - offset) / scale;
+    is_integer ? admit(std::floor(given[0]), std::ceil(given[1])) : admit(given[0], given[1]);
+  }
+  admit(AsRounded(array, range.least), AsRounded(array, range.most));
+  const bool admits_all = range.least == -kNoBound && range.most == kNoBound;
+  return admits_all || range.least > range.most ? std::nullopt : std::optional(range);
+}
+
+void ValidRange::MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const {
+  packing::WithRealType(dtype, [&]<class T> {
+    for (std::size_t at = 0; at < elements.size(); at += sizeof(T)) {
+      const long double value = packing::Load<T>(&elements[at]);
+      if (value < least || value > most) std::ranges::copy(mark, &elements[at]);
+    }
+  });
+}
+
+}  // namespace sluice::archive

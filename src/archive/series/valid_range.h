@@ -1,0 +1,23 @@
+// CF's `valid_range`, `valid_min` and `valid_max`, which mark the values outside them as missing.
+//
+// A reader can apply them to a step, but no longer to a mean that took those values in.
+#pragma once
+
+#include <optional>
+
+#include "archive/storage.h"
+
+namespace sluice::archive {
+
+// Of stored numbers, with the sign that readers give them.
+struct ValidRange {
+  long double least = 0;
+  long double most = 0;
+
+  // Where the attributes can be read in two ways, a value is valid if it is so in either.
+  [[nodiscard]] static std::optional<ValidRange> Of(const ArraySpec& array);
+  // Puts `mark` in place of the others.
+  void MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const;
+};
+
+}  // namespace sluice::archive
