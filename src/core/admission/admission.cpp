@@ -1,15 +1,17 @@
 #include "core/admission/admission.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "core/admission/shortfall.h"
-#include "core/admission/victims.h"
 #include "core/budget/backlog_loan.h"
+#include "core/budget/line.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
+#include "core/budget/reclaim.h"
+#include "core/budget/victims.h"
 #include "core/cluster/room.h"
-#include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/streams/order.h"
 #include "core/windows/grants.h"
@@ -43,6 +45,17 @@ bool RestoresFullCluster(const State& state, const StagedStep& staged, std::int6
          std::ranges::any_of(state.nodes, flash_is_full);
 }
 
+// A step that does without its margin counts on stripes of full width.
+bool HasWidth(const Price& price, std::int64_t need, const Room& free) {
+  return need >= price.narrow || price.least <= free.wide;
+}
+
+bool FitsBesideFloors(const Grants& grants, const StagedStep& staged, const Price& price,
+                      std::int64_t need, const Room& free) {
+  return HasWidth(price, need, free) && !grants.AwaitsDeclaredWindow(staged) &&
+         need <= grants.BesideFloors(staged, free);
+}
+
 // Offers room to the waiting steps, for one entry. What it learns from a search of the whole
 // ledger holds for the rest of them, so thousands may wait at little cost.
 class Admission {
@@ -63,13 +76,21 @@ class Admission {
   }
 
  private:
+  // The deal if every promise that yields were taken back, and the room that this would free.
+  struct Prospect {
+    Grants grants;
+    std::int64_t freed = 0;
+  };
+
   // Whether any was admitted.
   bool OfferToAll() {
     std::vector<StagedStep*> line = InLine(state_);
+    if (line.empty()) return false;
     // One that needs more nodes must hold nobody up, and nothing is evicted for it.
-    const std::int64_t most = line.empty() ? 0 : EmptyLiveRoom(state_).all;
+    const Room most = EmptyLiveRoom(state_);
+    prices_.emplace(state_);
     std::erase_if(line, [&](const StagedStep* staged) {
-      return IsDue(state_, *staged) && LeastRoomFor(state_, *staged) > most;
+      return IsDue(state_, *staged) && !prices_->Of(*staged).FitsIn(most);
     });
     bool admitted = false;
     due_waits_ = false;
@@ -83,10 +104,10 @@ class Admission {
         admitted = (!IsDue(state_, *staged) && Offer(*staged)) || admitted;
     }
     if (std::exchange(dealt_, false)) {
-      if (admitted) grants_.reset();
+      if (admitted) EndDeal();
       grants().Record(state_);
     }
-    grants_.reset();
+    EndDeal();
     dealt_ = false;
     return admitted;
   }
@@ -97,21 +118,65 @@ class Admission {
       due_waits_ = due_waits_ || due;
       return false;
     }
-    const std::int64_t need = RoomToAdmit(state_, staged);
+    const Price price = prices_->Of(staged);
+    const std::int64_t need = price.wanted;
+    const bool needed = IsNeeded(state_, state_.streams.at(staged.stream), staged.step);
     LendForBacklogs();
-    if (TryAdmit(staged, need)) return true;
-    // A step that readers need does without its margin for a host's loss, if that is all it lacks.
-    if (due || FollowsOpenSteps(state_, state_.streams.at(staged.stream), staged.step)) {
-      const std::int64_t least = RoomWithNoFurtherLoss(state_, staged);
-      if (least < need && need == ReservationFor(state_, staged) &&
-          least <= std::min(FreeRoom(state_).all - BytesToBringOver(state_),
-                            grants().InWindow(staged, FreeRoom(state_))) &&
-          TryAdmit(staged, least)) {
-        return true;
-      }
+    if (TryAdmit(staged, need, [&] { return FindRoom(staged, price, needed); }) ||
+        (needed && !staged.fill.expired && Insist(staged, price))) {
+      return true;
     }
     due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(staged, need) == nullptr);
     return false;
+  }
+
+  // For a needed step that the rule does not admit. It first does without its forecast and its
+  // margin, and then takes the room that others have been promised or granted, and have not filled.
+  bool Insist(StagedStep& staged, const Price& price) {
+    const Stream& stream = state_.streams.at(staged.stream);
+    const std::array needs{price.wanted, price.narrow, price.least};
+    const Room free = FreeRoom(state_);
+    for (const std::int64_t need : std::views::drop(needs, 1)) {
+      const auto fits = [&] { return Fits(staged, price, need, FreeRoom(state_)); };
+      if (Fits(staged, price, need, free) && TryAdmit(staged, need, fits)) return true;
+    }
+    for (const std::int64_t need : needs) {
+      const auto fits = [&] {
+        return !LoanIsUncovered() &&
+               FitsBesideFloors(Grants(state_), staged, price, need, FreeRoom(state_));
+      };
+      const auto take = [&] {
+        EndDeal();
+        return TakePromises(state_, stream, staged.step, fits);
+      };
+      if (MayFitBesideFloors(staged, price, need, free) && TryAdmit(staged, need, take))
+        return true;
+    }
+    return false;
+  }
+
+  // It spares each of thousands of waiting steps a deal of its own.
+  bool MayFitBesideFloors(const StagedStep& staged, const Price& price, std::int64_t need,
+                          Room free) {
+    const Stream& stream = state_.streams.at(staged.stream);
+    const auto admitted = [&](Step step) {
+      return state_.FindLive(stream, step)->room.reservation.has_value();
+    };
+    if (std::any_of(stream.steps.unfinished.upper_bound(staged.step), stream.steps.unfinished.end(),
+                    admitted)) {
+      return true;
+    }
+    const bool is_new = IsNewcomer(state_, stream);
+    std::optional<Prospect>& prospect = prospects_.at(is_new ? 1 : 0);
+    if (!prospect) {
+      const std::uint64_t promised = state_.promised_bytes;
+      const WithoutPromises trial(state_, StepsThatYield(state_, is_new));
+      prospect.emplace(
+          Prospect{Grants(state_), static_cast<std::int64_t>(promised - state_.promised_bytes)});
+    }
+    free.all += prospect->freed;
+    free.wide += prospect->freed;
+    return FitsBesideFloors(prospect->grants, staged, price, need, free);
   }
 
   // What is left of a backlog's records grows with its bytes, so it gets memory as they do. They
@@ -126,31 +191,32 @@ class Admission {
       return more <= free.safe - MostKeptForWindows(state_) || more <= grants().BeyondWindows(free);
     };
     // What leaves memory may have filled a window, which only a new deal shows.
-    for (; !fits(); grants_.reset()) {
+    for (; !fits(); EndDeal()) {
       if (!offered_.EvictOne()) return;
       while (!fits() && offered_.EvictOne()) {
       }
     }
     SetBacklogLoan(state_, wanted);
     if (!LoanIsCovered(state_)) SetBacklogLoan(state_, before);
-    grants_.reset();
+    EndDeal();
   }
 
   // A step's records and its fragments are admitted together, or neither is.
-  bool TryAdmit(StagedStep& staged, std::int64_t need) {
+  bool TryAdmit(StagedStep& staged, std::int64_t need, const std::function<bool()>& find_room) {
     const std::uint64_t before = state_.loan_bytes;
     const std::size_t streams = state_.streams.size();
     SetLoan(state_, LoanToFill(state_, staged, need));
-    if (state_.streams.size() != streams) grants_.reset();  // Finished ones made way.
+    if (state_.streams.size() != streams) EndDeal();  // Finished ones made way.
     raised_loan_ = state_.loan_bytes > before;
     const bool due = IsDue(state_, staged);
-    if ((!due && !HasMetadataRoomToFill(state_, staged)) || !FindRoom(staged, need, due)) {
+    if ((!due && !HasMetadataRoomToFill(state_, staged)) || !find_room()) {
       SetLoan(state_, std::min(before, state_.loan_bytes));
-      if (raised_loan_) grants_.reset();
+      if (raised_loan_) EndDeal();
       return false;
     }
     Stream& stream = state_.streams.at(staged.stream);
     if (grants_) grants_->Take(staged, need);
+    ForgetProspects();
     // Newer steps that were only declared must not fill the room of one that may come before.
     if (due && FollowsGap(stream, staged.step)) {
       for (const Generation generation : std::views::values(stream.steps.live)) {
@@ -158,29 +224,30 @@ class Admission {
         if (IsUnused(newer)) Revoke(newer);
       }
     }
-    SetReservation(state_, staged, need);
+    SetReservation(state_, staged, staged.contents.stored_bytes + need);
     state_.PromiseMetadata(staged, MetadataToFill(state_, staged));
     return true;
   }
 
-  bool FindRoom(const StagedStep& staged, std::int64_t need, bool due) {
+  bool FindRoom(const StagedStep& staged, const Price& price, bool needed) {
+    const std::int64_t need = price.wanted;
     if (!dealt_ && HasPlenty(staged, need)) {
       Stream& stream = state_.streams.at(staged.stream);
       stream.room.granted_bytes = WindowSteps(stream) * need;
       return true;
     }
-    Victims& victims = due ? vital_ : offered_;
-    for (std::size_t evicted = 0; !Fits(staged, need, FreeRoom(state_)); grants_.reset()) {
+    Victims& victims = needed ? vital_ : offered_;
+    for (std::size_t evicted = 0; !Fits(staged, price, need, FreeRoom(state_)); EndDeal()) {
       // What leaves memory may have filled a window, which only a new deal shows.
       const std::size_t enough = evicted + 1 + evicted / 4;
       const std::size_t before = evicted;
       while (evicted < enough && EvictFor(staged, need, victims)) {
-        if (++evicted < enough && Fits(staged, need, FreeRoom(state_))) break;
+        if (++evicted < enough && Fits(staged, price, need, FreeRoom(state_))) break;
       }
-      if (evicted > before || (due && RevokeFor(staged, need))) continue;
+      if (evicted > before) continue;
       Room free = FreeRoom(state_);
       free.safe = free.all - BytesToBringOver(state_);
-      return RestoresFullCluster(state_, staged, need) && Fits(staged, need, free);
+      return RestoresFullCluster(state_, staged, need) && Fits(staged, price, need, free);
     }
     return true;
   }
@@ -193,9 +260,9 @@ class Admission {
   }
 
   // The rule.
-  bool Fits(const StagedStep& staged, std::int64_t need, Room free) {
-    if (LoanIsUncovered() || grants().AwaitsDeclaredWindow(staged) ||
-        grants().QuotaThatHolds(staged, need) != nullptr) {
+  bool Fits(const StagedStep& staged, const Price& price, std::int64_t need, Room free) {
+    if (!HasWidth(price, need, free) || LoanIsUncovered() ||
+        grants().AwaitsDeclaredWindow(staged) || grants().QuotaThatHolds(staged, need) != nullptr) {
       return false;
     }
     if (need <= grants().InWindow(staged, free)) return true;
@@ -209,43 +276,21 @@ class Admission {
     return quota != nullptr ? victims.EvictOne(*quota) : victims.EvictOne();
   }
 
-  // Takes back the newest reservation that holds nothing yet, and lies in no other stream's window.
-  // An oldest step gives way only once it has expired, and only to one that has not, or the two
-  // would take turns for ever.
-  bool RevokeFor(const StagedStep& claimant, std::int64_t need) {
-    const std::string* quota = grants().QuotaThatHolds(claimant, need);
-    for (auto unused = Unused().rbegin(); unused != unused_->rend(); ++unused) {
-      StagedStep& staged = **unused;
-      if (!staged.room.reservation || (quota != nullptr && !Matches(*quota, staged.stream)))
-        continue;
-      const bool gives_way =
-          IsOldest(state_, staged)
-              ? staged.fill.expired && !claimant.fill.expired
-              : staged.stream == claimant.stream || grants().IsBeyondWindow(staged);
-      if (!gives_way) continue;
-      unused_->erase(std::next(unused).base());
-      Revoke(staged);
-      return true;
-    }
-    return false;
-  }
-
-  // As they were when first needed. None is revoked twice, so admission comes to an end.
-  std::vector<StagedStep*>& Unused() {
-    if (unused_) return *unused_;
-    unused_.emplace();
-    for (StagedStep& staged : std::views::values(state_.steps)) {
-      if (IsUnused(staged)) unused_->push_back(&staged);
-    }
-    return *unused_;
-  }
-
   void Revoke(StagedStep& staged) {
     SetReservation(state_, staged, std::nullopt);
-    grants_.reset();
+    EndDeal();
   }
 
   [[nodiscard]] bool LoanIsUncovered() const { return raised_loan_ && !LoanIsCovered(state_); }
+
+  void ForgetProspects() {
+    for (std::optional<Prospect>& prospect : prospects_) prospect.reset();
+  }
+
+  void EndDeal() {
+    grants_.reset();
+    ForgetProspects();
+  }
 
   const Grants& grants() {
     dealt_ = true;
@@ -255,8 +300,9 @@ class Admission {
   State& state_;
   Victims vital_;
   Victims offered_;
-  std::optional<std::vector<StagedStep*>> unused_;
+  std::optional<Prices> prices_;
   std::optional<Grants> grants_;
+  std::array<std::optional<Prospect>, 2> prospects_;  // For streams that have begun, and new ones.
   bool dealt_ = false;      // Memory has been short in this pass over the line,
   bool due_waits_ = false;  // and some stream's oldest step has found none.
   bool raised_loan_ = false;

@@ -4,8 +4,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "core/budget/line.h"
 #include "core/cluster/room.h"
-#include "core/steps/line.h"
 #include "core/streams/order.h"
 #include "core/windows/promise.h"
 
@@ -14,14 +14,15 @@ namespace {
 
 struct Claimant {
   bool abandoned = false;  // It expired with no put.
-  std::size_t place = 0;   // Among its stream's.
+  bool needed = false;
+  std::size_t place = 0;  // Among its stream's.
   bool due = false;
   StagedStep* staged = nullptr;
   std::int64_t reservation = 0;
   std::int64_t need = 0;
 
   [[nodiscard]] auto order() const {
-    return std::tuple(abandoned, place, !due, staged->generation);
+    return std::tuple(abandoned, !needed, place, !due, staged->generation);
   }
 };
 
@@ -34,8 +35,8 @@ std::vector<Claimant> Claimants(State& state) {
       if (!staged.room.reservation && !staged.suspended()) continue;
       const std::uint64_t reservation =
           staged.room.reservation ? *staged.room.reservation : RoomToResume(state, staged);
-      claimants.push_back({IsAbandoned(staged), place++, IsDue(state, staged), &staged,
-                           static_cast<std::int64_t>(reservation),
+      claimants.push_back({IsAbandoned(staged), IsNeeded(state, stream, step), place++,
+                           IsDue(state, staged), &staged, static_cast<std::int64_t>(reservation),
                            static_cast<std::int64_t>(RoomToFill(staged, reservation))});
     }
   }

@@ -5,7 +5,7 @@
 // could finish. So those that come later lose their reservations, and wait with what they have.
 #pragma once
 
-#include "core/admission/victims.h"
+#include "core/budget/victims.h"
 #include "core/records/state.h"
 
 namespace sluice::core {

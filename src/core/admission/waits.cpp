@@ -5,10 +5,10 @@
 
 #include "base/text.h"
 #include "core/admission/shortfall.h"
+#include "core/budget/line.h"
 #include "core/budget/metadata_room.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
-#include "core/steps/line.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/holders.h"
 #include "core/streams/order.h"

@@ -64,6 +64,10 @@ std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
   return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
 }
 
+std::uint32_t WideData(const StripePolicy& policy, std::size_t domains) {
+  return std::max(DataFragmentsFor(policy, domains), 1U);
+}
+
 // Clients know no sizes. They deal fragments evenly to the nodes that are not full, until too few
 // domains are left for a stripe.
 std::int64_t DealtEvenly(std::span<const Domain> domains, std::int64_t width) {
@@ -110,10 +114,11 @@ StripePolicy PolicyFor(StripePolicy policy, std::vector<Domain> staying) {
 Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Domain> domains) {
   if (domains.size() == 2 && PutsDoubleUp(state)) {
     const std::int64_t room = domains.back().free / 2 * 3;  // Either may get two copies of three.
-    return {room, room};
+    return {.safe = room, .all = room, .wide = room};
   }
   const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
-  Room room{.all = Usable(domains, width)};
+  Room room{.all = Usable(domains, width),
+            .wide = Usable(domains, WideData(policy, domains.size()) + policy.parity)};
   room.safe = room.all;
   if (policy.parity > 0 && std::ssize(domains) > width) {
     room.safe = Usable(domains.subspan(1), width) -
@@ -138,12 +143,33 @@ std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
   return room;
 }
 
+std::int64_t RoomInStripes(const StripePolicy& policy, std::uint64_t data, const Load& load) {
+  const std::uint64_t bytes = std::min(load.bytes, std::uint64_t{1} << 60U);
+  const std::uint64_t puts = std::min({load.puts, bytes, std::uint64_t{1} << 36U});
+  // A put too small for a full stripe has parity of under two of the smallest fragments.
+  const std::uint64_t small_puts = puts * 2 * policy.min_fragment_bytes;
+  const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);
+  const std::uint64_t fragments =
+      (bytes + parity) / policy.min_fragment_bytes + puts * (1 + policy.parity);
+  return static_cast<std::int64_t>(bytes + parity + ChecksumBytes(bytes + parity) +
+                                   fragments * (kRecordHeaderBytes + kArenaGranuleBytes));
+}
+
 // What is promised to each stream's first two unfinished steps. The first may wait for the second.
+// A step that cannot be finished before a release anyway, or that nobody puts, does not count.
 std::uint64_t PromisedToNextSteps(const State& state) {
+  const std::int64_t unfilled =
+      FreeRoom(state).all + static_cast<std::int64_t>(state.promised_bytes);
+  const StripePolicy policy = PolicyInUse(state);
+  const std::size_t domains = LiveDomains(state);
   std::uint64_t promised = 0;
   for (const Stream& stream : std::views::values(state.streams)) {
     for (const Step step : std::views::take(stream.steps.unfinished, 2)) {
-      promised += state.steps.at(stream.steps.live.at(step)).room.promised_bytes;
+      const StagedStep& staged = state.steps.at(stream.steps.live.at(step));
+      const Load rest{.bytes = staged.expected_bytes - staged.contents.written_bytes};
+      if (!IsAbandoned(staged) && LeastRoomFor(policy, domains, rest) <= unfilled) {
+        promised += staged.room.promised_bytes;
+      }
     }
   }
   return promised;
@@ -188,7 +214,8 @@ Room FreeRoom(const State& state) {
   const std::int64_t spoken_for = promised + BytesToBringOver(state);
   return {.safe = std::min(room.safe, RoomAfterALoss(state, policy, empty)) - spoken_for,
           .all = room.all - promised,
-          .for_windows = room.safe - spoken_for};
+          .for_windows = room.safe - spoken_for,
+          .wide = room.wide - promised};
 }
 
 Room EmptyRoom(const State& state) {
@@ -229,16 +256,11 @@ std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
 }
 
 std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains, const Load& load) {
-  const std::uint64_t bytes = std::min(load.bytes, std::uint64_t{1} << 60U);
-  const std::uint64_t puts = std::min({load.puts, bytes, std::uint64_t{1} << 36U});
-  const std::uint64_t data = NarrowData(policy, domains);
-  // A put too small for a full stripe has parity of under two of the smallest fragments.
-  const std::uint64_t small_puts = puts * 2 * policy.min_fragment_bytes;
-  const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);
-  const std::uint64_t fragments =
-      (bytes + parity) / policy.min_fragment_bytes + puts * (1 + policy.parity);
-  return static_cast<std::int64_t>(bytes + parity + ChecksumBytes(bytes + parity) +
-                                   fragments * (kRecordHeaderBytes + kArenaGranuleBytes));
+  return RoomInStripes(policy, NarrowData(policy, domains), load);
+}
+
+std::int64_t LeastRoomFor(const StripePolicy& policy, std::size_t domains, const Load& load) {
+  return RoomInStripes(policy, WideData(policy, domains), load);
 }
 
 std::int64_t ReservationFor(const State& state, const StagedStep& staged) {

@@ -14,6 +14,8 @@ struct Room {
   // Leaves as much as `safe`, though small hosts may keep repair from using it. Otherwise one such
   // host would hold every stream to a single step.
   std::int64_t for_windows = 0;
+  // The part of `all` that stripes of full width can use.
+  std::int64_t wide = 0;
 };
 
 // The cluster's own, with narrower stripes if repair could not do without a host that is far
@@ -44,6 +46,9 @@ struct Room {
 [[nodiscard]] std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const StagedStep& staged);
+// The same in stripes of full width.
+[[nodiscard]] std::int64_t LeastRoomFor(const StripePolicy& policy, std::size_t domains,
+                                        const Load& load);
 
 // The admitted steps need more than is free.
 [[nodiscard]] inline bool Overpromised(const State& state) {

@@ -80,15 +80,17 @@ inline constexpr TilingId kNoTiling = 0;
 // |------------------|---------------------------------------------------|------------------------|
 // | kShortOfMetadata | It is admitted, but the ledger has refused a put  | budget/metadata_room.h |
 // | kAdmitted        | It has a reservation                              |                        |
+// | kWaiting         | It is paused                                      | admission/admission.h  |
 // | kSuspended       | It has puts, or it gave way and has not expired   | admission/shortfall.h  |
 // | kWaiting         | Otherwise                                         | admission/admission.h  |
 enum class RoomStage : std::uint8_t { kShortOfMetadata, kAdmitted, kSuspended, kWaiting };
 
-// steps/line.h has its rules.
+// budget/line.h has its rules.
 struct StepRoom {
   std::optional<std::uint64_t> reservation;  // Set while it is admitted.
   bool gave_way = false;             // It lost that in a shortfall, though readers need it next.
   std::uint64_t promised_bytes = 0;  // What it has yet to fill: see windows/promise.h.
+  bool paused = false;  // It has puts, and has yielded to a needed step: see budget/reclaim.h.
 };
 
 // Its fill timeout, which the leader watches. steps/lifecycle.h has its rules.
@@ -220,7 +222,7 @@ struct StagedStep {
     if (room.reservation)
       return metadata.short_of ? RoomStage::kShortOfMetadata : RoomStage::kAdmitted;
     const bool begun = !contents.puts.empty() || (room.gave_way && !fill.expired);
-    return begun ? RoomStage::kSuspended : RoomStage::kWaiting;
+    return begun && !room.paused ? RoomStage::kSuspended : RoomStage::kWaiting;
   }
   [[nodiscard]] bool has_room() const { return room_stage() == RoomStage::kAdmitted; }
   [[nodiscard]] bool suspended() const { return room_stage() == RoomStage::kSuspended; }
@@ -244,6 +246,11 @@ struct StagedStep {
 // Whether puts to it must wait, unless they are repeats.
 [[nodiscard]] inline bool PutsWait(const StagedStep& staged) {
   return !staged.complete() && !staged.has_room();
+}
+
+// It has expired with no put.
+[[nodiscard]] inline bool IsAbandoned(const StagedStep& staged) {
+  return staged.fill.expired && staged.contents.puts.empty();
 }
 
 // An index into its `groups`.

@@ -88,8 +88,9 @@ struct Records {
   std::uint64_t promised_metadata = 0;
   std::uint64_t settled_metadata = 0;  // See budget/backlog_loan.h.
   std::set<std::pair<LogIndex, std::string>> finished_streams;
-  Unsaved<std::set<Generation>> line;  // See steps/line.h.
-  Unsaved<Load> windows;               // See windows/window.h.
+  Unsaved<std::set<Generation>> line;   // See budget/line.h.
+  Unsaved<Load> windows;                // See windows/window.h.
+  Unsaved<std::int64_t> unknown_sizes;  // Streams with a writer, and no step yet.
   Unsaved<EvictableSteps> evictable;
 
   Unsaved<Changes> changes;

@@ -30,13 +30,15 @@ struct StreamRoom {
   std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
   std::optional<FineCut> fine_cut;          // Of the step that was completed last.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
+  Load largest;  // Of the steps that were completed since its window last ended.
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;
 
-  // Its parts of the state's `line` and `windows`.
+  // Its parts of the state's `line`, `windows` and `unknown_sizes`.
   Unsaved<std::optional<Generation>> in_line;
   Unsaved<Load> counted;
+  Unsaved<bool> counted_as_unknown;
 };
 
 }  // namespace sluice::core

@@ -180,6 +180,7 @@ struct Tags<core::Stream> {
     field(644, stream.readers.resized);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
+    field(771, stream.room.largest);
   }
 };
 
@@ -241,6 +242,7 @@ struct Tags<core::StagedStep> {
     field(641, staged.fill.returns);
     field(642, staged.repeats);
     field(643, staged.holders.released_earlier);
+    field(770, staged.room.paused);
   }
 };
 

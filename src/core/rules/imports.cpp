@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/budget/line.h"
 #include "core/budget/reckoning.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
@@ -12,7 +13,6 @@
 #include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/waiting.h"

@@ -28,6 +28,7 @@
 #include "core/streams/beginnings.h"
 #include "core/streams/early_pins.h"
 #include "core/streams/roster.h"
+#include "core/windows/price.h"
 #include "core/windows/promise.h"
 #include "protocol/declaration.h"
 

@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/budget/line.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/records/metadata.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/steps/waiting.h"
 #include "core/steps/workers.h"

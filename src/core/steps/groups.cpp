@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/budget/line.h"
 #include "core/budget/reckoning.h"
 #include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/steps/waiting.h"
 #include "core/streams/holders.h"

@@ -7,6 +7,7 @@
 
 #include "base/growth.h"
 #include "core/budget/backlog_loan.h"
+#include "core/budget/line.h"
 #include "core/budget/metadata_room.h"
 #include "core/budget/pools.h"
 #include "core/budget/reckoning.h"
@@ -15,7 +16,6 @@
 #include "core/records/metadata.h"
 #include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
-#include "core/steps/line.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"

@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "core/budget/dormancy.h"
+#include "core/budget/line.h"
 #include "core/budget/reckoning.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/line.h"
 #include "core/steps/workers.h"
 #include "core/streams/history.h"
 #include "core/streams/holders.h"

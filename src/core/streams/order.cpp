@@ -54,4 +54,34 @@ bool IsDue(const State& state, const StagedStep& staged) {
          std::ranges::all_of(std::views::values(stream.steps.live), empty);
 }
 
+bool IsNeeded(const State& state, const Stream& stream, Step step) {
+  std::uint32_t earlier = 0;
+  bool all_open = true;
+  for (const auto& [number, generation] : stream.steps.live) {
+    if (number >= step) break;
+    const StagedStep& staged = state.steps.at(generation);
+    if (HasOwnRoom(staged)) continue;
+    all_open = all_open && staged.state() == BufferState::kReading;
+    if (++earlier >= stream.room.open_steps && !all_open) return false;
+  }
+  if (earlier == 0) {
+    const StagedStep* staged = state.FindLive(stream, step);
+    if (staged == nullptr || IsDue(state, *staged)) return true;
+  } else if (all_open) {
+    return true;
+  }
+  // Otherwise every step of a stream that is written backwards would lie in its window.
+  return stream.room.open_steps > 0 &&
+         (stream.disk.out_of_order_at == 0 || !HasGapBefore(stream, step));
+}
+
+bool IsNewcomer(const State& state, const Stream& stream) {
+  const auto began = [&](Generation generation) {
+    const StagedStep& staged = state.steps.at(generation);
+    return staged.room.reservation || staged.put_count() > 0;
+  };
+  return stream.history.freed_steps == 0 &&
+         std::ranges::none_of(std::views::values(stream.steps.live), began);
+}
+
 }  // namespace sluice::core

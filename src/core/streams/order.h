@@ -1,6 +1,8 @@
 // Which of a stream's steps its readers need next, when steps may be written in any order.
 #pragma once
 
+#include <algorithm>
+
 #include "core/records/state.h"
 
 namespace sluice::core {
@@ -17,5 +19,15 @@ namespace sluice::core {
 // Whether the step may take the last of the room, which is kept for the step that is read next.
 // After a gap, only a reader can tell which that is; but a stream that holds nothing must start.
 [[nodiscard]] bool IsDue(const State& state, const StagedStep& staged);
+// Whether readers may be unable to go on without the step, which need not be declared yet. It is
+// due, or follows only open steps, or lies in a declared window. Steps that have room of their own
+// do not count as coming before it.
+[[nodiscard]] bool IsNeeded(const State& state, const Stream& stream, Step step);
+// None of its steps has had room yet.
+[[nodiscard]] bool IsNewcomer(const State& state, const Stream& stream);
+// The steps for which it keeps room, whatever other streams need.
+[[nodiscard]] inline std::uint32_t FloorSteps(const Stream& stream) {
+  return std::max(stream.room.open_steps, 1U);
+}
 
 }  // namespace sluice::core

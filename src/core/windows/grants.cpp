@@ -20,6 +20,29 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
 }
 
+// A gap is part of it only once the stream has shown that it fills its gaps.
+bool IsFloor(const Stream& stream, const Window::Part& part) {
+  if (part.for_gap) return stream.disk.out_of_order_at != 0;
+  return part.precedence <= Precedence::kFirst || part.precedence == Precedence::kDeclared;
+}
+
+std::int64_t HeldBefore(const State& state, const Stream& stream, Step step) {
+  std::int64_t held = 0;
+  for (auto live = stream.steps.live.begin(); live->first < step; ++live) {
+    held += HeldBy(state, state.steps.at(live->second));
+  }
+  return held;
+}
+
+// To the steps that come after a window's worth of unfinished ones.
+std::int64_t PromisedFarAhead(const State& state, const Stream& stream) {
+  std::uint64_t promised = 0;
+  for (const Step step : std::views::drop(stream.steps.unfinished, WindowSteps(stream))) {
+    promised += state.FindLive(stream, step)->room.promised_bytes;
+  }
+  return static_cast<std::int64_t>(promised);
+}
+
 }  // namespace
 
 Grants::Grants(const State& state)
@@ -28,12 +51,15 @@ Grants::Grants(const State& state)
       free_(FreeRoom(state)),
       for_repair_(BytesToBringOver(state)),
       some_unknown_(SomeSizeIsUnknown(state)) {
-  const Windows windows(state);
   holders_.reserve(state.streams.size());
-  for (const auto& [name, stream] : state.streams) {
-    holders_.push_back({name, &stream, windows.Of(stream)});
-  }
+  for (const auto& [name, stream] : state.streams) holders_.push_back({name, &stream, {}});
   FindCaps();
+  const Windows windows(state);
+  for (Holder& holder : holders_) {
+    std::int64_t lowest = kNoCap;
+    for (const std::size_t cap : holder.caps) lowest = std::min(lowest, caps_[cap].bytes);
+    holder.window = windows.Of(*holder.stream, lowest);
+  }
   std::vector<Request> requests = RequestsInOrder();
   Allow(requests);
   Grant(requests);
@@ -103,7 +129,9 @@ void Grants::Allow(std::vector<Request>& requests) {
 
   // While only a backlog's releases could let a step in, it is no use to shrink windows for it.
   std::int64_t beside_backlogs = free_.all;
-  for (const Holder& holder : holders_) beside_backlogs += holder.window.filled;
+  for (const Holder& holder : holders_) {
+    beside_backlogs += holder.window.filled + PromisedFarAhead(state_, *holder.stream);
+  }
   const auto awaits_backlog = [&](const Request& request) {
     return request.holder->window.oldest_waits && request.place == 0 &&
            all_.allowed + request.part.bytes > beside_backlogs && request.part.filled == 0 &&
@@ -124,6 +152,9 @@ void Grants::Allow(std::vector<Request>& requests) {
     Add(holder, &Sums::allowed, part.bytes);
     Add(holder, &Sums::owed, part.empty());
     if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
+    if (IsFloor(*holder.stream, part) && !holder.window.abandoned) {
+      Add(holder, &Sums::owed_to_floors, part.empty());
+    }
     if (part.precedence <= Precedence::kFirst) {
       firsts_.bytes += part.bytes;
       firsts_.filled += part.filled;
@@ -154,6 +185,9 @@ void Grants::Grant(std::vector<Request>& requests) {
   const auto keep = [&](Request& request, std::int64_t bytes) {
     request.kept += bytes;
     Add(*request.holder, &Sums::kept, bytes);
+    if (IsFloor(*request.holder->stream, request.part)) {
+      Add(*request.holder, &Sums::kept_for_floors, bytes);
+    }
   };
   std::erase_if(requests, [](const Request& request) { return request.holder->window.abandoned; });
   for (const bool only_firm : {true, false}) {
@@ -254,6 +288,26 @@ std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
 }
 
+std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) const {
+  const Holder& holder = HolderOf(staged);
+  const Stream& stream = *holder.stream;
+  const bool due = IsDue(state_, staged);
+  // A second step leaves even the floors that wait for their grants, so that streams take turns.
+  const auto left_alone = IsNewcomer(state_, stream) ? &Sums::kept
+                          : due                      ? &Sums::kept_for_floors
+                                                     : &Sums::owed_to_floors;
+  const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
+  const std::int64_t gap = declared ? 0 : KeptFromStep(staged);
+  const std::int64_t others = all_.*left_alone - holder.sums.*left_alone;
+  std::int64_t most = free.all - others - SlackBeside(others) - gap - (due ? 0 : for_repair_);
+  for (const std::size_t place : holder.caps) {
+    const Cap& cap = caps_[place];
+    most =
+        std::min(most, cap.bytes - cap.held - gap - cap.sums.*left_alone + holder.sums.*left_alone);
+  }
+  return most;
+}
+
 std::int64_t Grants::BeyondWindows(const Room& free) const {
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : all_.owed), free.all - all_.owed);
 }
@@ -306,6 +360,8 @@ void Grants::Take(const StagedStep& staged, std::int64_t bytes) {
     Add(holder, sum, -std::clamp<std::int64_t>(holder.sums.*sum - for_gap, 0, bytes));
   };
   spend(&Sums::firm);
+  spend(&Sums::owed_to_floors);
+  spend(&Sums::kept_for_floors);
   spend(&Sums::kept);
   spend(&Sums::owed);
   Add(holder, &Sums::owed_to_gaps,

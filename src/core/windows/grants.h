@@ -2,7 +2,8 @@
 //
 // A stream is *allowed* as much of its window as the cluster would hold if it had no backlog, and
 // backlogs leave all of that. What is allowed is *granted* once memory is really free for it, and
-// no other stream's step takes a grant. So a window that has to wait holds up backlogs alone.
+// only another stream's needed step takes a grant, down to the floor. So a window that has to wait
+// holds up backlogs alone.
 #pragma once
 
 #include <vector>
@@ -23,6 +24,9 @@ class Grants {
   // and beyond it, in what the other windows leave.
   [[nodiscard]] std::int64_t BeyondWindow(const StagedStep& staged, std::int64_t need,
                                           const Room& free) const;
+  // The most that a needed step may have, also under its caps. It leaves other streams only their
+  // floors, or all their grants if its own stream is new.
+  [[nodiscard]] std::int64_t BesideFloors(const StagedStep& staged, const Room& free) const;
   // What all windows and the reserve for a lost host leave.
   [[nodiscard]] std::int64_t BeyondWindows(const Room& free) const;
   // The quota under which a waiting step cannot have `need`, if there is one.
@@ -50,6 +54,8 @@ class Grants {
     std::int64_t owed_to_gaps = 0;  // some of it for gaps,
     std::int64_t kept = 0;          // the part of that which is granted,
     std::int64_t firm = 0;          // and the part of that which is no guess.
+    std::int64_t owed_to_floors = 0;
+    std::int64_t kept_for_floors = 0;
   };
   struct Cap {
     const std::string* pattern = nullptr;

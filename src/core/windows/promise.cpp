@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "core/cluster/room.h"
-#include "core/streams/order.h"
 #include "core/windows/quotas.h"
 #include "protocol/declaration.h"
 
@@ -67,30 +66,6 @@ std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation) {
 
 std::uint64_t MoreForSmallPuts(const State& state, const StagedStep& staged) {
   return Excess(Mirrored(state, staged), staged.room.promised_bytes);
-}
-
-Status CheckWindowFits(const State& state, const std::string& stream, Step step,
-                       const Declaration& declaration) {
-  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
-  const Load load = LoadOf(declaration);
-  const std::int64_t each = ReservationFor(PolicyInUse(state), StayingDomains(state), load);
-  const std::int64_t steps = std::max(declaration.open_steps, 1U);
-  const std::int64_t total = TotalRoom(state);
-  const auto cap = MemoryCapOf(state, stream);
-  const bool capped = cap && cap->second < total;
-  const std::int64_t most = capped ? cap->second : total;
-  if (each <= most / steps) return {};
-
-  std::string needs = fmt::format("its {} need {} ({} bytes) with parity", FormatSize(load.bytes),
-                                  FormatSize(each), each);
-  if (declaration.puts_per_rank > 1) needs += fmt::format(" in {} puts", load.puts);
-  if (each <= most) needs += fmt::format(", it declares {} open steps", steps);
-  const std::string has =
-      capped ? fmt::format("the quota of {} allows {} ({} bytes); raise that", Quoted(cap->first),
-                           FormatSize(most), most)
-             : fmt::format("the cluster has {} ({} bytes) for steps; use more nodes or more memory",
-                           FormatSize(most), most);
-  return Fail(Code::kTooLarge, "{} can never fit: {}, and {}", NameOf(stream, step), needs, has);
 }
 
 Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_t bytes,
@@ -156,34 +131,6 @@ std::int64_t TakenByModel(const State& state, const StagedStep& staged) {
   const StagedStep* model = ModelFor(state, staged);
   if (model == nullptr || model->put_count() <= model->declaration().participants) return 0;
   return static_cast<std::int64_t>(model->contents.stored_bytes + model->room.promised_bytes);
-}
-
-std::int64_t RoomToAdmit(const State& state, const StagedStep& staged) {
-  const std::int64_t usual = ReservationFor(state, staged);
-  if (const std::int64_t taken = TakenByModel(state, staged)) return std::max(usual, taken);
-  const std::int64_t took = TookBefore(state.streams.at(staged.stream), staged.expected_bytes);
-  if (took > usual) {
-    // It is a guess, which must not keep the step out for good.
-    const std::int64_t most =
-        IsDue(state, staged) ? FreeRoom(state).all : EmptyLiveRoom(state).safe;
-    if (most >= usual) return std::min(took, most);
-  }
-  if (usual <= FreeRoom(state).all || usual <= EmptyLiveRoom(state).all) return usual;
-  // It could never have that much, so it does without what is only a precaution: the room for its
-  // stream's last tables, and for stripes that narrow once more while a host is down.
-  const std::int64_t least = LeastRoomFor(state, staged);
-  return std::max(least, EmptyLiveRoom(state).safe);
-}
-
-std::int64_t LeastRoomFor(const State& state, const StagedStep& staged) {
-  // As if one host that is down were up.
-  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
-                        {staged.expected_bytes, LoadOf(staged).puts});
-}
-
-std::int64_t RoomWithNoFurtherLoss(const State& state, const StagedStep& staged) {
-  return std::max(ReservationFor(PolicyInUse(state), LiveDomains(state) + 1, LoadOf(staged)),
-                  TookBefore(state.streams.at(staged.stream), staged.expected_bytes));
 }
 
 }  // namespace sluice::core

@@ -24,14 +24,6 @@ namespace sluice::core {
          staged.contents.stored_bytes + staged.room.promised_bytes > *staged.room.reservation;
 }
 
-// It has expired with no put.
-[[nodiscard]] inline bool IsAbandoned(const StagedStep& staged) {
-  return staged.fill.expired && staged.contents.puts.empty();
-}
-
-// Refuses a step whose window the cluster, or a quota, could never hold.
-[[nodiscard]] Status CheckWindowFits(const State& state, const std::string& stream, Step step,
-                                     const Declaration& declaration);
 // Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
 // beside the stream's later steps that wait for the same ranks. Whether uneven nodes have a
 // place for it is only an estimate, so a put that is still `unrefused` by them may try.
@@ -49,11 +41,5 @@ void NoteCut(const State& state, Stream& stream, const StagedStep& staged);
 [[nodiscard]] const StagedStep* ModelFor(const State& state, const StagedStep& staged);
 // What that step takes, if it is cut finely. Otherwise 0.
 [[nodiscard]] std::int64_t TakenByModel(const State& state, const StagedStep& staged);
-// What a step needs for its admission: no less than that.
-[[nodiscard]] std::int64_t RoomToAdmit(const State& state, const StagedStep& staged);
-// With no precaution, on the nodes that are up.
-[[nodiscard]] std::int64_t LeastRoomFor(const State& state, const StagedStep& staged);
-// Its reservation, without the margin for stripes that narrow when a host is lost.
-[[nodiscard]] std::int64_t RoomWithNoFurtherLoss(const State& state, const StagedStep& staged);
 
 }  // namespace sluice::core

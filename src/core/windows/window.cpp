@@ -25,14 +25,6 @@ bool HasPinOf(const StagedStep& staged, const Consumer& consumer) {
   return pin != staged.opens.pins.end() && pin->first.first == consumer;
 }
 
-Load NextStepOf(const Stream& stream) {
-  const StepSize to_come = stream.room.largest_to_come.value_or(StepSize{});
-  const std::uint64_t bytes = std::max(stream.newest.expected_bytes, to_come.bytes);
-  return {bytes + std::min(stream.lists.table_bytes, bytes),
-          std::max<std::uint64_t>(stream.newest.participants, to_come.participants) *
-              std::max(stream.room.puts_per_rank, 1U)};
-}
-
 // A stream with no step may be a script's, between two commands, or its producers may be paused. So
 // it keeps its window until the leader says that it has lapsed.
 bool MayGoOn(const Stream& stream) { return !stream.closed() && !stream.dormancy.claim_lapsed; }
@@ -90,6 +82,8 @@ Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_
     if (!follows_open && lowest.held >= lowest.open + OwnSteps(stream) * step_bytes) break;
     // What a step has beyond the size of the next ones is not passed on to them.
     const bool larger = staged.expected_bytes > stream.newest.expected_bytes;
+    // Nor does a paused step pass anything on to one that waits before it.
+    if (staged.room.paused && before_waiting) continue;
     const std::int64_t held =
         larger ? std::min(HeldBy(state, staged), step_bytes) : HeldBy(state, staged);
     if (!staged.room.reservation && !before_waiting) before_waiting = lowest.held - lowest.open;
@@ -197,25 +191,10 @@ bool UnknownStreamIsAwaited(const State& state) {
 
 }  // namespace
 
-Windows::Windows(const State& state)
-    : state_(state), domains_(LiveDomains(state)), policy_(PolicyInUse(state)) {}
-
-std::int64_t Windows::StepBytes(const Stream& stream) const {
-  const Load next = NextStepOf(stream);
-  std::int64_t bytes = std::max(ReservationFor(policy_, domains_, next),
-                                TookBefore(stream, stream.newest.expected_bytes));
-  if (const std::optional<Generation> in_line = stream.room.in_line.value) {
-    const StagedStep& waiting = state_.steps.at(*in_line);
-    bytes = std::max(
-        {bytes, ReservationFor(policy_, domains_, LoadOf(waiting)), TakenByModel(state_, waiting)});
-  }
-  return bytes;
-}
-
-Window Windows::Of(const Stream& stream) const {
+Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   if (HasEnded(state_, stream)) return WhatIsLeftOf(state_, stream);
   Window window;
-  window.step_bytes = StepBytes(stream);
+  window.step_bytes = prices_.OfNextStep(stream, cap);
   if (window.step_bytes == 0) return window;
   if (const StagedStep* oldest = OldestInWindow(state_, stream)) {
     window.oldest_waits = !oldest->room.reservation && IsDue(state_, *oldest);

@@ -8,6 +8,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "core/records/state.h"
+#include "core/windows/price.h"
 
 namespace sluice::core {
 
@@ -47,15 +48,12 @@ struct Window {
 // Works out windows for one state.
 class Windows {
  public:
-  explicit Windows(const State& state);
-  [[nodiscard]] Window Of(const Stream& stream) const;
+  explicit Windows(const State& state) : state_(state), prices_(state) {}
+  [[nodiscard]] Window Of(const Stream& stream, std::int64_t cap = kNoCap) const;
 
  private:
-  [[nodiscard]] std::int64_t StepBytes(const Stream& stream) const;
-
   const State& state_;
-  std::size_t domains_;
-  StripePolicy policy_;
+  Prices prices_;
 };
 
 // Whether a writer or a reader has come to a stream whose steps are of unknown size.

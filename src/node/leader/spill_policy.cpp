@@ -6,12 +6,12 @@
 #include <ranges>
 
 #include "core/admission/admission.h"
+#include "core/budget/line.h"
 #include "core/cluster/room.h"
-#include "core/steps/line.h"
 #include "core/streams/holders.h"
 #include "core/streams/order.h"
 #include "core/windows/grants.h"
-#include "core/windows/promise.h"
+#include "core/windows/price.h"
 #include "core/windows/quotas.h"
 #include "protocol/declaration.h"
 

@@ -4,9 +4,9 @@
 #include <algorithm>
 
 #include "core/budget/dormancy.h"
+#include "core/budget/line.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
-#include "core/steps/line.h"
 #include "core/steps/verdicts.h"
 #include "core/sums.h"
 #include "core/windows/promise.h"

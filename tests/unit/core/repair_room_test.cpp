@@ -1,5 +1,4 @@
 // What is promised to steps leaves repair its room.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/cluster/domains.h"
@@ -113,7 +112,6 @@ TEST(RepairRoom, AndTheRoomThatABacklogLeftAreEnoughForAnotherStreamsStep) {
   EXPECT_GE(core::FreeRoom(rig.state()).all, core::BytesToBringOver(rig.state()));
 }
 
-// An open bug: see journal/bugs/repair_waits_for_step_that_cannot_fit.md.
 TEST(RepairRoom, IsNotKeptForAStepThatCannotFitAnyway) {
   Rig rig({.nodes = 3});
   rig.Apply("done", DeclareOf(0, StepOf(kKiB, 1)));
@@ -132,9 +130,6 @@ TEST(RepairRoom, IsNotKeptForAStepThatCannotFitAnyway) {
     ASSERT_GT(node.memory_used() + kLateBytes, node.info.memory_bytes);
     ASSERT_LT(node.memory_used(), node.info.memory_bytes / 2);
   }
-  const bool repaired = Repairs(rig, "done");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
-  ASSERT_FALSE(rig.Apply("late", core::Abort{0}).error);
   EXPECT_TRUE(Repairs(rig, "done"));
 }
 

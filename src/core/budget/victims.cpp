@@ -1,4 +1,4 @@
-#include "core/admission/victims.h"
+#include "core/budget/victims.h"
 
 #include "core/windows/quotas.h"
 

@@ -1,4 +1,4 @@
-#include "core/steps/line.h"
+#include "core/budget/line.h"
 
 #include <algorithm>
 
@@ -39,7 +39,10 @@ void UpdateLine(State& state, Stream& stream) {
 void SetReservation(State& state, StagedStep& staged, std::optional<std::uint64_t> bytes) {
   staged.room.reservation = bytes;
   staged.room.gave_way = false;
-  if (bytes) ++staged.fill.progress;
+  if (bytes) {
+    staged.room.paused = false;
+    ++staged.fill.progress;
+  }
   ReckonStep(state, staged);
   state.Touch(staged);
   UpdateLine(state, state.streams.at(staged.stream));

@@ -1,0 +1,95 @@
+#include "core/windows/price.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/streams/order.h"
+#include "core/windows/promise.h"
+#include "core/windows/quotas.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+
+Prices::Prices(const State& state)
+    : state_(state),
+      live_domains_(LiveDomains(state)),
+      staying_domains_(StayingDomains(state)),
+      policy_(PolicyInUse(state)),
+      empty_(EmptyLiveRoom(state)) {}
+
+Price Prices::Of(const Stream& stream, const Load& sure, const Load& likely, std::int64_t taken,
+                 std::int64_t cap) const {
+  // A declared window was accepted with the margin for one loss, so it asks for no second one.
+  const std::size_t domains =
+      stream.room.open_steps > 0 ? std::min(live_domains_ + 1, staying_domains_) : live_domains_;
+  Price price{std::max(ReservationFor(policy_, domains, likely), taken),
+              ReservationFor(policy_, live_domains_, sure),
+              LeastRoomFor(policy_, live_domains_, sure)};
+  const std::int64_t steps = FloorSteps(stream);
+  if (const std::int64_t most = std::min(empty_.all, cap) / steps; price.wanted > most) {
+    price.wanted = std::max(price.narrow <= most ? price.narrow : price.least,
+                            std::min(empty_.safe, cap) / steps);
+  }
+  return price;
+}
+
+Price Prices::OfWhole(const StagedStep& staged, std::int64_t cap) const {
+  const Stream& stream = state_.streams.at(staged.stream);
+  const Load likely = LoadOf(staged);
+  const std::int64_t by_model = TakenByModel(state_, staged);
+  return Of(stream, {staged.expected_bytes, likely.puts}, likely,
+            by_model > 0 ? by_model : TookBefore(stream, staged.expected_bytes), cap);
+}
+
+Price Prices::Of(const StagedStep& staged) const {
+  const auto cap = MemoryCapOf(state_, staged.stream);
+  const Price whole = OfWhole(staged, cap ? cap->second : kNoCap);
+  if (staged.contents.puts.empty()) return whole;
+  const Load rest{staged.expected_bytes - staged.contents.written_bytes,
+                  LoadOf(staged).puts / staged.declaration().participants * staged.sealed.absent()};
+  const std::int64_t least = LeastRoomFor(policy_, live_domains_, rest);
+  return {std::max(static_cast<std::int64_t>(RoomToFill(staged, whole.wanted)), least),
+          ReservationFor(policy_, live_domains_, rest), least};
+}
+
+std::int64_t Prices::OfNextStep(const Stream& stream, std::int64_t cap) const {
+  const Load likely = NextStepOf(stream);
+  const std::uint64_t bytes = stream.newest.expected_bytes;
+  const Price next = Of(stream, {bytes, likely.puts}, likely, TookBefore(stream, bytes), cap);
+  const std::optional<Generation> in_line = stream.room.in_line.value;
+  return std::max(next.wanted, in_line ? OfWhole(state_.steps.at(*in_line), cap).wanted : 0);
+}
+
+Load NextStepOf(const Stream& stream) {
+  const StepSize to_come = stream.room.largest_to_come.value_or(StepSize{});
+  const std::uint64_t bytes = std::max(stream.newest.expected_bytes, to_come.bytes);
+  return {bytes + std::min(stream.lists.table_bytes, bytes),
+          std::max<std::uint64_t>(stream.newest.participants, to_come.participants) *
+              std::max(stream.room.puts_per_rank, 1U)};
+}
+
+Status CheckWindowFits(const State& state, const std::string& stream, Step step,
+                       const Declaration& declaration) {
+  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
+  const Load load = LoadOf(declaration);
+  const std::int64_t each = ReservationFor(PolicyInUse(state), StayingDomains(state), load);
+  const std::int64_t steps = std::max(declaration.open_steps, 1U);
+  const std::int64_t total = TotalRoom(state);
+  const auto cap = MemoryCapOf(state, stream);
+  const bool capped = cap && cap->second < total;
+  const std::int64_t most = capped ? cap->second : total;
+  if (each <= most / steps) return {};
+
+  std::string needs = fmt::format("its {} need {} ({} bytes) with parity", FormatSize(load.bytes),
+                                  FormatSize(each), each);
+  if (declaration.puts_per_rank > 1) needs += fmt::format(" in {} puts", load.puts);
+  if (each <= most) needs += fmt::format(", it declares {} open steps", steps);
+  const std::string has =
+      capped ? fmt::format("the quota of {} allows {} ({} bytes); raise that", Quoted(cap->first),
+                           FormatSize(most), most)
+             : fmt::format("the cluster has {} ({} bytes) for steps; use more nodes or more memory",
+                           FormatSize(most), most);
+  return Fail(Code::kTooLarge, "{} can never fit: {}, and {}", NameOf(stream, step), needs, has);
+}
+
+}  // namespace sluice::core
