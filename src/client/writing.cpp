@@ -250,6 +250,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
+    job.cut_finely = grant->cut_finely;
+    job.use_shunned = grant->use_shunned;
     job.narrow = call.refused_since && IsTimeForNarrowStripes(loop_.Now() - *call.refused_since);
     if (!grant->repeat_only) writer.cut_short.Attach(job, commit, tries, loop_, lifetime_);
     job.encoded = std::move(encoded);

@@ -122,7 +122,7 @@ void Placer::Shuffle() {
 
 void Placer::NoteFull(NodeId node) { full_until_[node] = loop_.Now() + kAvoidFullFor; }
 
-Result<Striping> Placer::Plan(std::uint64_t bytes, bool narrow) const {
+Result<Striping> Placer::Plan(std::uint64_t bytes, const PutJob& job) const {
   const StripePolicy& policy = links_.map().policy;
   if (bytes == 0) return Striping::For(0, 1, policy);
   if (max_data_ == 0) {
@@ -140,12 +140,15 @@ Result<Striping> Placer::Plan(std::uint64_t bytes, bool narrow) const {
   }
   const std::size_t usable =
       columns([this](NodeId node) { return Reachable(node) && !Full(node); });
-  const std::size_t unshunned = narrow ? 0 : columns([this](NodeId node) {
-    return Reachable(node) && !Full(node) && !Shunned(node);
+  const std::size_t unshunned = job.narrow ? 0 : columns([&](NodeId node) {
+    return Reachable(node) && !Full(node) && !Avoided(node, job.use_shunned);
   });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
-  const Striping striping = Cut(bytes, width, unshunned);
+  Striping striping = Cut(bytes, width, unshunned);
+  if (const std::size_t most = std::min(width, usable); job.cut_finely && most > striping.width()) {
+    striping = FinestStriping(bytes, most - policy.parity, policy);
+  }
   if (!striping.Valid()) return Fail(Code::kTooLarge, "a put of {} bytes is too large", bytes);
   if (striping.width() > usable) {
     return Fail(Code::kBackpressure, "no room on {}",
@@ -206,9 +209,11 @@ Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   if (striping.data == 1 && striping.stripes() == 1) {
     Route route = TinyRoute(job.generation, PlaceOf(job.home, ring_.size()), striping.bytes);
     route.first_choice = job.first_choice;
+    route.evenly = job.use_shunned;
     return route;
   }
   Route route = ArcFor(job, striping);
+  route.evenly = job.use_shunned;
   // Stripes follow one another around the arc, in steps that bring parity to every node in turn.
   std::size_t step = striping.width();
   while (std::gcd(step, route.arc_size) != 1) ++step;
@@ -255,12 +260,12 @@ std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> s
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
     const NodeId node = NodeAlong(route, along);
     if (!CanJoin(node, stripe)) continue;
-    if (Shunned(node)) {
+    if (Avoided(node, route.evenly)) {
       last_resort = last_resort.value_or(node);
       continue;
     }
     const Duration wait = flow_.ExpectedWait(node);
-    if (wait <= kReadyWithin) return node;
+    if (route.evenly || wait <= kReadyWithin) return node;
     if (wait < least_wait) std::tie(best, least_wait) = std::pair(node, wait);
   }
   return best ? best : last_resort;
@@ -274,6 +279,10 @@ bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) <= St
 
 bool Placer::Shunned(NodeId node) const {
   return links_.map().nodes[node].ailment != Ailment::kNone;
+}
+
+bool Placer::Avoided(NodeId node, bool use_shunned) const {
+  return use_shunned ? links_.map().nodes[node].ailment == Ailment::kSilent : Shunned(node);
 }
 
 bool Placer::Full(NodeId node) const {

@@ -25,6 +25,7 @@ class Placer {
     std::size_t start = 0;  // within the arc
     bool shuffled = false;
     NodeId first_choice = kNoNode;
+    bool evenly = false;  // Every node that answers takes its turn, however slow it is.
   };
 
   Placer(io::Loop& loop, const Links& links, const Flow& flow);
@@ -35,8 +36,8 @@ class Placer {
 
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
   // way: they and shunned ones narrow a stripe by one fragment at most, since the ledger has
-  // reserved no more. With `narrow`, it is that narrow from the start.
-  [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes, bool narrow = false) const;
+  // reserved no more. Of the job it heeds only how that is to be striped.
+  [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes, const PutJob& job = {}) const;
   // The nodes that the first stripes of such a put will choose from. None for a light put.
   [[nodiscard]] std::vector<NodeId> LikelyNodes(const PutJob& job, std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
@@ -54,6 +55,7 @@ class Placer {
   [[nodiscard]] NodeId NodeAlong(const Route& route, std::size_t places) const;
   [[nodiscard]] bool Reachable(NodeId node) const;
   [[nodiscard]] bool Shunned(NodeId node) const;
+  [[nodiscard]] bool Avoided(NodeId node, bool use_shunned) const;
   [[nodiscard]] bool Full(NodeId node) const;
   [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
   // How wide a stripe so many domains can hold.

@@ -110,7 +110,7 @@ class PutTransfer final : public Job, public DivisiblePut {
 
   void Begin() {
     if (job_.section) return BeginTry(*job_.section);
-    const Result<Striping> striping = context_.placer.Plan(bytes_.size(), job_.narrow);
+    const Result<Striping> striping = context_.placer.Plan(bytes_.size(), job_);
     if (striping) {
       roll_call_.reset();
       BeginTry({PutId{context_.loop.Random()}, *striping, 0, striping->stripes()});
@@ -304,6 +304,7 @@ class PutTransfer final : public Job, public DivisiblePut {
   // that once the put is committed.
   void Move(Store& store) {
     const NodeId from = try_->placement.nodes[store.index];
+    if (job_.use_shunned && context_.links.StandingOf(from) < Standing::kSilent) return;
     const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!to || !context_.links.Prompt(*to)) return;
     if (context_.links.StandingOf(from) == Standing::kGood && !context_.repeats.Spend()) return;

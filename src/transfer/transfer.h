@@ -90,7 +90,9 @@ struct PutJob {
   std::shared_ptr<const PartialPut> resumes{};
   // Gets one copy of a mirrored put, if it is well.
   NodeId first_choice = kNoNode;
-  bool narrow = false;  // Its stripes are as narrow as the ledger's reservation allows.
+  bool narrow = false;       // Its stripes are as narrow as the ledger's reservation allows.
+  bool cut_finely = false;   // However small it is, it takes as little memory as it can.
+  bool use_shunned = false;  // It may not fit without the nodes that are slow.
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -54,6 +54,9 @@ struct Grant {
   // The gateway of the parcel's likely reader, or kNoNode if that does not matter. Empty if
   // unknown.
   std::optional<NodeId> reader_at{};
+  // Memory is short. See core/windows/thrift.h.
+  bool cut_finely = false;
+  bool use_shunned = false;
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

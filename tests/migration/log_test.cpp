@@ -238,8 +238,11 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
     EXPECT_FALSE(v3::Ledger(ledger3::migration::Open).Restore(ledger.Snapshot()));
 
-    const core::State& state = ledger.state();
-    EXPECT_EQ(core::WrongSums(state), "");
+    EXPECT_EQ(core::WrongSums(ledger.state()), "");
+    // In that entry today's rules may admit a step that waited, and evict others for it.
+    core::Ledger untouched(migration::Open);
+    ASSERT_TRUE(Must(untouched.Restore(old.Snapshot())));
+    const core::State& state = untouched.state();
     const std::size_t withheld_before = withheld;
     for (const auto& [generation, was] : old.state().buffers) {
       if (old.state().FindStream(was.stream)->withheld_at != 0) {

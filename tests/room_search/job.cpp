@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/windows/promise.h"
+#include "core/windows/thrift.h"
 
 namespace sluice::test::room {
 namespace {
@@ -54,7 +55,9 @@ std::optional<Error> TryPut(Site& site, const Flow& flow, const Shape& shape, St
                             std::uint64_t number, core::Tenure tenure) {
   Rig& rig = site.rig;
   if (auto error = Begin(rig, flow, step, shape)) return error;
-  const std::optional<Placement> placement = site.Place(shape.put_bytes, flow.packs_by);
+  const bool finely =
+      core::MustCutFinely(rig.state(), *rig.Find(flow.stream, step), shape.put_bytes);
+  const std::optional<Placement> placement = site.Place(shape.put_bytes, flow.packs_by, finely);
   if (!placement) return Error{Code::kBackpressure, "the nodes are full"};
   core::Commit commit = rig.Store(flow.stream, {.step = step,
                                                 .rank = static_cast<Rank>(number / shape.puts),

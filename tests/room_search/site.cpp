@@ -4,6 +4,7 @@
 #include <array>
 #include <ranges>
 
+#include "base/small_puts.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/domains.h"
 #include "core/cluster/room.h"
@@ -11,10 +12,12 @@
 
 namespace sluice::test::room {
 
-std::optional<Placement> Site::Place(std::uint64_t bytes, std::uint32_t packs_by) {
+std::optional<Placement> Site::Place(std::uint64_t bytes, std::uint32_t packs_by, bool finely) {
   const StripePolicy policy = core::PolicyInUse(rig.state());
   for (auto data = DataFragmentsFor(policy, core::LiveDomains(rig.state())); data > 0; --data) {
-    if (auto placement = Deal(Striping::For(bytes, data, policy), packs_by)) return placement;
+    if (auto placement =
+            Deal((finely ? FinestStriping : Striping::For)(bytes, data, policy), packs_by))
+      return placement;
   }
   return std::nullopt;
 }

@@ -11,7 +11,8 @@ class Site {
   explicit Site(const RigOptions& options) : rig(options) {}
 
   // Where a put goes that packs by that factor, unless the nodes are too full.
-  [[nodiscard]] std::optional<Placement> Place(std::uint64_t bytes, std::uint32_t packs_by);
+  [[nodiscard]] std::optional<Placement> Place(std::uint64_t bytes, std::uint32_t packs_by,
+                                               bool finely);
   // A round of the nodes' own work. Whether it has moved a fragment.
   bool Work();
   void Suffer(Fault fault);

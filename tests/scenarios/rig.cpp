@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/small_puts.h"
 #include "core/cluster/room.h"
 #include "core/membership/membership.h"
 #include "core/sums.h"
+#include "core/windows/thrift.h"
 #include "protocol/declaration.h"
 
 namespace sluice::test {
@@ -80,7 +82,8 @@ core::Command Rig::About(const std::string& stream, core::StreamCommand::Action 
 
 core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   core::Commit commit{slice.step, slice.rank, slice.seal};
-  if (const core::StagedStep* staged = Find(stream, slice.step)) {
+  const core::StagedStep* staged = Find(stream, slice.step);
+  if (staged != nullptr) {
     commit.generation = staged->generation;
     commit.declared = staged->declared.low;
   }
@@ -91,8 +94,10 @@ core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   commit.contents = DigestOf(Encode(slice.contents));
 
   const StripePolicy policy = core::PolicyInUse(state());
-  const Striping striping = Striping::For(
-      core::BytesOf(layout), DataFragmentsFor(policy, core::LiveDomains(state())), policy);
+  const std::uint64_t bytes = core::BytesOf(layout);
+  const bool finely = staged != nullptr && core::MustCutFinely(state(), *staged, bytes);
+  const Striping striping = (finely ? FinestStriping : Striping::For)(
+      bytes, DataFragmentsFor(policy, core::LiveDomains(state())), policy);
   commit.placement = core::Pack(Placement{PutId{++last_id_}, striping, Place(state(), striping)});
   for (const core::Node& node : state().nodes) commit.receipts.push_back(ReceiptOf(node.info.id));
   return commit;

@@ -218,6 +218,13 @@ Room FreeRoom(const State& state) {
           .wide = room.wide - promised};
 }
 
+std::int64_t RoomAroundAHost(const State& state) {
+  const std::vector<Domain> domains = Domains(state, Live, false);
+  if (domains.empty()) return 0;
+  const StripePolicy policy = PolicyInUse(state);
+  return Usable(std::span(domains).subspan(1), NarrowData(policy, domains.size()) + policy.parity);
+}
+
 Room EmptyRoom(const State& state) {
   return RoomIn(state, PolicyInUse(state), Domains(state, Staying, true));
 }

@@ -26,6 +26,8 @@ struct Room {
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
 // What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
+// What is not in use if puts avoid the domain that has most of it.
+[[nodiscard]] std::int64_t RoomAroundAHost(const State& state);
 // The room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] Room EmptyRoom(const State& state);
 // The same without the nodes that are down.

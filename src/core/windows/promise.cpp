@@ -68,16 +68,31 @@ std::uint64_t MoreForSmallPuts(const State& state, const StagedStep& staged) {
   return Excess(Mirrored(state, staged), staged.room.promised_bytes);
 }
 
+bool OutrunsReservation(const StagedStep& staged) {
+  return staged.contents.puts.size() > staged.sealed.members.size() &&
+         staged.contents.stored_bytes > Scaled(staged.room.reservation.value_or(0), Written(staged),
+                                               Written(staged) + Unwritten(staged));
+}
+
 Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_t bytes,
                       bool unrefused) {
-  if (staged.contents.puts.size() <= staged.sealed.members.size() || staged.evicted() ||
-      staged.contents.stored_bytes <= Scaled(staged.room.reservation.value_or(0), Written(staged),
-                                             Written(staged) + Unwritten(staged))) {
-    return {};
-  }
+  if (!OutrunsReservation(staged) || staged.evicted()) return {};
   const StripePolicy& policy = state.policy;
   const std::uint64_t least =
       staged.contents.stored_bytes + Scaled(bytes, policy.data + policy.parity, policy.data);
+  // A cap that was lowered below what the step had been given does not end it.
+  if (const auto cap = MemoryCapOf(state, staged.stream);
+      cap && staged.room.reservation &&
+      std::cmp_less_equal(*staged.room.reservation, cap->second) &&
+      std::cmp_greater(least, cap->second)) {
+    return Fail(Code::kTooLarge,
+                "{} does not fit under the quota of {}, which allows {}: the {} of its {} puts so "
+                "far take {} with parity. Raise the quota and repeat this put, or put more in each "
+                "call",
+                staged.Name(), Quoted(cap->first), FormatSize(cap->second),
+                FormatSize(staged.contents.written_bytes), staged.contents.puts.size(),
+                FormatSize(staged.contents.stored_bytes));
+  }
   const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
   if (least <= room) {
     const std::uint64_t ahead = StoredAhead(state, staged);

@@ -18,15 +18,18 @@ namespace sluice::core {
 [[nodiscard]] std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation);
 // What it would take beyond its promise, if all the rest came in puts that are mirrored.
 [[nodiscard]] std::uint64_t MoreForSmallPuts(const State& state, const StagedStep& staged);
+// It has more puts than ranks, and they have taken more than their part of its reservation.
+[[nodiscard]] bool OutrunsReservation(const StagedStep& staged);
 // Its puts take more than was reserved for them.
 [[nodiscard]] inline bool Outgrown(const StagedStep& staged) {
   return staged.room.reservation &&
          staged.contents.stored_bytes + staged.room.promised_bytes > *staged.room.reservation;
 }
 
-// Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
-// beside the stream's later steps that wait for the same ranks. Whether uneven nodes have a
-// place for it is only an estimate, so a put that is still `unrefused` by them may try.
+// Refuses a put of so many bytes if it would take the step past its cap, or past all that the
+// cluster can hold beside the stream's later steps that wait for the same ranks. Whether uneven
+// nodes have a place for it is only an estimate, so a put that is still `unrefused` by them may
+// try.
 [[nodiscard]] Status CheckStillFits(const State& state, const StagedStep& staged,
                                     std::uint64_t bytes, bool unrefused = false);
 

@@ -20,6 +20,7 @@
 #include "core/streams/roster.h"
 #include "core/windows/backlog.h"
 #include "core/windows/promise.h"
+#include "core/windows/thrift.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
 #include "protocol/declaration.h"
@@ -202,8 +203,19 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   grant.lease_dropped = !grant.repeat_only && begin.author.tenure != 0 &&
                         core::LacksLease(StreamOf(staged), begin.participant);
   grant.backlogged = !grant.repeat_only && !begin.parcel && core::JoinsBacklog(state_, staged);
+  if (!grant.repeat_only && !begin.parcel) {
+    grant.cut_finely =
+        core::MustCutFinely(state_, staged, begin.outline ? begin.outline->bytes : 0);
+    grant.use_shunned = MustUseEveryHost();
+  }
   if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
+}
+
+bool Lookups::MustUseEveryHost() const {
+  const std::pair now(state_.index, state_.outcomes_hash);
+  if (std::exchange(every_host_at_, now) != now) every_host_ = core::MustUseEveryHost(state_);
+  return every_host_;
 }
 
 core::Waits& Lookups::waits() const {

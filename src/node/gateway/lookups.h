@@ -72,11 +72,14 @@ class Lookups {
 
  private:
   [[nodiscard]] core::Waits& waits() const;
+  [[nodiscard]] bool MustUseEveryHost() const;
 
   const core::State& state_;
   // Shared by all the puts that look at one state, since thousands may wait.
   mutable std::optional<core::Waits> waits_;
   mutable std::pair<LogIndex, std::uint64_t> waits_at_;
+  mutable bool every_host_ = false;
+  mutable std::pair<LogIndex, std::uint64_t> every_host_at_;
 };
 
 }  // namespace sluice::node

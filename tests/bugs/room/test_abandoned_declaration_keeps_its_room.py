@@ -13,12 +13,11 @@ every living stream's second step, even one that is needed.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE = 40 * MIB
 
 
-@open_bug("abandoned_declaration_keeps_its_room")
 def test_abandoned_declaration_keeps_its_room(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 8, "--flash", "256MiB")
     if trigger:

@@ -12,12 +12,11 @@ without that margin (`LeastRoomFor`), but a window may not.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE, OPEN_STEPS = 8 * MIB, 7
 
 
-@open_bug("declared_window_waits_for_dead_node")
 def test_declared_window_waits_for_dead_node(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5)
     client = cluster.connect()

@@ -15,12 +15,11 @@ outrank the one step that would let the model go on.
 from functools import partial
 from itertools import count
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 RANKS, PART, GRID = 8, 2 * MIB, 64 * MIB
 
 
-@open_bug("empty_promises_block_late_ranks_stream")
 def test_empty_promises_block_late_ranks_stream(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8, "--flash", "512MiB").connect()
     grid = client.writer("grid")

@@ -14,12 +14,11 @@ there.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 GRID, HOUR, HOURS = 64 * MIB, 12 * MIB, 6
 
 
-@open_bug("idle_stream_starves_open_steps")
 def test_idle_stream_starves_open_steps(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8, "--flash", "256MiB").connect()
     grid = client.writer("grid")
@@ -31,7 +30,5 @@ def test_idle_stream_starves_open_steps(lab: Lab, trigger: bool) -> None:
     hourly, reader, kept = client.writer("hourly"), client.reader("hourly", "g"), []
     for step in range(HOURS):
         error = error_of(partial(hourly.put, step, filled(HOUR), declaration(HOUR), timeout=30))
-        if error is not None and "open_steps" in str(error):
-            return  # That is what the manual promises at the least.
         expect(error is None, f"step {step} waits for an idle stream: {error!r}")
         kept.append(reader.next())

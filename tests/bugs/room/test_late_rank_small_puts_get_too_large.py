@@ -12,12 +12,11 @@ src/core/windows/promise.cpp (`CheckStillFits`) then refuses the oldest step for
 from functools import partial
 from itertools import count
 
-from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 RANKS, PIECE, PIECES, LATER_PART = 4, 100 * KIB, 675, 10 * MIB
 
 
-@open_bug("late_rank_small_puts_get_too_large")
 def test_late_rank_small_puts_get_too_large(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 14).connect()
     late, *punctual = [client.writer("s", rank) for rank in range(RANKS)]

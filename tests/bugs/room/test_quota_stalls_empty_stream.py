@@ -11,13 +11,12 @@ leaves the guess out. So the step is neither admitted nor refused.
 
 from functools import partial
 
-from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import KIB, MIB, Lab, declaration, error_of, expect, filled
 from sluice.errors import TooLargeError
 
 PIECE, PIECES = 40 * KIB, 500
 
 
-@open_bug("quota_stalls_empty_stream")
 def test_quota_stalls_empty_stream(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 10).connect()
     client.set_quota("s", memory=(30 if trigger else 45) * MIB)

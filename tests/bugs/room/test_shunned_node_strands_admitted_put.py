@@ -8,10 +8,9 @@ step was admitted without the margin that narrow stripes need.
 import threading
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("shunned_node_strands_admitted_put")
 def test_shunned_node_strands_admitted_put(lab: Lab, trigger: bool) -> None:
     cluster, over = lab.nodes(5, "--memory", "128MiB"), threading.Event()
     cluster.start_all()

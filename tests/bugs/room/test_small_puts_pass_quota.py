@@ -6,12 +6,11 @@ Cause: a step is priced as if it had large puts, and one that has room is finish
 quota (docs/internals/room.md).
 """
 
-from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import KIB, MIB, Lab, declaration, error_of, expect, filled
 
 CAP, SIZE = 30 * MIB, 19 * MIB
 
 
-@open_bug("small_puts_pass_quota")
 def test_small_puts_pass_quota(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5, "--memory", "128MiB")
     cluster.sluice("quota", "s", "--memory", CAP).must()

@@ -1,6 +1,6 @@
 """Large puts among nodes whose free memory differs."""
 
-from lab import MIB, PATIENCE, Lab, Nodes, declaration, error_of, expect, filled, open_bug
+from lab import MIB, PATIENCE, Lab, Nodes, declaration, error_of, expect, filled
 from sluice import Writer
 
 
@@ -24,7 +24,6 @@ def test_a_put_that_fits_only_in_narrow_stripes_is_stored(lab: Lab) -> None:
     ice.put(1, filled(28 * MIB), declaration(28 * MIB), timeout=2 * PATIENCE)
 
 
-@open_bug("admitted_put_waits_without_flash")
 def test_admitted_put_waits_without_flash(lab: Lab) -> None:
     """A step that has been given room can be put with no release."""
     cluster, ice = fill_uneven_nodes(lab)

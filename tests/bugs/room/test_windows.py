@@ -47,13 +47,15 @@ def test_unforeseen_open_steps_wait(lab: Lab) -> None:
 
 
 def late_rank_makes_small_puts(
-    lab: Lab, puts_per_rank: int, one_misses: range = range(-1, -1)
+    lab: Lab, puts_per_rank: int, piece: int = 100 * KIB, one_misses: range = range(-1, -1)
 ) -> sluice.SluiceError | None:
     """Rank 1 has sealed a step of over half of memory, and runs ahead through smaller ones."""
-    cluster = lab.up("--nodes", 14)
+    # The records of tiny puts get memory of their own, so that it is their bytes that do not fit.
+    records = ("--memory", "79MiB", "--ledger-memory", "24MiB") if piece < 8 * KIB else ()
+    cluster = lab.up("--nodes", 14, *records)
     client = cluster.connect()
     early, late = client.writer("s", 1), client.writer("s", 0)
-    piece, pieces, small = 100 * KIB, 850, 40 * MIB
+    pieces, small = 85_000 * KIB // piece, 40 * MIB
     half = piece * pieces
     first = declaration(2 * half, participants=2, fill_timeout=600, puts_per_rank=puts_per_rank)
     early.put(0, filled(half), first, start=(half,))
@@ -76,8 +78,12 @@ def test_declared_small_puts_have_their_room(lab: Lab) -> None:
     expect(late_rank_makes_small_puts(lab, 850) is None, "later steps took the room")
 
 
+def test_unforeseen_small_puts_are_cut_to_fit(lab: Lab) -> None:
+    expect(late_rank_makes_small_puts(lab, 0) is None, "later steps took the room")
+
+
 def test_unforeseen_small_puts_are_told_what_to_declare(lab: Lab) -> None:
-    error = late_rank_makes_small_puts(lab, 0)
+    error = late_rank_makes_small_puts(lab, 0, 4 * KIB)
     expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)
 
 
@@ -190,5 +196,5 @@ def test_a_waiting_step_is_refused_by_a_lowered_quota(lab: Lab) -> None:
 
 
 def test_small_puts_that_fill_all_nodes_but_one_are_told_what_to_declare(lab: Lab) -> None:
-    error = late_rank_makes_small_puts(lab, 0, one_misses=range(300))
+    error = late_rank_makes_small_puts(lab, 0, 4 * KIB, one_misses=range(7500))
     expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)

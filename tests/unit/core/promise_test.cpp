@@ -83,7 +83,8 @@ bool Fits(const Rig& rig) {
   });
 }
 
-constexpr std::uint64_t kSmall = 100 * kKiB;  // It is mirrored.
+constexpr std::uint64_t kSmall = 100 * kKiB;  // It is mirrored, unless memory is short.
+constexpr std::uint64_t kTiny = 4 * kKiB;     // It always is.
 
 TEST(Promise, ALateRankFinishesAStepOfSmallPuts) {
   Rig rig({.nodes = 10});
@@ -107,6 +108,36 @@ TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
   EXPECT_TRUE(Fits(rig));
 }
 
+TEST(Promise, AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat) {
+  for (const Rank opened : {0, 1, 2}) {
+    SCOPED_TRACE(opened);
+    Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+    std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
+    ranks[0].piece_bytes = kSmall;
+    for (Rank rank = 2 - opened; rank < 2; ++rank) ranks[rank].Open(rig, SessionId{1 + rank});
+    ranks[1].PutUntil(rig, 1);
+    ranks[1].declaration = Patient(24 * kMiB, 2);
+    ranks[1].PutUntil(rig, 10);
+    ranks[0].PutUntil(rig, 1);
+    EXPECT_TRUE(rig.Find("sst", 0)->complete());
+    EXPECT_TRUE(Fits(rig));
+  }
+}
+
+TEST(Promise, AlsoBehindRanksThatRunSideBySide) {
+  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+  std::vector<Producer> ranks = Ranks("sst", Patient(132 * kMiB, 4), kGiB);
+  ranks[0].piece_bytes = kSmall;
+  for (Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
+  const std::span early = std::span(ranks).subspan(1);
+  RunUntil(rig, early, 1);
+  for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, 4);
+  RunUntil(rig, early, 10);
+  ranks[0].PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("sst", 0)->complete());
+  EXPECT_TRUE(Fits(rig));
+}
+
 // The others seal a step of over half of memory, and run ahead through smaller ones.
 Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint32_t puts_per_rank) {
   Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
@@ -119,10 +150,10 @@ Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint3
   for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, participants);
   RunUntil(rig, early, 10);
 
-  ranks[0].piece_bytes = kSmall;
+  ranks[0].piece_bytes = kTiny;
   Status fits;
   while (fits && ranks[0].step == 0) {
-    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kSmall);
+    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kTiny);
     if (fits && !ranks[0].TryPut(rig)) return Fail(Code::kBackpressure, "it waits");
   }
   EXPECT_TRUE(Fits(rig));
@@ -140,7 +171,7 @@ TEST(Promise, ElseItMustDeclareThem) {
         EXPECT_THAT(undeclared.error().message, testing::HasSubstr("Declare puts_per_rank"));
         ++told;
       }
-      const auto puts = static_cast<std::uint32_t>(DivideUp(bytes / participants, kSmall));
+      const auto puts = static_cast<std::uint32_t>(DivideUp(bytes / participants, kTiny));
       if (const Status declared = LateRankMakesSmallPuts(participants, bytes, puts); !declared) {
         EXPECT_THAT(declared.error().message, testing::HasSubstr("can never fit: its"));
       } else {
@@ -288,7 +319,7 @@ TEST(Promise, NorDoesItKeepOutAnotherStreamsFirstStep) {
 
 TEST(Promise, AStepThatWasAdmittedLaterWaitsWithWhatItHas) {
   Rig rig({.nodes = 10});
-  Producer first{"first", Patient(55 * kMiB, 1), 0, kSmall};
+  Producer first{"first", Patient(55 * kMiB, 1), 0, kTiny};
   Producer second{"second", Patient(55 * kMiB, 1), 0, kMiB};
   ASSERT_TRUE(first.TryPut(rig) && second.TryPut(rig));
   while (first.done < 50 * kMiB) ASSERT_TRUE(first.TryPut(rig));
@@ -310,10 +341,10 @@ TEST(Promise, AFewTinyPutsDoNotMakeALargeStepLookLarger) {
 
 TEST(Promise, AStepThatOutgrowsTheClusterIsToldSo) {
   Rig rig({.nodes = 10});
-  Producer rank{"sst", Patient(100 * kMiB, 1), 0, kSmall};
+  Producer rank{"sst", Patient(100 * kMiB, 1), 0, kTiny};
   Status fits;
   while (rank.TryPut(rig) && fits) {
-    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kSmall);
+    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kTiny);
   }
   ASSERT_FALSE(fits);
   EXPECT_EQ(fits.error().code, Code::kTooLarge);
