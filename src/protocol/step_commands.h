@@ -21,7 +21,10 @@ struct SetLate {
 };
 struct EndPins {
   SessionId session{};
+  std::optional<Token> only{};  // Otherwise all of the session's end.
 };
+// A reader waits for the step without a pin. See core/streams/order.h.
+struct NoteAwaitedStep {};
 // The step is copied to flash, and is evicted when its room is wanted.
 struct StartSpill {};
 // It is copied, but until a StartSpill no backlog may take its room.
@@ -94,10 +97,10 @@ struct NoneInMemory {
 };
 
 struct StepCommand {
-  using Action =
-      std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff,
-                   AskAfterPut, StillReceiving, Unspilled, Shed, Searched, NoneInMemory, CopyGone,
-                   CutCatalog, ReportPages, PutCatalogAway, WantCatalog, ReturnPage, SetLate>;
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead,
+                              WriteOff, AskAfterPut, StillReceiving, Unspilled, Shed, Searched,
+                              NoneInMemory, CopyGone, CutCatalog, ReportPages, PutCatalogAway,
+                              WantCatalog, ReturnPage, SetLate, NoteAwaitedStep>;
   Generation generation{};
   Action action;
 };

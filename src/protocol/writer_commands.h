@@ -18,6 +18,8 @@ struct RunName {
   std::string name;  // Empty if it has none.
   // How many processes the launcher started under that name. 0 if the user gave the name.
   std::uint32_t launched = 0;
+  // An mpiexec started them, and its job's other launches may pass for the same run.
+  bool by_mpiexec = false;
 
   bool operator==(const RunName&) const = default;
   [[nodiscard]] bool given() const { return !name.empty() && launched == 0; }

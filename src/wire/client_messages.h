@@ -28,6 +28,8 @@ struct Ping {
   bool attached = false;  // A node of the cluster has taken it as a client before.
   core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.
   std::vector<HoldUp> held_up{};
+  bool bare = false;  // It only renews the lease, and says nothing of the writers.
+  std::optional<std::vector<Token>> pins{};  // All that the client has, or is asking for.
 };
 struct Pong {
   using Growable = void;

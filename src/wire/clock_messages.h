@@ -21,6 +21,7 @@ struct Clocks {
     SessionId session{};
     LogIndex newest_open = 0;
     Duration silence{};
+    Duration audible{};  // The part of that in which a leader would have heard it.
   };
   std::vector<Fill> fills{};
   std::vector<Lease> leases{};

@@ -38,6 +38,10 @@ struct Heartbeat {
 
   std::optional<FlashSpeed> flash_speed{};
   Vitals vitals{};
+
+  // Also since the last one. See Ping.
+  std::vector<SessionId> bare_sessions{};
+  std::vector<std::pair<SessionId, std::vector<Token>>> pins{};
 };
 
 struct Complaint {

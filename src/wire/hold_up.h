@@ -11,6 +11,8 @@ struct HoldUp {
   Timeout window{};  // In so much time up to now,
   Timeout held{};    // puts to other streams have held the writer up for so long.
   bool goes_on = false;
+  Timeout paused{};    // Since a refusal. That time counts as held up if the put is tried again.
+  bool blocks = true;  // Its program waits for such a put, so other ranks may wait for it in turn.
 };
 
 }  // namespace sluice::wire

@@ -37,6 +37,8 @@ struct Open {
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
   std::uint32_t ranks = 0;         // Of the reader's job, if it has stated that.
   std::optional<Step> known_to{};  // See core/streams/read_marks.h.
+  std::set<Step> dropped{};        // Those of a worker's `next_after` that it has let go of.
+  Timeout dropped_for{};           // Since it last did so.
 };
 struct EnclosedPut {
   PutId put{};
@@ -60,7 +62,8 @@ struct Opened {
   std::vector<StepRange> skipped{};
   std::uint32_t delivery = 1;
   std::vector<EnclosedPut>
-      enclosed{};  // Those of `plan`, if they are small and the gateway has them.
+      enclosed{};             // Those of `plan`, if they are small and the gateway has them.
+  std::vector<Step> ended{};  // Some of a long `next_after`, which the reader need name no more.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

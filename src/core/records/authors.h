@@ -27,6 +27,10 @@ struct Repeats {
   };
   std::vector<Run> runs;
   bool awaited = false;  // Every rank has sealed, but no run has it all.
+  StepSet crashed{};     // The ranks whose seals are of a launch that another has replaced.
 };
+
+// Whether a complete step can be half of each of two copies. core/steps/suspects.h owns it.
+enum class Mixing : std::uint8_t { kRuledOut, kPossible, kSuspected };
 
 }  // namespace sluice::core

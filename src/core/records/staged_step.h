@@ -54,9 +54,12 @@ struct GroupProgress {
   // Only for a group that the declaration does not name. See core/rules/subscriptions.h.
   bool may_skip = false;
   std::string subscriber{};
-  LogIndex since = 0;  // It has had these ranks.
+  LogIndex since = 0;         // It has had these ranks.
+  std::uint32_t retired = 0;  // So many of `released` are there only because they were retired.
 
-  [[nodiscard]] bool begun() const { return contact == Contact::kHanded || released.count > 0; }
+  [[nodiscard]] bool begun() const {
+    return contact == Contact::kHanded || released.count > retired;
+  }
 };
 
 struct PinHolder {
@@ -140,6 +143,8 @@ struct Opens {
   std::map<Consumer, LogIndex> unpinned_at;
   // Those that were told that it was incomplete, and when each has had it since, or kWhenApplied.
   std::map<Consumer, LogIndex> told_incomplete;
+  std::set<Consumer> dropped;  // They have had it, and let go of it without a release.
+  bool awaited = false;        // By a reader that waits for any of many streams, and pins nothing.
 };
 
 // What it costs the ledger, in bytes. budget/reckoning.h has its rules.
@@ -197,6 +202,7 @@ struct StagedStep {
   RankSet sealed;
   Authors authors;
   Repeats repeats;
+  Mixing mixing = Mixing::kRuledOut;
   StepStorage storage;
   FlashRecord flash;
   StepHolders holders;

@@ -38,6 +38,9 @@ struct Workers {
   LogIndex others_redelivered_at = 0;
 };
 
+// Whether a subscriber's `arrays` have been in any step that it would otherwise take.
+enum class ArraysSeen : std::uint8_t { kYes, kNoStepYet, kNever };
+
 struct Subscriber {
   Subscription terms;   // Its arrays are sorted, and each is there once.
   Step first = 0;       // It has no earlier step.
@@ -46,6 +49,7 @@ struct Subscriber {
   Lag lag{};
   std::optional<Workers> workers{};
   bool resized = false;  // It may have had another number of ranks, whose job may still run.
+  ArraysSeen arrays_seen = ArraysSeen::kYes;
 };
 
 struct Subscriptions {

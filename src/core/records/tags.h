@@ -178,6 +178,7 @@ struct Tags<core::Stream> {
     field(642, stream.readers.read_to);
     field(643, stream.subscriptions.waiting.strides);
     field(644, stream.readers.resized);
+    field(645, stream.writers.contested);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(771, stream.room.largest);
@@ -243,6 +244,9 @@ struct Tags<core::StagedStep> {
     field(642, staged.repeats);
     field(643, staged.holders.released_earlier);
     field(770, staged.room.paused);
+    field(644, staged.mixing);
+    field(645, staged.opens.dropped);
+    field(646, staged.opens.awaited);
   }
 };
 

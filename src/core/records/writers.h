@@ -50,6 +50,7 @@ struct Writers {
   // `opened_at` is their successor's. A rank's second is kept kMaxRanks places on, and so forth.
   Leases fenced;
   std::optional<Clash> clash;
+  std::optional<Step> contested;  // See steps/suspects.h.
 
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.

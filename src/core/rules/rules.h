@@ -54,6 +54,7 @@ struct StreamContext {
 void Apply(State& state, StagedStep& staged, const Expire& expire);
 void Apply(State& state, StagedStep& staged, const SetLate& late);
 void Apply(State& state, StagedStep& staged, const EndPins& end);
+void Apply(State& state, StagedStep& staged, const NoteAwaitedStep& note);
 void Apply(State& state, StagedStep& staged, const StartSpill& start);
 void Apply(State& state, StagedStep& staged, const CopyAhead& copy);
 void Apply(State& state, StagedStep& staged, const Spilled& spilled);

@@ -29,13 +29,18 @@ void Apply(State& state, StagedStep& staged, const SetLate& late) {
 }
 
 void Apply(State& state, StagedStep& staged, const EndPins& end) {
-  for (const auto& [key, holder] : staged.opens.pins) {
-    if (holder.session == end.session) staged.opens.unpinned_at[key.first] = state.index;
-  }
-  std::erase_if(staged.opens.pins,
-                [&](const auto& pin) { return pin.second.session == end.session; });
+  std::erase_if(staged.opens.pins, [&](const auto& pin) {
+    const auto& [consumer, token] = pin.first;
+    const bool ends = pin.second.session == end.session && end.only.value_or(token) == token;
+    if (ends) staged.opens.unpinned_at[consumer] = state.index;
+    return ends;
+  });
   ReckonStep(state, staged);
   state.Touch(staged);
+}
+
+void Apply(State& state, StagedStep& staged, const NoteAwaitedStep& /*note*/) {
+  if (!std::exchange(staged.opens.awaited, true)) state.changes->room = true;
 }
 
 void Apply(State& state, StagedStep& staged, const StartSpill& /*start*/) {

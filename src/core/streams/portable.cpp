@@ -131,7 +131,8 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
 
 bool IsSound(const Subscriptions& portable) {
   return portable.waiting.Sound() && std::ranges::all_of(portable.groups, [](const auto& entry) {
-           const auto& [terms, first, terms_from, changed_at, lag, workers, resized] = entry.second;
+           const auto& [terms, first, terms_from, changed_at, lag, workers, resized, arrays_seen] =
+               entry.second;
            return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
                   first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
                   std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&
