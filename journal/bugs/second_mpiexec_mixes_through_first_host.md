@@ -1,11 +1,15 @@
 # second_mpiexec_mixes_through_first_host
 
-**Found by** a model, testing the fixes of mixed runs. It set the variables by hand.
+**Found by** a model, testing the fixes of mixed runs.
 
-**How it showed.** A Slurm job ran `mpiexec` again after a crash, with no rewind. A rank of the second launch that knew no Slurm step completed the first one's step.
+**How it showed.** An `mpiexec` crashed, and its Slurm job ran another. A rank of the second that knew no Slurm step completed the first one's step, with other values.
 
-**Cause.** [A name without a step matches every step of its job](two_mpiexecs_in_one_job_mix_a_step.md), as it must for the ranks of one launch.
+**Cause.** That rank's name [matches every step of its job](two_mpiexecs_in_one_job_mix_a_step.md). On one host, or under PBS, all ranks of both launches even have one name.
 
-**Open.** Such a rank needs a name from the launcher itself. Setting `$SLUICE_RUN` avoids it.
+**Fix.** A client says whether an `mpiexec` started it. Such a launch ends when one rank dies. So if a launch of full size opens a rank that was never closed, or opens any while others are lost, the dead ranks' seals must be repeated.
 
-**Test.** `test_second_mpiexec_mixes_through_first_host`.
+Calling all earlier parts stale at the first such open was weighed. It would stop a launch whose first rank had already put, where the crashed launch had never opened that rank. Comparing the processes' start times would rest on the hosts' clocks.
+
+**Cost.** Programs must be linked again. The step can still be mixed if the last missing rank puts before any rank that had sealed is lost or opened again, since the ledger then sees only a slow rank of one launch.
+
+**Tests.** `test_second_mpiexec_mixes_through_first_host`.

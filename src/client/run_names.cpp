@@ -83,7 +83,10 @@ std::string GivenRunName(const std::string& given) {
 
 core::RunName RunNameOfProcess(const std::string& given) {
   std::string name = GivenRunName(given);
-  return name.empty() ? InnermostLaunch() : core::RunName{std::move(name)};
+  if (!name.empty()) return {std::move(name)};
+  core::RunName launch = InnermostLaunch();
+  launch.by_mpiexec = !launch.name.empty() && CountIn("PMI_SIZE") == launch.launched;
+  return launch;
 }
 
 }  // namespace sluice::client

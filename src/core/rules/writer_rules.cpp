@@ -5,6 +5,7 @@
 #include "core/records/metadata.h"
 #include "core/rules/rules.h"
 #include "core/steps/lifecycle.h"
+#include "core/steps/repeats.h"
 #include "core/steps/runs.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
@@ -84,6 +85,7 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
                 rank);
   }
   RestoreLease(stream, rank);
+  NoteRelaunch(context.state, stream, open);
   NoteSuccession(context.state, stream, open);
   NoteFirstStep(stream, open.first_step);
   context.tenure = std::max<Tenure>(TenureOf(stream, rank) + 1, 1);

@@ -25,6 +25,8 @@ Repeats::Run WithWholeJob(Repeats::Run run, const Repeats& repeats) {
 void AddPart(Repeats& repeats, const StagedStep& staged, const RunsPart& part) {
   constexpr std::size_t kMostRuns = 4;
   std::vector<Repeats::Run>& runs = repeats.runs;
+  if (part.seal) repeats.crashed.Erase(*part.seal);
+  if (runs.empty()) return;
   auto own = FindRun(repeats, staged, part.run);
   if (own == runs.end()) {
     if (runs.size() == kMostRuns) {
@@ -37,11 +39,19 @@ void AddPart(Repeats& repeats, const StagedStep& staged, const RunsPart& part) {
 }
 
 bool OneRunHasAll(const Repeats& repeats, const StagedStep& staged) {
-  return std::ranges::any_of(repeats.runs, [&](const Repeats::Run& noted) {
-    const Repeats::Run run = WithWholeJob(noted, repeats);
-    return run.puts.Count() == staged.contents.puts.size() &&
-           run.seals.Count() == staged.declaration().participants;
-  });
+  if (!repeats.crashed.empty()) return false;
+  return repeats.runs.empty() || std::ranges::any_of(repeats.runs, [&](const Repeats::Run& noted) {
+           const Repeats::Run run = WithWholeJob(noted, repeats);
+           return run.puts.Count() == staged.contents.puts.size() &&
+                  run.seals.Count() == staged.declaration().participants;
+         });
+}
+
+// Whether the open is of an mpiexec of the same job and size.
+bool IsLaunchedLike(const SetWriter& open, const WriterLease& earlier) {
+  const auto job = [](std::string_view name) { return name.substr(0, name.find('.')); };
+  return earlier.run.by_mpiexec && earlier.run.launched == open.run.launched &&
+         job(earlier.run.name) == job(open.run.name);
 }
 
 }  // namespace
@@ -51,15 +61,34 @@ bool IsSameRun(std::string_view one, std::string_view other) {
   return one == other || (one.starts_with("slurm-") && other.substr(0, other.find('.')) == one);
 }
 
+void NoteRelaunch(State& state, const Stream& stream, const SetWriter& open) {
+  if (!open.run.by_mpiexec) return;
+  const Writers& writers = stream.writers;
+  const std::optional<WriterLease> holder = writers.leases.Find(open.participant);
+  if (holder && holder->host == open.host && holder->process == open.process) return;
+  for (const Step step : stream.steps.unfinished) {
+    StagedStep& staged = *state.FindLive(stream, step);
+    const Rank ranks = staged.declaration().participants;
+    if (staged.sealed.count == 0 || staged.origin || open.run.launched < ranks) continue;
+    const auto note_dead = [&](Rank rank) {
+      if (rank >= ranks || !staged.sealed.Has(rank) || staged.repeats.crashed.Has(rank)) return;
+      if (IsLaunchedLike(open, writers.leases.at(rank))) staged.repeats.crashed.Add(rank);
+    };
+    if (staged.repeats.crashed.empty()) std::ranges::for_each(writers.lost, note_dead);
+    if (holder && holder->state == Attachment::kAttached) note_dead(open.participant);
+    ReckonStep(state, staged);
+  }
+}
+
 void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_new_put) {
   std::vector<Repeats::Run>& runs = staged.repeats.runs;
-  if (runs.empty()) {
-    const std::string& first = staged.authors.run.name;
-    if (part.run.empty() || first.empty() || part.run == first) return;
+  const std::string& first = staged.authors.run.name;
+  if (runs.empty() && !part.run.empty() && !first.empty() && part.run != first) {
     const Step puts = staged.contents.puts.size() - (is_new_put ? 1 : 0);
     runs.push_back({first, puts > 0 ? StepSet{{{0, puts}}} : StepSet(), {}});
     for (const Rank rank : staged.sealed.Members()) runs.back().seals.Add(rank);
   }
+  if (runs.empty() && staged.repeats.crashed.empty()) return;
   AddPart(staged.repeats, staged, part);
   ReckonStep(state, staged);
 }
@@ -73,13 +102,17 @@ bool IsLastRepeat(const StagedStep& staged, const RunsPart& part) {
 
 void AwaitRepeats(StagedStep& staged) {
   Repeats& repeats = staged.repeats;
-  if (repeats.runs.empty()) return;
-  staged.sealed.AddAll();
+  if (repeats.awaited) staged.sealed.AddAll();
   if (OneRunHasAll(repeats, staged)) {
     repeats = {};
     return;
   }
   repeats.awaited = true;
+  for (auto rank = repeats.crashed.FirstFrom(0); rank;
+       rank = repeats.crashed.FirstFrom(*rank + 1)) {
+    staged.sealed.Erase(static_cast<Rank>(*rank));
+  }
+  if (repeats.runs.empty()) return;
   const std::vector<Put>& puts = staged.contents.puts;
   const auto [name, own, seals] = WithWholeJob(*FindRun(repeats, staged, ""), repeats);
   for (Step rank = seals.FirstAbsentFrom(0); rank < staged.declaration().participants;

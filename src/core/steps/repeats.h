@@ -15,6 +15,10 @@ namespace sluice::core {
 // A Slurm job's name stands for any of its steps, since not every process of a launch knows that.
 [[nodiscard]] bool IsSameRun(std::string_view one, std::string_view other);
 
+// For an open that is about to replace the rank's lease. Two launches of one job may pass for one
+// run. But a launch whose rank has died opens no more ranks, so that rank must seal again.
+void NoteRelaunch(State& state, const Stream& stream, const SetWriter& open);
+
 // What a commit makes or repeats.
 struct RunsPart {
   std::string_view run;  // Empty if the writer's name does not count. It is then the step's last.

@@ -344,9 +344,13 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
   }
   if (staged.repeats.awaited) {
     return {IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
-            fmt::format("{} has puts of two runs, and opens once run {} has repeated those of {}; "
-                        "if its values differ, rewind the stream to this step and put it again",
-                        staged.Name(), Quoted(staged.authors.run.name), missing),
+            fmt::format("{} has puts of two runs, and opens once {} has repeated those of {}; "
+                        "if its values differ, rewind the stream to this step and put it again. "
+                        "If the two are one model, give both the same $SLUICE_RUN",
+                        staged.Name(),
+                        staged.repeats.crashed.empty() ? "run " + Quoted(staged.authors.run.name)
+                                                       : "the later launch",
+                        missing),
             IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
   }
   if (IsOverdue(staged)) {

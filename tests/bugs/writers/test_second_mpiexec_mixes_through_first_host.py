@@ -2,7 +2,7 @@
 
 import subprocess
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     writer = client.writer("s", {rank})
@@ -13,7 +13,6 @@ RANK = """
 """
 
 
-@open_bug("second_mpiexec_mixes_through_first_host")
 def test_second_mpiexec_mixes_through_first_host(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
 
