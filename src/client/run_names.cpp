@@ -75,10 +75,20 @@ core::RunName InnermostLaunch() {
   return job.empty() ? core::RunName{} : Launch(fmt::format("pbs-{}", job), mpi_size);
 }
 
-}  // namespace
-
 std::string GivenRunName(const std::string& given) {
   return given.empty() ? std::string(Variable("SLUICE_RUN")) : given;
+}
+
+}  // namespace
+
+std::string RunNameOfScript(const std::string& given) {
+  if (std::string name = GivenRunName(given); !name.empty()) return name;
+  const std::string_view slurm = Variable("SLURM_JOB_ID");
+  const std::string_view job = slurm.empty() ? Variable("PBS_JOBID") : slurm;
+  // Each job of an array may be one rank.
+  if (job.empty() || !Variable("SLURM_ARRAY_JOB_ID").empty() || std::ranges::count(job, '[') > 0)
+    return {};
+  return fmt::format("{}{}", core::kScriptOfJob, job).substr(0, kMaxNameBytes);
 }
 
 core::RunName RunNameOfProcess(const std::string& given) {

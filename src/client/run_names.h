@@ -7,9 +7,9 @@
 
 namespace sluice::client {
 
-// `given`, or else $SLUICE_RUN. It may be empty.
-[[nodiscard]] std::string GivenRunName(const std::string& given);
-// The same, or else that of the innermost launch that started this process.
+// `given`, or $SLUICE_RUN, or else that of the innermost launch that started this process.
 [[nodiscard]] core::RunName RunNameOfProcess(const std::string& given);
+// The same with its batch job in place of the launch, since a script may make many of those.
+[[nodiscard]] std::string RunNameOfScript(const std::string& given);
 
 }  // namespace sluice::client

@@ -25,6 +25,9 @@ struct RunName {
   [[nodiscard]] bool given() const { return !name.empty() && launched == 0; }
 };
 
+// Begins the name that a script's put takes from its batch job. See core/steps/runs.h.
+inline constexpr std::string_view kScriptOfJob = "script of job ";
+
 // Whom a put is from.
 struct Author {
   Tenure tenure = 0;  // 0 if it takes no rank, as a script or an import does.

@@ -420,7 +420,9 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   std::optional<std::uint32_t> put;
   if (commit.layout)
     put = *repeat ? staged.PutAt(tile.value().slot) : staged.contents.puts.size() - 1;
-  NoteRunHas(state, staged, PartOf(context.stream, staged, commit, put), /*is_new_put=*/!*repeat);
+  const RunsPart part = PartOf(context.stream, staged, commit, put);
+  ForgetJobsFor(staged, part.run);
+  NoteRunHas(state, staged, part, /*is_new_put=*/!*repeat);
   NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);

@@ -26,9 +26,17 @@ std::string_view NameThatCounts(const RunName& run, const StagedStep& staged) {
   return counts ? std::string_view(run.name) : "";
 }
 
+bool IsOfJob(std::string_view run) { return run.starts_with(kScriptOfJob); }
+
+Putter ScriptOf(std::string_view run, const StagedStep& staged) {
+  if (!IsOfJob(run)) return {run};
+  const std::string& first = staged.authors.run.name;
+  return {first.empty() || IsOfJob(first) ? run : "", kMaxRanks};
+}
+
 Putter PutterOf(const Stream& stream, const StagedStep& staged, Rank rank, const Author& author) {
   const auto [page, entry] = stream.writers.leases.Locate(rank);
-  if (author.tenure == 0 || entry == nullptr) return {author.run};
+  if (author.tenure == 0 || entry == nullptr) return ScriptOf(author.run, staged);
   const RunName& run = page->runs[entry->run];
   return {NameThatCounts(run, staged), run.launched, page->sessions[entry->session],
           entry->opened_at};
@@ -148,6 +156,7 @@ std::optional<std::pair<Rank, WriterLease>> FindRunning(const Leases& leases, co
 Status CheckSameName(const Writers& writers, const StagedStep& staged, const Putter& putter) {
   const RunName& first = staged.authors.run;
   if (putter.run.empty() || first.name.empty() || IsSameRun(putter.run, first.name)) return {};
+  if (IsOfJob(first.name)) return {};
   const auto refuse = [&](Code code, const std::string& why) {
     return Fail(code,
                 "{} is being filled by run {}, {}, so run {} cannot put to it. Give each copy of a "
@@ -243,6 +252,12 @@ Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
 std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, Rank rank,
                                const Author& author) {
   return PutterOf(stream, staged, rank, author).run;
+}
+
+void ForgetJobsFor(StagedStep& staged, std::string_view run) {
+  if (run.empty() || IsOfJob(run) || !IsOfJob(staged.authors.run.name)) return;
+  staged.authors.run = {};
+  staged.repeats.runs.clear();
 }
 
 void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,

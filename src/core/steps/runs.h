@@ -19,6 +19,9 @@
 // |                                            | has neither died nor been late   |           |
 //
 // A run that is let into another's step must still repeat that one's puts: see repeats.h.
+//
+// A script may be named after its batch job. That name counts only against other such names, since
+// a script may also put a rank for a program of any name.
 #pragma once
 
 #include <string>
@@ -41,6 +44,8 @@ void NoteFencedAlive(Stream& stream, Rank rank, Token token);
 // The name of the put's run, or none if that does not count for the step.
 [[nodiscard]] std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged,
                                              Rank rank, const Author& author);
+// Before a new put of that run is noted.
+void ForgetJobsFor(StagedStep& staged, std::string_view run);
 // Once the put has added to the step.
 void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
                 const Author& author);
