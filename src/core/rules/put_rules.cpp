@@ -24,6 +24,7 @@
 #include "core/steps/runs.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/skips.h"
+#include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/early_pins.h"
@@ -320,7 +321,7 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   NoteBack(state, staged, late && !staged.sealed.Lacks(*late) ? *late : commit.participant);
   if (!staged.complete()) return;
   EndClashIfWon(state, context.stream, staged);
-  std::ignore = std::exchange(staged.authors, {});
+  staged.mixing = MixingOf(std::exchange(staged.authors, {}));
   staged.fences.puts.clear();
   NoteCut(state, context.stream, staged);
   NoteImported(context.stream, staged);
@@ -477,6 +478,9 @@ Status Apply(StreamContext& context, Commit& commit) {
   const Status owns =
       CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
   Status committed = CommitPut(context, commit, owns);
+  if (owns && !committed && committed.error().code == Code::kConflict) {
+    NoteContest(context.state, context.stream, commit);
+  }
   return committed || owns ? committed : owns;
 }
 

@@ -9,6 +9,7 @@
 #include "core/rules/subscriptions.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/skips.h"
+#include "core/steps/suspects.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
@@ -81,6 +82,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.late.held_at = 0;
   stream.ForgetWriters();
   if (!restores) stream.readers.retired.clear();
+  if (!restores && !rewind.spares_steps) ClearSuspects(state, stream);
   if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.ending.Open();
   if (std::optional<Loss>& loss = stream.loss) {

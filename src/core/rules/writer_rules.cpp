@@ -7,6 +7,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/repeats.h"
 #include "core/steps/runs.h"
+#include "core/steps/suspects.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
 #include "protocol/declaration.h"
@@ -181,6 +182,7 @@ Status Apply(StreamContext& context, const SetLost& change) {
   if (!writer || writer->token != token) {
     lost ? NoteFencedDead(context.state, stream, rank, token)
          : NoteFencedAlive(stream, rank, token);
+    ReviewContest(context.state, stream);
     return {};
   }
   if (writer->state != Attachment::kAttached) return {};

@@ -249,6 +249,27 @@ Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
   return unrivalled ? CheckSameName(stream.writers, staged, putter) : unrivalled;
 }
 
+bool MayBeNamelessCopy(const Stream& stream, const StagedStep& staged, Rank rank,
+                       const Author& author) {
+  const Putter putter = PutterOf(stream, staged, rank, author);
+  if (putter.opened_at == 0) return false;
+  const auto is_like = [&](std::string_view other) {
+    return putter.run.empty() ? other.empty() : IsSameRun(putter.run, other);
+  };
+  const std::optional<Clash>& clash = stream.writers.clash;
+  if (clash && clash->ranks.Has(rank) && (putter.run.empty() || is_like(clash->first_run)))
+    return true;
+  return std::ranges::any_of(FencedOf(stream.writers, rank), [&](const auto& fenced) {
+    return is_like(NameThatCounts(fenced.second.run, staged));
+  });
+}
+
+Mixing MixingOf(const Authors& authors) {
+  const bool of_many_clients = authors.newest_open != 0 && authors.session == SessionId{};
+  return of_many_clients && !(authors.all_of_run && authors.run.given()) ? Mixing::kPossible
+                                                                         : Mixing::kRuledOut;
+}
+
 std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, Rank rank,
                                const Author& author) {
   return PutterOf(stream, staged, rank, author).run;

@@ -41,6 +41,11 @@ void NoteFencedAlive(Stream& stream, Rank rank, Token token);
 // For a put of the rank's owner, or one that takes no rank, that would add to the step.
 [[nodiscard]] Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
                                  const Author& author);
+// Whether the put's writer took its rank from one that may be alive, and no names tell them apart.
+[[nodiscard]] bool MayBeNamelessCopy(const Stream& stream, const StagedStep& staged, Rank rank,
+                                     const Author& author);
+// For a step that has just become complete.
+[[nodiscard]] Mixing MixingOf(const Authors& authors);
 // The name of the put's run, or none if that does not count for the step.
 [[nodiscard]] std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged,
                                              Rank rank, const Author& author);

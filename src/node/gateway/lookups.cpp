@@ -11,6 +11,7 @@
 #include "core/steps/losses.h"
 #include "core/steps/runs.h"
 #include "core/steps/skips.h"
+#include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/early_pins.h"
@@ -35,6 +36,17 @@ Result<const core::StagedStep*> WithStream(const core::State& state, const std::
   if (Status served = core::CheckServed(state, name); !served) return Fail(served.error());
   if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
   return search(core::Recall(state, name));
+}
+
+// The same for a step that is to be opened.
+template <class Search>
+Result<const core::StagedStep*> SearchToOpen(const core::State& state, const std::string& name,
+                                             Search search) {
+  return WithStream(state, name, [&](const core::Stream& stream) {
+    return search(stream).and_then([&](const core::StagedStep* staged) {
+      return core::CheckNotSuspected(*staged, stream).map([&] { return staged; });
+    });
+  });
 }
 
 // The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
@@ -86,7 +98,7 @@ Status Lookups::CheckAuthor(const wire::Begin& begin) const {
 Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
                                                        std::uint32_t races_lost) const {
   const core::Consumer& consumer = open.pin.consumer;
-  return WithStream(state_, open.stream, [&](const core::Stream& stream) {
+  return SearchToOpen(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
     if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
     if (core::PredatesImport(stream, open.epoch, consumer)) {
@@ -160,7 +172,7 @@ Status Lookups::CheckLoss(Generation generation) const {
 }
 
 Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Observe& observe) const {
-  return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
+  return SearchToOpen(state_, observe.stream, [&](const core::Stream& stream) {
     const auto after = observe.life == stream.life ? observe.after : std::nullopt;
     return observe.step ? core::StepToRead(state_, observe.stream, stream, *observe.step, {})
                         : core::NewestToObserve(state_, observe.stream, stream, after);

@@ -4,11 +4,9 @@ of each.
 Trigger: two ensemble members use one stream by mistake, with no launcher's name and no $SLUICE_RUN,
 and rank 0 of one and rank 1 of the other are the first to put. The copies are noticed when their
 other ranks open, but the mixed step stays and is served.
-Cause: src/core/steps/runs.cpp (CheckSameName) passes puts with no name, and a later clash does not
-look at complete steps.
 """
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     copy, rank = {copy}, {rank}
@@ -25,7 +23,6 @@ RANK = """
 """
 
 
-@open_bug("unnamed_copies_complete_one_step")
 def test_unnamed_copies_complete_one_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     order = [(1, 0), (2, 1), (1, 1), (2, 0)]

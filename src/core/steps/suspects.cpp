@@ -1,0 +1,58 @@
+#include "core/steps/suspects.h"
+
+#include <algorithm>
+
+#include "core/cluster/disk_copies.h"
+#include "core/steps/runs.h"
+
+namespace sluice::core {
+namespace {
+
+void ChangeMixing(State& state, const Stream& stream, Step first, Mixing from, Mixing to) {
+  const auto& live = stream.steps.live;
+  for (auto step = live.lower_bound(first); step != live.end(); ++step) {
+    StagedStep& staged = state.steps.at(step->second);
+    if (staged.mixing != from) continue;
+    staged.mixing = to;
+    state.Touch(staged);
+  }
+}
+
+}  // namespace
+
+void NoteContest(State& state, Stream& stream, const Commit& commit) {
+  const StagedStep* staged = state.FindLive(stream, commit.step);
+  if (staged == nullptr) staged = state.FindRemembered(stream, commit.step);
+  if (staged == nullptr || staged->mixing == Mixing::kRuledOut ||
+      !MayBeNamelessCopy(stream, *staged, commit.participant, commit.author)) {
+    return;
+  }
+  std::optional<Step>& contested = stream.writers.contested;
+  contested = std::min(contested.value_or(commit.step), commit.step);
+  ReviewContest(state, stream);
+}
+
+void ReviewContest(State& state, Stream& stream) {
+  std::optional<Step>& contested = stream.writers.contested;
+  if (!contested || !stream.writers.clash) return;
+  const Step first = *contested;
+  contested.reset();
+  ChangeMixing(state, stream, first, Mixing::kPossible, Mixing::kSuspected);
+  MakeEntryDue(state, stream);
+}
+
+void ClearSuspects(State& state, const Stream& stream) {
+  ChangeMixing(state, stream, 0, Mixing::kSuspected, Mixing::kRuledOut);
+}
+
+Status CheckNotSuspected(const StagedStep& staged, const Stream& stream) {
+  if (staged.mixing != Mixing::kSuspected) return {};
+  return Fail(Code::kConflict,
+              "{} may be half of each of two copies of a model, which have put different values "
+              "for it. Stop both, and rewind the stream to step {} to put it again. If one copy "
+              "put all its steps before the other began, rewind to step {}, which keeps them and "
+              "lets them be read",
+              staged.Name(), staged.step, stream.End());
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,24 @@
+// Copies of a model that have no names of their own can complete a step together, before either
+// opens a rank of the other. Such steps are withheld once two things are known:
+//
+// 1. A newcomer has put other values for a complete step, which is then contested.
+// 2. The writer that it fenced is alive, so there are two copies. See runs.h.
+//
+// The first copy may also have put those steps alone. Only their user can tell, and a rewind that
+// keeps them says so.
+#pragma once
+
+#include "core/records/state.h"
+
+namespace sluice::core {
+
+// For a put that has failed with kConflict.
+void NoteContest(State& state, Stream& stream, const Commit& commit);
+// After a fenced writer has shown that it is alive.
+void ReviewContest(State& state, Stream& stream);
+// For a rewind.
+void ClearSuspects(State& state, const Stream& stream);
+
+[[nodiscard]] Status CheckNotSuspected(const StagedStep& staged, const Stream& stream);
+
+}  // namespace sluice::core
