@@ -206,6 +206,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
   };
+  const bool was_offered = call.offered.has_value();
   if (parcel) {
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
@@ -219,7 +220,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   if (!grant && call.offered &&
       (grant.error().code == Code::kAlreadyFreed || grant.error().code == Code::kFenced)) {
     // An earlier try may have been in time, through a gateway that never said so.
-    co_return co_await Commit(tries, writer, call, *call.offered, *sources);
+    const Status repeated = co_await Commit(tries, writer, call, *call.offered, *sources);
+    if (repeated || was_offered || grant.error().code != Code::kFenced) co_return repeated;
   }
   if (!grant) co_return Fail(grant.error());
   if (grant->lease_dropped) {

@@ -481,7 +481,11 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (owns && !committed && committed.error().code == Code::kConflict) {
     NoteContest(context.state, context.stream, commit);
   }
-  return committed || owns ? committed : owns;
+  if (committed || owns) return committed;
+  // Of a step that is forgotten, nobody can say that it never had the put.
+  const bool forgotten =
+      stream.history.freed.Has(commit.step) && !stream.steps.remembered.contains(commit.step);
+  return forgotten ? committed : owns;
 }
 
 }  // namespace sluice::core

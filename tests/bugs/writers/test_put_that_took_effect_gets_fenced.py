@@ -3,14 +3,12 @@ bytes.
 
 Trigger: the answer to a put is lost, and its process is held until the rank has been replaced and
 four more steps are freed.
-Cause: src/core/rules/put_rules.cpp (Apply(Commit)) turns every failure of a fenced writer's repeat
-into `fenced`, also the `already_freed` of a step that is no longer remembered.
 """
 
 import re
 import signal
 
-from lab import Lab, declaration, expect, filled, open_bug, shell
+from lab import Lab, declaration, expect, filled, shell
 
 RANK = """
     writer = client.writer("s", run="model")
@@ -21,7 +19,6 @@ RANK = """
 """
 
 
-@open_bug("put_that_took_effect_gets_fenced")
 def test_put_that_took_effect_gets_fenced(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
