@@ -133,6 +133,8 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   if (IsOvertaken(context.stream, unpin)) return {};
   if (unpin.unseen) {
     NoteUnseen(context.stream, staged->step, unpin.pin.consumer.group, unpin.pin.token);
+  } else {
+    NoteDropped(*staged, unpin.pin);
   }
   staged->opens.unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = staged->opens.pins.find({unpin.pin.consumer, unpin.pin.token});
@@ -178,7 +180,9 @@ Status Apply(StreamContext& context, const Release& release) {
   const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
-  if (release.opened_at != 0) NoteReadAndReleased(context.stream, consumer, release.step);
+  if (staged->opens.dropped.erase(consumer) > 0 || release.opened_at != 0) {
+    NoteReadAndReleased(context.stream, consumer, release.step);
+  }
 
   const bool gives_up = *verdict;
   if (!gives_up) SkipIfTooFarAhead(state, context.stream, *staged, consumer);

@@ -21,10 +21,15 @@ bool MayHaveOpened(const StagedStep& staged, const Consumer& consumer) {
   const auto pin = staged.opens.pins.lower_bound({consumer, {}});
   return (consumer.rank < released.members.size() && released.Has(consumer.rank)) ||
          (pin != staged.opens.pins.end() && pin->first.first == consumer) ||
-         staged.opens.unpinned_at.contains(consumer);
+         staged.opens.unpinned_at.contains(consumer) || staged.opens.dropped.contains(consumer);
 }
 
 }  // namespace
+
+void NoteDropped(StagedStep& staged, const Pin& pin) {
+  if (staged.opens.pins.contains({pin.consumer, pin.token}))
+    staged.opens.dropped.insert(pin.consumer);
+}
 
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step) {
   if (step < ReadTo(stream, consumer) || !stream.news.groups.contains(consumer.group)) return;

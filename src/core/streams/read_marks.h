@@ -2,14 +2,16 @@
 //
 // So the stream notes how far each consumer has read, which is one past the highest step that it
 // has opened and released. A reader knows how much of that is its own doing, or was done before it
-// began. If there is more, another reader has had its share. A release without an open, as a
-// script's or an operator's is, counts for nothing here.
+// began. If there is more, another reader has had its share. A script opens and releases
+// in different processes. A release with no open at all, as an operator's is, counts for nothing.
 #pragma once
 
 #include "core/records/state.h"
 
 namespace sluice::core {
 
+// Before the pin of a step that its program has had is ended.
+void NoteDropped(StagedStep& staged, const Pin& pin);
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step);
 void ForgetReadFrom(Stream& stream, Step first);
 

@@ -1,9 +1,8 @@
 """A program is told if a script reads and releases its consumer's steps."""
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("script_takes_running_readers_steps")
 def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     for number in range(4):
