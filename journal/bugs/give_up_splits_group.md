@@ -12,7 +12,7 @@ if none of the group has, and is a `conflict` otherwise. The first version count
 its end was still on the way: a run under faults had both ranks refused though neither had read. The gateway now ends that pin before it
 answers.
 
-**Test.** The scenario `a_group_gives_a_step_up_together_or_not_at_all`, `Steps.AReleaseAfterExitCode3GivesTheStepUpThoughItHasFilledSince`
+**Test.** The scenario `a_group_gives_a_step_up_together_or_not_at_all`, `Steps.AReleaseAfterExitCode3IsRefusedIfTheStepHasFilledSince`
 and `Ranks.ThatSealAsTheirReaderIsToldDoNotKeepItFromGivingUp`.
 
 **Cost.** An `incomplete` waits for two more ledger entries. A program that gives steps up may get `conflict`, and must then open the step.

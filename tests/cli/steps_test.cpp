@@ -371,15 +371,17 @@ TEST_F(Steps, ANextThatTimesOutLetsNoOldReleaseThrough) {
   EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5));
 }
 
-TEST_F(Steps, AReleaseAfterExitCode3GivesTheStepUpThoughItHasFilledSince) {
+TEST_F(Steps, AReleaseAfterExitCode3IsRefusedIfTheStepHasFilledSince) {
   for (const Step step : {0, 1}) {
     Do(fmt::format("declare sst {} --bytes 1 --participants 1 --consumers 2 --fill-timeout 1ms",
                    step));
     EXPECT_TRUE(Exits(Run(fmt::format("get sst {} --consumer 0 -o -", step)), 3));
     Do(fmt::format("put sst {} --participant 0 --offset 0 -", step), "a");
   }
+  EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 1, {"is complete now"}));
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 1 -o -")), "a");
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "a");
   Do("release sst 0 --consumer 0");
-  EXPECT_TRUE(Exits(Run("get sst 0 --consumer 1 -o -"), 3, {"gave it up"}));
 
   // Not if the consumer has read it after all.
   EXPECT_EQ(Output(Run("next sst --consumer 0")), "1\n");

@@ -66,7 +66,14 @@ Result<bool> GivesUp(const Stream& stream, const Release& release, const StagedS
   const bool is_alone = staged.holders.groups[group].released.members.size() == 1 &&
                         FindWorkers(stream, release.consumer.group) == nullptr;
   if (!saw_incomplete || is_alone) return false;
-  if (staged.holders.groups[group].contact != Contact::kHanded) return true;
+  if (staged.holders.groups[group].contact != Contact::kHanded) {
+    if (!release.blind || staged.holders.groups[group].released.members.size() == 1) return true;
+    // It may as well be an operator's, for a consumer that died after it was told.
+    return Fail(Code::kConflict,
+                "{} was incomplete for consumer {} of group {}, but is complete now. Open it as "
+                "that consumer, as `sluice next` does, and then release it",
+                staged.Name(), release.consumer.rank, Quoted(release.consumer.group));
+  }
   return Fail(Code::kConflict,
               "{} is complete now, and group {} has begun to read it, so consumer {} cannot give "
               "it up: open it",
