@@ -216,7 +216,8 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     terms.first_step = before->terms.first_step;
     terms.from_oldest = before->terms.from_oldest;
     context.first_step = before->terms_from;
-    if (terms == before->terms && !gains_workers && !HasRetirees(stream, name)) {
+    if (terms == before->terms && !gains_workers &&
+        (subscribe.as_worker || !HasRetirees(stream, name))) {
       Reaffirm(context, name, subscribe.as_of);
       return {};
     }
@@ -273,7 +274,9 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
     Reaffirm(context, name, unsubscribe.as_of);
     if (subscriptions.left.contains(name)) return {};
     // It may have left, and have been declared since.
-    if (declared && subscriptions.others_left_at > unsubscribe.as_of) return {};
+    const bool has_left = subscriptions.others_left_at > unsubscribe.as_of ||
+                          subscriptions.sizes.MayHaveHadOther(name, GroupSizes::kNone);
+    if (declared && has_left) return {};
     return Fail(Code::kInvalidArgument, "group {} has no subscription to stream {}{}", Quoted(name),
                 Quoted(context.name), declared ? ": its steps declare it, so retire it" : "");
   }

@@ -159,8 +159,11 @@ Status CheckNotTaken(const State& state, const std::string& name, const Stream& 
   bool taken = false;
   if (const Claim* claim = FindClaim(workers, release.step)) {
     const StagedStep& staged = *state.FindLive(stream, release.step);
-    taken = release.opened_at != 0 ? release.opened_at < claim->taken_at
-                                   : staged.complete() && PinOfGroup(staged, group) != nullptr;
+    // An operator may end a step that keeps coming back, though some worker always has it.
+    const bool overrules = release.blind && claim->earlier > 0;
+    taken = release.opened_at != 0
+                ? release.opened_at < claim->taken_at
+                : !overrules && staged.complete() && PinOfGroup(staged, group) != nullptr;
   } else if (release.opened_at != 0) {
     const auto last = workers->redelivered.find(release.step);
     const bool is_known = last != workers->redelivered.end();

@@ -5,14 +5,12 @@ Trigger: a loop restarts a worker that dies on one step. The dead worker's pin l
 successor is already waiting and takes the step the moment that ends. So the step always has a pin,
 and every `sluice release` exits with 1, telling the operator that the step "has gone to another
 worker; go on to the next step". The pool never ends, and a `queue_limit` of 1 would stop the model.
-Cause: src/core/steps/workers.cpp (`CheckNotTaken`) refuses a release with no open of its own
-whenever any pin of the group exists.
 """
 
 import sys
 import time
 
-from lab import Lab, declaration, expect, filled, open_bug, wait_until
+from lab import Lab, declaration, expect, filled, wait_until
 
 WORKER = (
     "import os, sluice; step = sluice.connect().worker('s', 'g').next(); "
@@ -20,7 +18,6 @@ WORKER = (
 )
 
 
-@open_bug("crashing_step_cannot_be_released")
 def test_crashing_step_cannot_be_released(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect().writer("s") as model:

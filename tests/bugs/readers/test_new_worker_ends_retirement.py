@@ -3,17 +3,13 @@ the model again.
 
 Trigger: an operator retires a pool of broken workers to free the model. The pool's supervisor
 starts one more worker.
-Cause: every `OpenWorker` is a `Subscribe`, and src/core/rules/subscriptions.cpp
-(`Apply(Subscribe)`, `HasRetirees`) ends retirements also for `as_worker` in a group that has
-workers already. docs/subscriptions.md says that only of `subscribe`.
 """
 
 from functools import partial
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("new_worker_ends_retirement")
 def test_new_worker_ends_retirement(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     model, layout = client.writer("s"), declaration(100, queue_limit=2)
