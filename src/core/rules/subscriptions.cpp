@@ -252,6 +252,10 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     next->terms_from = std::max(next->terms_from, stream.End());
     EndRetirements(stream, name);
   }
+  if (before == nullptr && !terms.arrays.empty()) next->arrays_seen = ArraysSeen::kNoStepYet;
+  if (before != nullptr && terms.arrays != before->terms.arrays) {
+    next->arrays_seen = ArraysSeen::kNoStepYet;
+  }
   next->changed_at = context.state.index;
   context.first_step = next->terms_from;
   NoteSubscriber(stream, {name, terms.ranks}, next->first);

@@ -26,11 +26,25 @@ void RemoveGroup(StagedStep& staged, std::size_t place) {
   staged.holders.groups.erase(staged.holders.groups.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
+bool TakesNumber(const Subscriber& subscriber, Step step) {
+  return step >= subscriber.first && step % subscriber.terms.every == 0;
+}
+
+void NoteArrays(Subscriber& subscriber, const StagedStep& staged, bool declared) {
+  if (subscriber.arrays_seen == ArraysSeen::kYes) return;
+  if (declared || Wants(subscriber, staged)) {
+    subscriber.arrays_seen = ArraysSeen::kYes;
+  } else if (TakesNumber(subscriber, staged.step)) {
+    subscriber.arrays_seen = ArraysSeen::kNever;
+  }
+}
+
 // Makes the step's groups agree with one subscription.
-void Deal(State& state, StagedStep& staged, const std::string& name, const Subscriber& subscriber,
+void Deal(State& state, StagedStep& staged, const std::string& name, Subscriber& subscriber,
           bool missed) {
   const Subscription& terms = subscriber.terms;
   std::optional<std::size_t> place = FindGroup(staged, name);
+  NoteArrays(subscriber, staged, place && staged.holders.groups[*place].subscriber.empty());
   if (!place) {
     if (!Wants(subscriber, staged)) return;
     place = AddGroup(state, staged, name, terms.ranks);
@@ -53,7 +67,7 @@ bool Wants(const Subscriber& subscriber, const StagedStep& staged) {
   const auto asked_for = [&](const ArraySpec& array) {
     return std::ranges::binary_search(terms.arrays, array.name);
   };
-  return staged.step >= subscriber.first && staged.step % terms.every == 0 &&
+  return TakesNumber(subscriber, staged.step) &&
          (terms.arrays.empty() || std::ranges::any_of(staged.declaration().arrays, asked_for));
 }
 
@@ -74,7 +88,7 @@ void FixGroups(State& state, Stream& stream, StagedStep& staged) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
     }
   }
-  for (const auto& [name, subscriber] : subscriptions.groups) {
+  for (auto& [name, subscriber] : subscriptions.groups) {
     Deal(state, staged, name, subscriber, /*missed=*/false);
   }
   staged.holders.groups.shrink_to_fit();
@@ -103,7 +117,7 @@ void DealAgain(State& state, Stream& stream, const std::string& name, bool ends_
         SetRanks(state, staged, *had, RanksDue(state, stream, staged, *had));
       }
     } else if (found != stream.subscriptions.groups.end()) {
-      const Subscriber& subscriber = found->second;
+      Subscriber& subscriber = found->second;
       Deal(state, staged, name, subscriber, /*missed=*/step < subscriber.terms_from && !awaited);
       if (ends_waits && subscriber.first <= step) EndWait(stream, staged);
     } else if (had) {

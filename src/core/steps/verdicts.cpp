@@ -147,6 +147,12 @@ std::optional<std::string> WhyUnknown(const Stream& stream, const Consumer& cons
                      Quoted(consumer.group), group->second.ranks - 1);
 }
 
+bool LacksItsArrays(const Stream& stream, const std::string& group) {
+  const auto found = stream.subscriptions.groups.find(group);
+  return found != stream.subscriptions.groups.end() &&
+         found->second.arrays_seen == ArraysSeen::kNever;
+}
+
 bool GaveUp(const StagedStep* staged, const Consumer& consumer) {
   if (staged == nullptr) return false;
   const std::optional<std::size_t> group = FindGroup(*staged, consumer.group);
@@ -287,6 +293,10 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
     // Until the stream is closed, a later step may still name the group.
     if (stream.closed()) error.code = Code::kInvalidArgument;
     error.message += fmt::format(" ({})", *unknown);
+  } else if (LacksItsArrays(stream, consumer.group)) {
+    if (stream.closed()) error.code = Code::kNoSuchArray;
+    error.message += fmt::format(" (no step has had any of the arrays that group {} subscribed to)",
+                                 Quoted(consumer.group));
   }
   return Fail(std::move(error));
 }

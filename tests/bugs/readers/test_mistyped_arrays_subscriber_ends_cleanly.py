@@ -4,15 +4,12 @@ that it wanted are freed.
 Trigger: `arrays=["tmep"]`. The analysis exits with 0 when the run is over, and nothing can be
 redone. A mistyped group gets `invalid_argument` at the end of the stream, and `sluice archive
 --arrays` warns at once and exits with 1, for just this reason.
-Cause: src/core/steps/verdicts.cpp (NextToRead) asks only whether the group is known, not whether a
-step ever had its arrays.
 """
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.models import hours
 
 
-@open_bug("mistyped_arrays_subscriber_ends_cleanly")
 def test_mistyped_arrays_subscriber_ends_cleanly(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()
