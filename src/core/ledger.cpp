@@ -27,6 +27,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/moves.h"
 #include "core/steps/prefetch.h"
+#include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
@@ -314,7 +315,10 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const bool reveals = RevealsLoss(state_, command);
   const bool acts = reveals || (resume == nullptr && !std::holds_alternative<Sync>(command.action));
   const bool dormant = added && state_.dormant.Find(command.stream) != nullptr;
-  const Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
+  Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
+  while (!room && SkipAfter(state_, command.stream, room.error())) {
+    room = MakeRoomForNewStream(state_, dormant);
+  }
   if (room && reveals) NoteRevealedLoss(context.stream, command.epoch);
   const bool rested = AtRest(context.stream);
   const bool was_only_restored = IsOnlyRestored(context.stream);

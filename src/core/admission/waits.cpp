@@ -116,7 +116,9 @@ Wait Waits::Of(const StagedStep& staged) {
             "the ledger is full; release other steps, or raise the nodes' --memory"};
   }
   if (OverQueueLimit(state_, staged)) {
-    const auto counts = [&](const auto& live) { return !OnlyLags(state_.steps.at(live.second)); };
+    const auto counts = [&](const auto& live) {
+      return CountsInQueue(state_.steps.at(live.second));
+    };
     const Step first =
         std::ranges::find_if(state_.streams.at(staged.stream).steps.live, counts)->first;
     return {WaitCause::kQueueLimit,

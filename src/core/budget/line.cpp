@@ -14,10 +14,10 @@ bool OverQueueLimit(const State& state, const StagedStep& staged) {
   const Stream& stream = state.streams.at(staged.stream);
   const auto& live = stream.steps.live;
   if (limit == 0 || live.size() <= limit) return false;
-  const bool all_count = GroupsThatMaySkip(stream) == 0;
+  const bool all_count = GroupsThatMaySkip(stream) == 0 && stream.steps.unfinished.size() < 2;
   std::uint32_t older = 0;
   for (auto step = live.begin(); older < limit && step->first < staged.step; ++step) {
-    if (all_count || !OnlyLags(state.steps.at(step->second))) ++older;
+    if (all_count || CountsInQueue(state.steps.at(step->second))) ++older;
   }
   return older == limit;
 }

@@ -90,11 +90,10 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
         own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
     growth = {marks + (is_new ? whole : own), whole};
     room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
-  } while (!room &&
-           (FindMetadataRoom(context.state, context.stream, step, growth) ||
-            (room.error().code == Code::kBackpressure &&
-             (SkipForRoom(context.state, context.name) || SkipInAnyStream(context.state)))));
+  } while (!room && (FindMetadataRoom(context.state, context.stream, step, growth) ||
+                     SkipAfter(context.state, context.name, room.error())));
   if (!room) return room;
+  FreeIfOnlyKept(context.state, context.stream, step);  // It may have been skipped meanwhile.
   NoteFirstStep(context.stream, declare.first_step);
   if (!context.imports) ExtendSubscriptionsTo(context.state, context.stream, step);
   CreateStep(context.state, context.name, step, named.digest, declaration);

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "core/budget/metadata_room.h"
 #include "core/budget/reckoning.h"
+#include "core/cluster/disk_copies.h"
 #include "core/rules/rules.h"
 #include "core/rules/subscriptions.h"
 #include "core/steps/group_ranks.h"
@@ -112,7 +113,11 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!staged.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = staged.opens.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.serial, pin.serial), pin.gateway};
-  if (staged.complete()) NoteHanded(context.stream, staged, GroupOf(staged, pin.consumer).value());
+  const std::size_t group = GroupOf(staged, pin.consumer).value();
+  if (!staged.holders.groups[group].begun() && BeginningMustLast(staged, pin.consumer.group)) {
+    MakeEntryDue(context.state, context.stream);
+  }
+  if (staged.complete()) NoteHanded(context.stream, staged, group);
   NoteReached(context.stream, pin.consumer, staged);
   NoteOpenSteps(context.state, context.stream, pin.consumer, staged.step);
   ReckonStep(context.state, staged);

@@ -52,11 +52,11 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     stream.late.held_at = 0;
     return Fail(Code::kConflict, "it has been written meanwhile: stop the model");
   }
-  if (rewind.spares_steps &&
-      stream.steps.live.lower_bound(rewind.first) != stream.steps.live.end()) {
+  for (auto step = stream.steps.live.lower_bound(rewind.first);
+       rewind.spares_steps && step != stream.steps.live.end(); ++step) {
+    if (MayBeSkipped(state.steps.at(step->second))) continue;
     stream.late.held_at = 0;  // It will not come again.
-    return Fail(Code::kConflict, "{} is not read yet",
-                NameOf(context.name, stream.steps.live.lower_bound(rewind.first)->first));
+    return Fail(Code::kConflict, "{} is not read yet", NameOf(context.name, step->first));
   }
   if (rewind.first < stream.news.dropped_groups_reached) {
     return Fail(Code::kTooLarge,

@@ -7,6 +7,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/repeats.h"
 #include "core/steps/runs.h"
+#include "core/steps/skips.h"
 #include "core/steps/suspects.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
@@ -21,6 +22,13 @@ constexpr std::size_t kFewWriters = 64;
 bool StepsMayNeedTheMemory(const State& state, const Stream& stream) {
   const std::uint64_t budget = MetadataBudget(state);
   return stream.metadata_bytes > budget / 8 || state.metadata_bytes > budget - budget / 16;
+}
+
+Status MakeRoomForLease(StreamContext& context) {
+  for (;;) {
+    Status room = MakeRoomForWriter(context.state, context.stream);
+    if (room || !SkipAfter(context.state, context.name, room.error())) return room;
+  }
 }
 
 // The steps that lack the rank wait for it anew, if it was lost or late for them.
@@ -79,8 +87,8 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
   if (!holder) {
-    if (Status room = MakeRoomForWriter(context.state, stream); !room) return room;
-  } else if (writers.fenced.size() > kFewWriters && !MakeRoomForWriter(context.state, stream)) {
+    if (Status room = MakeRoomForLease(context); !room) return room;
+  } else if (writers.fenced.size() > kFewWriters && !MakeRoomForLease(context)) {
     return Fail(Code::kBackpressure,
                 "rank {} must wait until the writers that others have replaced are found dead",
                 rank);
@@ -125,7 +133,7 @@ Status Reattach(StreamContext& context, const SetWriter& change) {
   const bool moot = ends ? change.state <= state : state != change.state || stream.closed();
   if (moot || change.dropped) return {};
   if (!stream.writers.leases.Find(rank)) {
-    if (Status room = MakeRoomForWriter(context.state, stream); !room) return room;
+    if (Status room = MakeRoomForLease(context); !room) return room;
   }
   RestoreLease(stream, rank);
   const WriterLease lease = LeaseFor(change, context.state.index, change.tenure);

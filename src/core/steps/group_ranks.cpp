@@ -107,6 +107,7 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
     }
   }
   group.released = {std::vector<bool>(ranks)};
+  group.retired = 0;
   group.since = state.index;
   EndPinsOf(staged, staged.GroupName(place), ranks, kMaxRanks);
 }

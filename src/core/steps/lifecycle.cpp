@@ -190,8 +190,9 @@ void ApplyRetirements(const Stream& stream, StagedStep& staged) {
     RankSet& released = staged.holders.groups[*group].released;
     if (!retired.rank) {
       released.AddAll();
-    } else if (*retired.rank < released.members.size()) {
+    } else if (released.Lacks(*retired.rank)) {
       released.Add(*retired.rank);
+      ++staged.holders.groups[*group].retired;
     }
     std::erase_if(staged.opens.pins, [&](const auto& pin) {
       const Consumer& holder = pin.first.first;
@@ -202,7 +203,9 @@ void ApplyRetirements(const Stream& stream, StagedStep& staged) {
 
 void Wake(State& state, StagedStep& staged) {
   ++staged.fill.progress;
-  if (std::exchange(staged.fill.expired, false)) state.Touch(staged);
+  if (!std::exchange(staged.fill.expired, false)) return;
+  state.Touch(staged);
+  UpdateLine(state, state.streams.at(staged.stream));
 }
 
 void NoteBack(State& state, StagedStep& staged, Rank rank) {

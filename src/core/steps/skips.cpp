@@ -134,7 +134,7 @@ void SkipPastMaxLag(State& state, Stream& stream, StagedStep* completed) {
 
 bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const Consumer& consumer) {
   GroupProgress& group = staged.holders.groups[FindGroup(staged, consumer.group).value()];
-  if (!group.may_skip || group.begun() || !staged.complete() || stream.closed()) return false;
+  if (!group.may_skip || group.begun() || !staged.complete()) return false;
   if (AllHaveIt(staged, group) || !IsAhead(state, stream, consumer) ||
       HasRoomToBegin(state, stream, staged)) {
     return false;
@@ -150,7 +150,7 @@ bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
     std::size_t found = 0;
     for (const Step step : subscriber.lag.held) {
       const StagedStep& staged = *state.FindLive(stream, step);
-      if (!OnlyLags(staged) || HasOwnRoom(staged)) continue;
+      if (!MayBeSkipped(staged)) continue;
       oldest.insert(step);
       if (++found > spared) break;
     }
@@ -169,10 +169,20 @@ bool SkipInAnyStream(State& state) {
   });
 }
 
+bool SkipAfter(State& state, const std::string& name, const Error& refusal) {
+  return refusal.code == Code::kBackpressure &&
+         (SkipForRoom(state, name) || SkipInAnyStream(state));
+}
+
 void SkipForAll(State& state, Stream& stream, StagedStep& staged) {
   for (GroupProgress& group : staged.holders.groups) {
     if (StillHolds(group)) SkipFor(state, stream, staged, group);
   }
+}
+
+bool BeginningMustLast(const StagedStep& staged, const std::string& group) {
+  const std::optional<std::size_t> place = FindGroup(staged, group);
+  return staged.lasting() && place && staged.holders.groups[*place].may_skip;
 }
 
 void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {
@@ -187,7 +197,6 @@ void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {
 }
 
 void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
-  if (stream.subscriptions.groups.empty()) return;
   for (auto& [name, subscriber] : stream.subscriptions.groups) {
     const std::optional<std::size_t> place = FindGroup(staged, name);
     if (!place || !StillHolds(staged.holders.groups[*place])) {
@@ -196,7 +205,7 @@ void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
       subscriber.lag.held.insert(staged.step);
     }
   }
-  if (!OnlyLags(staged)) return;
+  if (CountsInQueue(staged)) return;
   UpdateLine(state, stream);
   state.changes->room = state.changes->room || stream.room.in_line.value.has_value();
 }

@@ -20,9 +20,15 @@ bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const C
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
 // The same for the sake of another stream. Each keeps one, for which its window has a place.
 bool SkipInAnyStream(State& state);
+// Either, if the ledger has refused that stream something for lack of room. True if it is worth
+// asking again.
+bool SkipAfter(State& state, const std::string& name, const Error& refusal);
 // For a step that is not firmly held, and that no group has open.
 void SkipForAll(State& state, Stream& stream, StagedStep& staged);
 
+// Whether an open waits until the disks know that the step is begun. A reboot would otherwise let
+// the group skip it.
+[[nodiscard]] bool BeginningMustLast(const StagedStep& staged, const std::string& group);
 // Some rank of the group may have the complete step from now on.
 void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group);
 // After any change to the step's groups or to their releases.

@@ -20,6 +20,10 @@ bool HasOwnRoom(const StagedStep& staged) {
   return OnlyLags(staged) && std::ranges::any_of(staged.holders.groups, begun);
 }
 
+bool CountsInQueue(const StagedStep& staged) {
+  return staged.fill.expired ? IsFirmlyHeld(staged) : !OnlyLags(staged);
+}
+
 std::uint32_t GroupsThatMaySkip(const Stream& stream) {
   return std::ranges::count_if(std::views::values(stream.subscriptions.groups),
                                [](const Subscriber& one) { return one.terms.max_lag.has_value(); });

@@ -9,10 +9,16 @@ namespace sluice::core {
 
 // Whether some group that skips nothing has yet to release it, or it waits for a subscriber.
 [[nodiscard]] bool IsFirmlyHeld(const StagedStep& staged);
-// It is complete, and only groups that may skip hold it. No queue limit counts it.
+// It is complete, and only groups that may skip hold it.
 [[nodiscard]] bool OnlyLags(const StagedStep& staged);
 // One of those has begun it too. It lies beside its stream's window, which serves the later steps.
 [[nodiscard]] bool HasOwnRoom(const StagedStep& staged);
+// None has, so it is never the reason for a refusal.
+[[nodiscard]] inline bool MayBeSkipped(const StagedStep& staged) {
+  return OnlyLags(staged) && !HasOwnRoom(staged);
+}
+// Not if it only lags, nor if it is overdue and nobody is bound to give it up.
+[[nodiscard]] bool CountsInQueue(const StagedStep& staged);
 // How many subscribers may skip, and so need room for a step of their own.
 [[nodiscard]] std::uint32_t GroupsThatMaySkip(const Stream& stream);
 

@@ -417,8 +417,9 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(staged), open.pin.consumer.group, staged.step);
     opened.delivery = lookups_.DeliveryFor(open, staged);
-    const bool shows_ends = open.resumes || !opened.skipped.empty();
-    auto telling = TellReader(open.stream, std::move(opened), deadline, shows_ends);
+    const bool must_last = open.resumes || !opened.skipped.empty() ||
+                           core::BeginningMustLast(staged, open.pin.consumer.group);
+    auto telling = TellReader(open.stream, std::move(opened), deadline, must_last);
     wire::Reply::What answer = co_await telling;
     auto describing = Describe(answer, open.known_declaration);
     co_await describing;

@@ -3,15 +3,12 @@
 Trigger: a monitor with a large `max_lag` has stopped, and the ledger cannot borrow, as with
 `--ledger-memory`. A model of 4,096 ranks then starts. Its last ranks get `backpressure` at every
 try, so no step of it can ever be finished.
-Cause: src/core/budget/metadata_room.cpp. MakeRoomForWriter never skips. Only a declaration and a
-step that waits for room do (SkipForRoom).
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("monitor_backlog_refuses_writers")
 def test_monitor_backlog_refuses_writers(lab: Lab, trigger: bool) -> None:
     client = lab.up("--ledger-memory", "6MiB").connect()
     client.subscribe("log", "monitor", max_lag=100_000 if trigger else 1)

@@ -4,16 +4,13 @@ Trigger: one rank of a group with a large `max_lag` has died. The model closes i
 rank reads what was waiting, and the model's next segment opens the stream again. Those steps can no
 longer be skipped, although no rank has one open. Under a quota the model then waits for ever, and
 with none its steps take the reserve for a lost host.
-Cause: src/core/steps/skips.cpp. SkipIfTooFarAhead lets a rank begin any number of steps once the
-stream is closed, but a new writer or a rewind reopens it.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE = MIB
 
 
-@open_bug("monitor_begins_whole_backlog_of_closed_stream")
 def test_monitor_begins_whole_backlog_of_closed_stream(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     client.set_quota("s", memory=16 * MIB)

@@ -3,17 +3,14 @@
 Trigger: a monitor has subscribed with `MaxLag`, and is slow or has exited. The analysis has read
 every step. The model opens its stream with `Write` again, or is run again, and dies of "steps that
 are not read yet". The manual offers `max_lag` as the way to watch a model with no risk to it.
-Cause: `Apply` in src/core/rules/stream_rules.cpp. A rewind that spares steps is refused for any
-live step, also one that only groups with `max_lag` hold, which a put or a queue limit would skip.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 
 RUN = "write s; begin; put x 1 0 1; end; begin; put x 1 0 2; end; close"
 
 
-@open_bug("monitor_makes_adios_writer_throw")
 def test_monitor_makes_adios_writer_throw(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     if trigger:

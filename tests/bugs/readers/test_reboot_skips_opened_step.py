@@ -4,20 +4,15 @@ has open.
 Trigger: most voters reboot within a second of a rank's open, and the model goes on while that rank
 is still at work. Its next get fails with `already_freed`, and the group's other ranks never see a
 step for which this one may have written its part.
-Cause: src/core/steps/skips.cpp (`NoteHanded`) marks the step as begun in an entry that waits for no
-disk, and src/core/streams/doubt.cpp (`SalvageRecord`) takes the copy's word that it was not.
-Workers' deliveries are put in doubt there (`DeliveriesOf` in src/core/steps/workers.cpp), but skips
-are not.
 """
 
 import os
 import shutil
 import signal
 
-from lab import MIB, Lab, await_exit, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, await_exit, declaration, error_of, expect, filled
 
 
-@open_bug("reboot_skips_opened_step")
 def test_reboot_skips_opened_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--flash", "256MiB")
     client = cluster.connect()

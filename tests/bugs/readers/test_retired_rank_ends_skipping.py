@@ -2,17 +2,12 @@
 
 Trigger: a group with `max_lag` has two ranks or more. One dies and the operator retires it, which
 is the remedy that the manual gives for a dead consumer. The other is then slow, or stops too.
-Cause: `GroupProgress` in src/core/records/staged_step.h. `begun()` is true if any rank counts as
-having released the step, and ApplyRetirements (src/core/steps/lifecycle.cpp) counts the retired
-rank so in every new step. PastMaxLag and SkipForRoom (src/core/steps/skips.cpp) never skip a begun
-step.
 """
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 from sluice import errors
 
 
-@open_bug("retired_rank_ends_skipping")
 def test_retired_rank_ends_skipping(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     client.subscribe("s", "monitor", ranks=2, max_lag=1)

@@ -4,15 +4,11 @@ Trigger: two streams have monitors that lag, and one monitor's steps have filled
 cannot borrow, as with `--ledger-memory`. In the other stream, which has `keep_newest`, each step
 then stays although no group holds it and later ones exist. Hundreds pile up, until they have the
 whole ledger.
-Cause: src/core/rules/put_rules.cpp. DeclareNew calls FreeIfOnlyKept before it looks for room.
-SkipForRoom then skips the newest step, which stays as kept, and SkipInAnyStream finds the room.
-Once the new step exists, nothing looks at the old one again.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("skipped_newest_step_is_never_freed")
 def test_skipped_newest_step_is_never_freed(lab: Lab, trigger: bool) -> None:
     client = lab.up("--ledger-memory", "6MiB").connect()
     client.subscribe("log", "monitor", max_lag=100_000 if trigger else 100)

@@ -3,14 +3,11 @@
 Trigger: rank 1 dies within a step, and the model goes on at the next step with one rank, which
 needs no rewind. The old step is never skipped or freed, and counts towards the `queue_limit`. If
 the monitor is down, or no group takes that step, nobody is told `incomplete` and can give it up.
-Cause: `IsPassedOver` in src/node/leader/passed_over.cpp. A step is left behind only once a missing
-rank itself puts a later step, which a rank that the later steps no longer have never does.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("step_of_vanished_rank_is_never_skipped")
 def test_step_of_vanished_rank_is_never_skipped(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     client.subscribe("s", "monitor", max_lag=1)
