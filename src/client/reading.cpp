@@ -535,8 +535,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.blind = reader.blind;
   release.ranks = reader.ranks;
   release.subscribed_ranks = reader.subscribed_ranks;
-  if (release.opened_at != 0 &&
-      (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
+  if (epoch == reader.heard.value().epoch || reader.opened.contains(step)) {
     reader.known_to = std::max(reader.known_to, step + 1);
   }
   // A consumer that was told of the rewind again would throw away a step that never comes back.

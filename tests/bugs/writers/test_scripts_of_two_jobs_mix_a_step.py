@@ -56,7 +56,7 @@ def test_a_script_puts_a_rank_for_a_named_program(lab: Lab, script_first: bool) 
     writer = cluster.connect().writer("s", 1, run="model")
     if script_first:
         put(cluster, 0, b"A", SLURM_JOB_ID=7)
-    writer.put(0, {"data": filled(1)["a"]}, start=(1,))
+    writer.put(0, {"bytes": filled(1)["a"]}, start=(1,))
     if not script_first:
         put(cluster, 0, b"A", SLURM_JOB_ID=7)
     expect(is_ready(cluster), cluster.status())
