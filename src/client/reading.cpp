@@ -317,6 +317,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
   for (bool unanswered = false;; ++open.pin.serial) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
+    pins_.Add(opened);
     reader->Inform(open, !step);
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();

@@ -65,7 +65,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
       gateway_(loop, std::move(source),
                {.on_map = [this](const ClusterMap& map) { OnMap(map); },
                 .on_tick = [this](Duration late) { OnTick(late); },
-                .ping = [this] { return attendance_.TakePing(id_); },
+                .ping = [this] { return TakePing(); },
                 .on_silent = [this](NodeId node) { data_->Suspect(node); },
                 .suspected = [this](NodeId node) { return data_->Suspected(node); },
                 .on_doubt = [this](NodeId node) { AskAbout(node); },
@@ -293,6 +293,12 @@ void Session::RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& m
 
 Session::Steps<wire::Outcome> Session::Sync(Tries& tries, const std::string& stream) {
   return Submit(tries, SyncOf(stream));
+}
+
+wire::Ping Session::TakePing() {
+  wire::Ping ping = attendance_.TakePing(id_);
+  ping.pins = pins_.TakeList(loop_.Now());
+  return ping;
 }
 
 void Session::OnMap(const ClusterMap& map) {

@@ -16,6 +16,7 @@
 #include "client/lists/known_cuts.h"
 #include "client/lists/memory_turn.h"
 #include "client/met_streams.h"
+#include "client/own_pins.h"
 #include "client/states.h"
 #include "client/tries.h"
 #include "client/turned_away.h"
@@ -333,6 +334,7 @@ class Session {
                                directory::Subject subject, const wire::Commit& commit,
                                const PutContents& contents);
 
+  [[nodiscard]] wire::Ping TakePing();
   void OnMap(const ClusterMap& map);
   void AskAbout(NodeId gateway);
   // Cuts short the calls that are well past their deadlines.
@@ -349,6 +351,7 @@ class Session {
   Duration stalled_{};
   Attendance attendance_{loop_};
   TurnedAway turned_away_{loop_};
+  OwnPins pins_;
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
   std::function<void(const Error&)> on_obstacle_;

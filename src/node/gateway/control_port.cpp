@@ -219,6 +219,9 @@ class ControlPort::Connection final : public io::Receiver {
                                   Reply(0, std::move(pong));
                                 });
   }
+  Gateway::Answer AnswerTo(std::uint64_t /*id*/, wire::Open open, Instant deadline) {
+    return parts_.gateway.Serve(std::move(open), deadline, heard_at_);
+  }
   Gateway::Answer AnswerTo(std::uint64_t /*id*/, auto what, Instant deadline) {
     if constexpr (requires { ForLedger(std::move(what)); }) {
       return parts_.gateway.Serve(ForLedger(std::move(what)), deadline);
@@ -374,6 +377,7 @@ void ControlPort::NoteRenewal(const wire::Ping& ping) {
   leases_.sessions.push_back(ping.session);
   leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
   leases_.held_up.insert(leases_.held_up.end(), ping.held_up.begin(), ping.held_up.end());
+  if (ping.pins) leases_.pins.emplace_back(ping.session, *ping.pins);
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }

@@ -10,6 +10,7 @@
 #include "node/gateway/enclosures.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
+#include "node/timeouts.h"
 
 namespace sluice::node {
 namespace {
@@ -37,6 +38,7 @@ const std::string kDiskSleepers;
 // Nor does it have a NUL.
 std::string OutageSleepers() { return {'\0'}; }
 std::string TickSleepers() { return {'\0', 't'}; }
+std::string SilentSleepers() { return {'\0', 's'}; }
 
 // Of an overdue step. A reader that calls again after kIncomplete waits once more. Where no rank
 // can finish the step, that only keeps a program that calls in a loop from spinning.
@@ -287,8 +289,8 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
   }
 }
 
-Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
-  return open.peeks ? Peek(std::move(open), deadline) : Open(std::move(open), deadline);
+Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline, const Instant& heard_at) {
+  return open.peeks ? Peek(std::move(open), deadline) : Open(std::move(open), deadline, heard_at);
 }
 
 Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
@@ -327,7 +329,7 @@ io::Signal<bool> Gateway::AwaitStep(const wire::Open& open, Instant deadline) {
 }
 
 // Thousands of these may wait, so whatever needs a large frame is left to Conclude.
-Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
+Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& heard_at) {
   std::uint32_t races_lost = 0;
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
@@ -341,6 +343,12 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline) {
       if (!Holds(staged, open.pin) && InOutage()) {
         auto over = Changed(OutageSleepers(), Instant::max());
         co_await over;
+        continue;
+      }
+      // The pin would only lapse, having counted as a delivery.
+      if (!Holds(staged, open.pin) && self_.loop.Now() - heard_at > Timeouts(state_).writer_lease) {
+        auto later = Changed(SilentSleepers(), self_.loop.Now() + kBriefWait);
+        co_await later;
         continue;
       }
       if (!Holds(staged, open.pin)) {

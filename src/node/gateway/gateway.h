@@ -30,7 +30,8 @@ class Gateway {
   // the put waits, unless that is brief and far from its deadline.
   using OnHeld = std::function<void(Error)>;
   Answer Serve(wire::Begin begin, Instant deadline, Intake::Room room, OnHeld on_held);
-  Answer Serve(wire::Open open, Instant deadline);
+  // `heard_at` says when the client last was, and outlives the call.
+  Answer Serve(wire::Open open, Instant deadline, const Instant& heard_at);
   Answer Serve(wire::Observe observe, Instant deadline);
   Answer Serve(wire::ListSteps list, Instant deadline);
   Answer Serve(wire::ReadStream read, Instant deadline);
@@ -71,7 +72,7 @@ class Gateway {
                     bool resumes = false);
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
-  Answer Open(wire::Open open, Instant deadline);
+  Answer Open(wire::Open open, Instant deadline, const Instant& heard_at);
   Answer Peek(wire::Open open, Instant deadline);
   // Lets the leader know that a reader waits, and ends when the caller should look again.
   io::Signal<bool> AwaitStep(const wire::Open& open, Instant deadline);

@@ -68,6 +68,12 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
     lease.heard = true;
     lease.heard_in = state_.index;
   }
+  for (const auto& [session, pins] : heartbeat.pins) {
+    Lease& lease = leases_[session];
+    lease.listed_at = now_;
+    std::ranges::sort(lease.pins = pins);
+    for (const Token token : pins) unlisted_since_.erase(token);
+  }
   fills_.Hear(heartbeat);
   spill_policy_.Hear(heartbeat, now_);
 }
@@ -218,14 +224,25 @@ void Warden::ReviewFenced(Commands& commands) {
   }
 }
 
+// A list may be older than a pin, so lists must lack it for a lease's length.
 void Warden::ReviewPins(Commands& commands) {
   const Timeouts timeouts(state_);
+  std::map<Token, Duration> watched;
   for (const auto& [generation, staged] : state_.steps) {
     for (const auto& [key, holder] : staged.opens.pins) {
-      if (!HasLapsed(LeaseOf(holder.session), timeouts.pin_lease, timeouts)) continue;
-      commands.emplace_back(core::StepCommand{generation, core::EndPins{holder.session}});
+      const Token token = key.second;
+      const Lease& lease = LeaseOf(holder.session);
+      if (HasLapsed(lease, timeouts.pin_lease, timeouts)) {
+        commands.emplace_back(core::StepCommand{generation, core::EndPins{holder.session}});
+      } else if (lease.listed_at && !std::ranges::binary_search(lease.pins, token)) {
+        const Duration since = unlisted_since_.try_emplace(token, now_).first->second;
+        watched.emplace(token, since);
+        if (*lease.listed_at - since < timeouts.pin_lease) continue;
+        commands.emplace_back(core::StepCommand{generation, core::EndPins{holder.session, token}});
+      }
     }
   }
+  unlisted_since_ = std::move(watched);
 }
 
 void Warden::ReviewIdleStreams(Commands& commands) {

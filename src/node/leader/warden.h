@@ -61,6 +61,8 @@ class Warden {
     bool needed = false;
     bool awaited = false;  // It has a writer that is not lost, or that a step may lack.
     LogIndex heard_in = 0;
+    std::vector<Token> pins{};            // Sorted, as it last listed them,
+    std::optional<Duration> listed_at{};  // and when that was.
   };
 
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
@@ -90,6 +92,7 @@ class Warden {
   FillClocks fills_{state_, now_};
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
+  std::map<Token, Duration> unlisted_since_;
   std::optional<wire::Clocks> clocks_;
   boost::unordered_flat_map<SessionId, Lease> leases_;
   SpillPolicy spill_policy_;

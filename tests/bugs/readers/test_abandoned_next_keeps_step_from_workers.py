@@ -6,13 +6,9 @@ ends in `not_yet` is one, and so is that of each other worker behind the same cu
 pinned for the live worker, which never hears of it. All workers stand by for ever, also once the
 network is whole, and the step is never freed, until that process exits. One of two runs with random
 cuts and polling workers hung so by itself, and none of six whose workers did not poll.
-Cause: `Apply` in src/core/rules/read_rules.cpp. A withdrawn token that has left the list of 64 is
-refused only by `pin.as_of < pins_from`. But the old gateway's call still runs, and stamps each new
-pin with its present index (`PinFor` in src/node/gateway/gateway.cpp), so the pin passes, and `Keep`
-makes it last.
 """
 
-from lab import Lab, declaration, error_of, eventually, expect, filled, open_bug, wait_until
+from lab import Lab, declaration, error_of, eventually, expect, filled, wait_until
 from lab.links import WORKERS_HOST, gateways_of_workers, routed_cluster
 
 WORKER = """
@@ -23,7 +19,6 @@ WORKER = """
 """
 
 
-@open_bug("abandoned_next_keeps_step_from_workers", "late_get_takes_back_dropped_step")
 def test_abandoned_next_keeps_step_from_workers(lab: Lab, trigger: bool) -> None:
     cluster, network = routed_cluster(lab)
     client = cluster.connect()

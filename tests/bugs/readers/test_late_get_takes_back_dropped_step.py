@@ -4,11 +4,9 @@ Trigger: a worker's link to its gateway is cut for some seconds during a get. It
 through another node, and then drops the step while the other workers are busy. When the link
 returns, TCP delivers the first request. From then on the step belongs to a live worker that has no
 handle of it, and the others stand by for ever, until that process exits.
-Cause: src/node/gateway/gateway.cpp. Serve(Locate) takes any get without a pin for one whose lease
-has lapsed, and pins with the gateway's present index, which defeats `unpinned_at`.
 """
 
-from lab import Lab, declaration, error_of, eventually, expect, filled, open_bug
+from lab import Lab, declaration, error_of, eventually, expect, filled
 from lab.links import WORKERS_HOST, gateways_of_workers, routed_cluster
 
 WORKER = """
@@ -22,7 +20,6 @@ WORKER = """
 """
 
 
-@open_bug("late_get_takes_back_dropped_step", "abandoned_next_keeps_step_from_workers")
 def test_late_get_takes_back_dropped_step(lab: Lab, trigger: bool) -> None:
     cluster, network = routed_cluster(lab)
     client = cluster.connect()

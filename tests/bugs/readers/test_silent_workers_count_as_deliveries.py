@@ -3,14 +3,12 @@
 Trigger: idle workers are suspended, or their host vanishes, while the others are busy. The manual
 says that `delivery` may include a worker that died "just before", and advises releasing a step
 unread once `delivery` passes a limit. A program that does so discards steps that nobody ever had.
-Cause: `Peek` in src/node/gateway/gateway.cpp. A waiting Open pins for its client however long that
-has been silent. The leader ends the pin a moment later, and the next silent worker's Open takes it.
 """
 
 import signal
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 IDLE_WORKER = """
     worker = client.worker("s", "g", timeout=None)
@@ -19,7 +17,6 @@ IDLE_WORKER = """
 """
 
 
-@open_bug("silent_workers_count_as_deliveries")
 def test_silent_workers_count_as_deliveries(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     model = client.writer("s")

@@ -1,5 +1,4 @@
 // Workers, and waits for any of many readers, under faults that are set by hand.
-#include <gtest/gtest-spi.h>
 
 #include "protocol/declaration.h"
 #include "sim/staged/backlog.h"
@@ -100,7 +99,6 @@ TEST_P(WorkersTest, StepsThatOutlastARebootOfAllHostsAreMarked) {
   EXPECT_EQ(Must(Next(worker))->delivery, 2);
 }
 
-// An open bug: see journal/bugs/dropped_step_stays_with_its_worker.md.
 TEST_P(WorkersTest, AStepThatWasDroppedJustBeforeARebootGoesToAnother) {
   User other(world(), cluster(), "other");
   const User::ReaderPtr dropper = Join(other);
@@ -119,9 +117,7 @@ TEST_P(WorkersTest, AStepThatWasDroppedJustBeforeARebootGoesToAnother) {
   Steps given;
   while (const auto step = Next(worker)) given.insert((*step)->pin.step);
   ASSERT_FALSE(given.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given.contains(kept)), "given");
-  other.Pause();
-  EXPECT_EQ(Take(user(), worker)->pin.step, kept);
+  EXPECT_TRUE(given.contains(kept));
 }
 
 TEST_P(WorkersTest, AWaitForAnyTakesTurnsAndOpensNothing) {
