@@ -12,4 +12,6 @@ Each further one waits a whole fill timeout, or its own timeout, before it says 
 Answering at once would make a program spin that calls again after `incomplete`, as the manual allows. Passing the step over would give it up
 without the group's consent, though a second rewind can still replace it. Another error code would break programs that follow the manual.
 
+`Next` was [later made to pass such a step](cut_off_step_stops_readers_for_good.md), so this now concerns only `Open`.
+
 **Test.** `test_reader_waits_for_cut_off_step` in tests/bugs/streams.

@@ -4,7 +4,7 @@
 // would cost two commands a reader, and would count as a delivery for workers and monitors.
 #include <algorithm>
 #include <chrono>
-#include <deque>
+#include <map>
 #include <numeric>
 #include <vector>
 
@@ -14,16 +14,21 @@ namespace sluice {
 namespace client {
 namespace {
 
-// Until the streams that have ended are asked again.
-constexpr Duration kRoundWithEnded = 1s;
-constexpr Duration kRoundPerReader = 5ms;
+// Until a stream that has ended is asked again, since it may be reopened,
+constexpr Duration kPauseAfterEnd = 1s;
+constexpr Duration kPauseAfterEndPerReader = 5ms;
+// or one whose peek the gateway had no place to keep waiting,
+constexpr Duration kPauseOfPoll = 100ms;
+constexpr Duration kPauseOfPollPerReader = 200us;
+// or did not take at all.
+constexpr Duration kPauseAfterRefusal = 20ms;
 
-wire::Open PeekOf(const ReaderState& reader, SessionId session, bool has_a_step) {
+wire::Open PeekOf(const ReaderState& reader, SessionId session, bool has_a_step, Instant now) {
   wire::Open open{.stream = reader.stream,
                   .epoch = reader.heard.value().epoch,
                   .pin = {.consumer = reader.consumer, .session = session},
                   .peeks = true};
-  reader.Inform(open, /*next=*/true);
+  reader.Inform(open, /*next=*/true, now);
   // Two programs that each had a step, of different streams, would stand by for each other.
   if (has_a_step && reader.is_worker()) open.role = wire::ReaderRole::kHastyWorker;
   return open;
@@ -43,7 +48,110 @@ struct Peek {
   GatewayLink::Ticket ticket;
 };
 
+// Every reader peeks at least once in a round, and again for as long as it finds nothing.
+class Round {
+ public:
+  Round(const std::vector<std::size_t>& order, Instant now)
+      : answers_(order.size(), Answer::kNone), unanswered_(order.size()) {
+    for (const std::size_t place : order) due_.emplace(now, place);
+  }
+
+  [[nodiscard]] std::optional<std::size_t> TakeDue(Instant now) {
+    if (verdict_ || due_.empty() || due_.begin()->first > now) return std::nullopt;
+    return due_.extract(due_.begin()).mapped();
+  }
+  [[nodiscard]] Instant next_due() const {
+    return due_.empty() ? Instant::max() : due_.begin()->first;
+  }
+
+  // `error` is null if the reader has something.
+  void Note(std::size_t place, const Error* error, Instant now) {
+    if (verdict_) return;
+    if (error == nullptr) {
+      verdict_ = place;
+    } else if (error->code == Code::kEndOfStream) {
+      Note(place, Answer::kEnded,
+           now + kPauseAfterEnd + kPauseAfterEndPerReader * std::ssize(answers_));
+    } else if (error->code == Code::kNotYet) {
+      Note(place, Answer::kNotYet,
+           now + kPauseOfPoll + kPauseOfPollPerReader * std::ssize(answers_));
+      why_ = *error;
+    } else if (error->code == Code::kBackpressure) {
+      due_.emplace(now + kPauseAfterRefusal, place);
+      refusal_ = *error;
+    } else {
+      verdict_ = Fail(*error);
+    }
+  }
+
+  // Past its `deadline`, it waits only for the readers that have had no answer.
+  [[nodiscard]] std::optional<Result<std::size_t>> Verdict(Instant now, Instant deadline) const {
+    if (verdict_) return verdict_;
+    if (ended_ == answers_.size()) {
+      return Fail(Code::kEndOfStream, "all the streams were closed, and no step is left");
+    }
+    if (unanswered_ == 0 && now >= deadline) return Fail(why_);
+    if (refusal_ && now - kGrace / 2 >= deadline) return Fail(*refusal_);
+    return std::nullopt;
+  }
+
+ private:
+  enum class Answer : std::uint8_t { kNone, kNotYet, kEnded };
+
+  void Note(std::size_t place, Answer answer, Instant again_at) {
+    const Answer last = std::exchange(answers_[place], answer);
+    if (last == Answer::kNone) --unanswered_;
+    if (last == Answer::kEnded) --ended_;
+    if (answer == Answer::kEnded) ++ended_;
+    due_.emplace(again_at, place);
+  }
+
+  std::vector<Answer> answers_;
+  std::size_t unanswered_;
+  std::size_t ended_ = 0;
+  std::multimap<Instant, std::size_t> due_;
+  Error why_;
+  std::optional<Error> refusal_;
+  std::optional<Result<std::size_t>> verdict_;
+};
+
 }  // namespace
+
+Session::Steps<std::size_t> Session::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers,
+                                               bool waits) {
+  Round round(LongestWaitingFirst(readers), loop_.Now());
+  io::Signal<bool> woken;
+  const Instant began = loop_.Now();
+  const auto verdict = [&] { return round.Verdict(loop_.Now(), waits ? tries.deadline() : began); };
+  std::vector<std::optional<Peek>> peeks(readers.size());
+  const io::Lifetime listening;
+  for (;;) {
+    const auto rewound =
+        std::ranges::find_if(readers, [](const ReaderPtr& one) { return one->rewind->offered(); });
+    if (rewound != readers.end()) co_return rewound - readers.begin();
+    const bool has_a_step = std::ranges::any_of(
+        readers, [](const ReaderPtr& one) { return one->is_worker() && one->HoldsAStep(); });
+    const Instant now = loop_.Now();
+    while (const std::optional<std::size_t> due = round.TakeDue(now)) {
+      const auto on_reply = [&, place = *due](const wire::Reply::What& reply) {
+        const Instant was_due = round.next_due();
+        round.Note(place, std::get_if<Error>(&reply), loop_.Now());
+        if (verdict() || round.next_due() < was_due) woken.Setter()(true);
+      };
+      wire::Open peek = PeekOf(*readers[*due], id_, has_a_step, now);
+      peek.waited = tries.Spent();
+      peeks[*due].emplace(gateway_, waits ? tries.Left() : Timeout(), std::move(peek),
+                          listening.Guard(on_reply));
+    }
+    if (std::optional<Result<std::size_t>> found = verdict()) co_return *std::move(found);
+    woken = {};
+    if (round.next_due() != Instant::max()) {
+      const Duration pause = std::min(round.next_due(), tries.deadline()) - now;
+      loop_.After(std::max(pause, kPauseAfterRefusal), [wake = woken.Setter()] { wake(true); });
+    }
+    co_await woken;
+  }
+}
 
 Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPtr> readers) {
   for (const ReaderPtr& reader : readers) {
@@ -52,42 +160,15 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
   }
   // An ended stream may be reopened, so all must say that they have ended in one quick round.
   for (bool confirms_end = false;;) {
-    const auto rewound =
-        std::ranges::find_if(readers, [](const ReaderPtr& one) { return one->rewind->offered(); });
-    if (rewound != readers.end()) co_return rewound - readers.begin();
-    io::Signal<std::optional<Result<std::size_t>>> first;
-    std::size_t not_ended = readers.size();
-    const bool has_a_step = std::ranges::any_of(
-        readers, [](const ReaderPtr& one) { return one->is_worker() && !one->OwnSteps().empty(); });
-    std::deque<Peek> peeks;
-    for (const std::size_t place : LongestWaitingFirst(readers)) {
-      const auto on_reply = [&, place, end = first.Setter()](wire::Reply::What reply) {
-        auto* const error = std::get_if<Error>(&reply);
-        if (error == nullptr) {
-          end(place);
-        } else if (error->code != Code::kEndOfStream) {
-          end(Fail(std::move(*error)));
-        } else if (--not_ended == 0) {
-          end(Fail(Code::kEndOfStream, "all the streams were closed, and no step is left"));
-        } else if (not_ended + 1 == readers.size()) {
-          loop_.After(kRoundWithEnded + kRoundPerReader * readers.size(),
-                      [end] { end(std::nullopt); });
-        }
-      };
-      wire::Open peek = PeekOf(*readers[place], id_, has_a_step);
-      peek.waited = tries.Spent();
-      peeks.emplace_back(gateway_, confirms_end ? Timeout() : tries.Left(), std::move(peek),
-                         on_reply);
-    }
-    const std::optional<Result<std::size_t>> answer = co_await first;
-    peeks.clear();
-    const bool was_confirming = std::exchange(confirms_end, not_ended == 0);
-    if (!answer || (confirms_end && !was_confirming)) continue;
-    const Result<std::size_t>& found = *answer;
+    auto peeking = PeekAtAll(tries, readers, /*waits=*/!confirms_end);
+    const Result<std::size_t> found = co_await peeking;
     if (found) {
       readers[*found]->last_turn = loop_.Now();
       co_return found;
     }
+    const bool was_confirming =
+        std::exchange(confirms_end, found.error().code == Code::kEndOfStream);
+    if (confirms_end && !was_confirming) continue;
     const bool again = co_await tries.Retry(found.error());
     if (!again) co_return found;
   }

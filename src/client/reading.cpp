@@ -84,6 +84,21 @@ void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
     found->second.refused = true;
 }
 
+void SetPinned(StepState& step, bool pinned, Instant now) {
+  ReaderState& reader = *step.reader;
+  const auto own = reader.opened.find(step.pin.step);
+  if (std::exchange(step.pinned, pinned) == pinned || own == reader.opened.end() ||
+      own->second.index != step.open_index)
+    return;
+  own->second.dropped = !pinned;
+  if (!pinned) reader.dropped_at = now;
+}
+
+void NoteReleasing(ReaderState& reader, Step step, bool releasing) {
+  if (const auto own = reader.opened.find(step); own != reader.opened.end())
+    own->second.releasing = releasing;
+}
+
 // The caller has been told of the rewind that discarded the step. If it were told again, it would
 // discard its results of the new attempt.
 bool IsOldNews(const StepState& step, const Error& error) {
@@ -165,8 +180,20 @@ std::set<Step> ReaderState::OwnSteps() const {
   return own;
 }
 
-void ReaderState::Inform(wire::Open& open, bool next) const {
+bool ReaderState::HoldsAStep() const {
+  return std::ranges::any_of(std::views::values(opened),
+                             [](const OpenedAt& at) { return !at.refused && !at.dropped; });
+}
+
+void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   if (next) open.next_after = OwnSteps();
+  if (is_worker()) {
+    open.dropped.clear();
+    for (const auto& [step, at] : opened) {
+      if (at.dropped && !at.refused && !at.releasing) open.dropped.insert(step);
+    }
+    if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
+  }
   if (next && !is_worker() && !of_script) open.known_to = KnownTo(*this);
   open.ranks = StatedRanksOf(*this);
   open.known_incomplete = incomplete;
@@ -318,7 +345,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
     pins_.Add(opened);
-    reader->Inform(open, !step);
+    reader->Inform(open, !step, loop_.Now());
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();
     open.waited = tries.Spent();
@@ -455,10 +482,10 @@ Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
   if (JustOpened(step)) co_return Status();
   const wire::Locate nothing{
       step.reader->stream, step.epoch, step.pin, step.index, {}, {}, {}, step.life};
-  step.pinned = true;
+  SetPinned(step, true, loop_.Now());
   auto asked = Insist<core::Plan>(tries, nothing);
   const Result<core::Plan> plan = co_await asked;
-  step.pinned = true;
+  SetPinned(step, true, loop_.Now());
   if (!plan && plan.error().code == Code::kConflict) {
     NoteRefused(*step.reader, step.pin.step, step.index);
   }
@@ -476,7 +503,7 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
       step.reader->opened.contains(step.pin.step) && JustOpened(step)) {
     co_return std::move(foreseen->plan);
   }
-  step.pinned = true;  // The gateway restores a pin that has ended.
+  SetPinned(step, true, loop_.Now());  // The gateway restores a pin that has ended.
   PlanPages pages(wanted);
   while (!pages.done() && (pages.matches() < enough || pages.finished() == 0)) {
     auto asked = Insist<core::Plan>(
@@ -484,7 +511,7 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
         wire::Locate{step.reader->stream, step.epoch, step.pin, step.index, pages.NextWanted(),
                      std::exchange(past_layouts, {}), pages.bookmark(), step.life});
     Result<core::Plan> page = co_await asked;
-    step.pinned = true;  // Also if an Unpin has been answered meanwhile.
+    SetPinned(step, true, loop_.Now());  // Also if an Unpin has been answered meanwhile.
     if (!page && page.error().code == Code::kConflict) {
       NoteRefused(*step.reader, step.pin.step, step.index);
     }
@@ -542,8 +569,10 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
+  NoteReleasing(reader, step, true);
   auto submitted = Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
   const Result<wire::Outcome> outcome = co_await submitted;
+  NoteReleasing(reader, step, false);
   if (!outcome && outcome.error().code == Code::kConflict) {
     NoteRefused(reader, step, release.opened_at);
   }
@@ -558,11 +587,13 @@ Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
   tries.Concern(step->reader->stream, step->pin.step);
   auto submitted = Submit(tries, UnpinOf(*step));
   const Result<wire::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) { step->pinned = false; });
+  co_return outcome.map([&](const auto&) { SetPinned(*step, false, loop_.Now()); });
 }
 
 void Session::Abandon(StepState& step) {
-  if (std::exchange(step.pinned, false) && !step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
+  if (!step.pinned) return;
+  SetPinned(step, false, loop_.Now());
+  if (!step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
 }
 
 void Session::NoteTaken(ReaderState& reader, const Error& error) {

@@ -212,6 +212,8 @@ class Session {
   // or the ledger has no room for it.
   using Decision = std::function<Result<wire::Request::What>(const wire::Outcome& now)>;
   Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
+  // One round of AwaitAny.
+  Steps<std::size_t> PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers, bool waits);
   Steps<Step> Join(Tries& tries, std::string stream, wire::JoinStream join);
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);

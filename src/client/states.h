@@ -98,6 +98,8 @@ struct OpenedAt {
   core::Epoch epoch = 0;
   LogIndex index = 0;
   bool refused = false;  // That open counts no more, so Next may give the step again.
+  bool dropped = false;  // Its handle was unpinned or freed.
+  bool releasing = false;
 };
 
 struct ReaderState {
@@ -123,6 +125,7 @@ struct ReaderState {
   std::uint32_t subscribed_ranks = 0;  // As its client had subscribed the group, at its opening.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};     // When a wait for any of many readers last chose it.
+  Instant dropped_at{};    // When it last dropped a step.
   Step known_to = 0;       // See core/streams/read_marks.h.
   bool of_script = false;  // Its rank has a new reader for each call.
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
@@ -130,8 +133,9 @@ struct ReaderState {
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
   // The steps that it has opened, and may still release.
   [[nodiscard]] std::set<Step> OwnSteps() const;
+  [[nodiscard]] bool HoldsAStep() const;
   // Adds what decides which step the gateway gives.
-  void Inform(wire::Open& open, bool next) const;
+  void Inform(wire::Open& open, bool next, Instant now) const;
 };
 
 // Whether an open's error is one that a consumer is told only once.

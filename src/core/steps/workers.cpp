@@ -84,26 +84,35 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
   const std::string& group = applicant.consumer.group;
   std::set<Step> taken = applicant.opened;
   const StagedStep* with_another = nullptr;
+  const StagedStep* left = nullptr;
   bool has_one = false;
   for (const Step step : std::views::keys(FindWorkers(stream, group)->claims)) {
     const StagedStep& staged = *state.FindLive(stream, step);
     const auto* pin = PinOfGroup(staged, group);
+    const bool dropped = applicant.dropped != nullptr && applicant.dropped->contains(step);
+    if (pin == nullptr && dropped && left == nullptr) left = &staged;
     if (pin == nullptr) continue;
     if (pin->first.second == applicant.token) {
       if (staged.complete()) return &staged;
       continue;
     }
-    has_one = has_one || (pin->second.session == applicant.session && taken.contains(step));
+    has_one =
+        has_one || (pin->second.session == applicant.session && taken.contains(step) && !dropped);
     taken.insert(step);
     with_another = &staged;
   }
   Result<const StagedStep*> oldest = NextToRead(state, name, stream, applicant.consumer, taken,
                                                 applicant.told_incomplete, /*has_read=*/true);
   if (oldest) return Spread(state, stream, applicant, **oldest, taken);
+  if (oldest.error().code != Code::kEndOfStream) return oldest;
   // Two that each had a step would wait for each other.
-  if (oldest.error().code != Code::kEndOfStream || with_another == nullptr || has_one ||
-      !applicant.stands_by) {
-    return oldest;
+  if (with_another == nullptr || has_one || !applicant.stands_by) {
+    if (left == nullptr) return oldest;
+    return Fail({Code::kConflict,
+                 fmt::format("the stream was closed, but this worker has dropped {}, and no other "
+                             "of group {} has taken it; start another worker, or release the step",
+                             left->Name(), Quoted(group)),
+                 left->step});
   }
   return Fail(Code::kNotYet,
               "the stream was closed, but another worker of group {} has yet to release {}; try "

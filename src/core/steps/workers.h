@@ -25,11 +25,16 @@ struct Applicant {
   const std::set<Step>& told_incomplete;
   bool stands_by = true;  // Its stream does not end while another worker could drop a step.
   std::uint32_t races_lost = 0;
+  const std::set<Step>* dropped = nullptr;  // Those of `opened` that it has let go of.
 };
-// As NextToRead, among the steps that no other open has.
+// As NextToRead, among the steps that no other open has. In place of the stream's end, it gives
+// kConflict, with a step, if the worker has dropped one that no other has taken.
 [[nodiscard]] Result<const StagedStep*> NextToTake(const State& state, const std::string& name,
                                                    const Stream& stream,
                                                    const Applicant& applicant);
+[[nodiscard]] inline bool TellsOfDroppedStep(const Error& error) {
+  return error.code == Code::kConflict && error.step;
+}
 // Refuses a pin if another open has the step or, unless it `takes`, has had it since.
 [[nodiscard]] Status CheckMayPin(const Stream& stream, const StagedStep& staged, const Pin& pin);
 

@@ -50,7 +50,7 @@ bool IsDue(const State& state, const StagedStep& staged) {
     return one.put_count() == 0 || HasOwnRoom(one);
   };
   return !FollowsGap(stream, staged.step) || staged.put_count() > 0 || !staged.opens.pins.empty() ||
-         std::ranges::any_of(staged.holders.groups, released) ||
+         staged.opens.awaited || std::ranges::any_of(staged.holders.groups, released) ||
          std::ranges::all_of(std::views::values(stream.steps.live), empty);
 }
 

@@ -7,6 +7,7 @@
 #include "core/recovery/withheld_steps.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/workers.h"
 #include "node/gateway/enclosures.h"
 #include "node/gateway/plan_room.h"
 #include "node/gateway/translation.h"
@@ -33,6 +34,8 @@ constexpr Duration kAwaitPeriod = 10s;
 constexpr Duration kLeastDiskPatience = 400ms;
 // Nor is a complete step refused because its catalog takes a moment to return.
 constexpr Duration kLeastCatalogPatience = 1s;
+// For other workers to take a step, before the one that dropped it is told that it is left.
+constexpr Timeout kLeftForOthers = 3s;
 // In place of a stream's name, which is never empty.
 const std::string kDiskSleepers;
 // Nor does it have a NUL.
@@ -49,6 +52,12 @@ Timeout WaitBeforeTelling(const core::Stream& stream, const core::StagedStep& st
   Timeout wait = staged.declaration().fill_timeout;
   if (core::IsCutOffByRewind(stream, staged)) wait = std::min(wait, kPace);
   return wait - std::clamp(open.waited, Timeout(), wait);
+}
+
+// A call may end before other workers have had their time.
+Error ErrorFor(const wire::Open& open, Error why) {
+  if (!core::TellsOfDroppedStep(why) || open.dropped_for >= kLeftForOthers) return why;
+  return {Code::kNotYet, std::move(why.message)};
 }
 
 bool Holds(const core::StagedStep& staged, const wire::Pin& pin) {
@@ -96,6 +105,37 @@ class Gateway::TentativePin {
 
   Proposer& proposer_;
   std::optional<core::StreamCommand> unpin_;
+};
+
+// When an open or a peek stops waiting, and says what it has found.
+class Gateway::OpenClock {
+ public:
+  OpenClock(const Gateway& gateway, Instant deadline)
+      : gateway_(gateway), began_(gateway.self_.loop.Now()), deadline_(deadline) {}
+
+  [[nodiscard]] Instant began() const { return began_; }
+
+  Instant AnswerAt(wire::Open& open, const Result<const core::StagedStep*>& found) {
+    if (!found && core::TellsOfDroppedStep(found.error())) {
+      const Instant now = gateway_.self_.loop.Now();
+      left_until_ = std::min(left_until_, now + kLeftForOthers);
+      if (now >= left_until_) open.dropped_for = kLeftForOthers;
+      return std::min(deadline_, left_until_);
+    }
+    left_until_ = Instant::max();
+    if (!found) return IsRetryable(found.error().code) ? deadline_ : began_;
+    const core::StagedStep& staged = **found;
+    if (staged.complete()) return began_;
+    if (!core::IsOverdue(staged)) return deadline_;
+    return std::min(deadline_,
+                    began_ + WaitBeforeTelling(gateway_.lookups_.StreamOf(staged), staged, open));
+  }
+
+ private:
+  const Gateway& gateway_;
+  Instant began_;
+  Instant deadline_;
+  Instant left_until_ = Instant::max();
 };
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
@@ -294,31 +334,49 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline, const Instant&
 }
 
 Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
-  const Instant began = self_.loop.Now();
+  OpenClock clock(*this, deadline);
+  Generation noted{};
   for (bool current = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open);
-    if (found && (*found)->complete()) co_return wire::Outcome();
-    Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
-    if (found) open.pin.step = (*found)->step;
-    Instant wake_at = deadline;
-    if (found && why.code == Code::kIncomplete) {
-      const Instant tell_at = began + WaitBeforeTelling(lookups_.StreamOf(**found), **found, open);
-      if (self_.loop.Now() < tell_at) why.code = Code::kNotYet;
-      wake_at = std::min(deadline, tell_at);
+    if (found && ((*found)->complete() || PassesOver(open, **found))) co_return wire::Outcome();
+    if (found) {
+      const core::StagedStep& staged = **found;
+      open.pin.step = staged.step;
+      if (!staged.has_room() && !staged.opens.awaited && !InOutage() &&
+          std::exchange(noted, staged.generation) != staged.generation) {
+        proposer_.Propose(core::StepCommand{noted, core::NoteAwaitedStep{}});
+      }
+    } else if (found.error().code == Code::kNotYet) {
+      NoteAwaited(open.stream);
     }
-    if (!IsRetryable(why.code) && why.code != Code::kEndOfStream) co_return wire::Outcome();
-    if (!found && why.code == Code::kNotYet) NoteAwaited(open.stream);
-    if (IsRetryable(why.code) && self_.loop.Now() < deadline) {
-      auto changed = AwaitStep(open, wake_at);
+    if (const Instant answer_at = clock.AnswerAt(open, found); self_.loop.Now() < answer_at) {
+      auto changed = AwaitStep(open, answer_at);
       co_await changed;
-    } else if (!std::exchange(current, true)) {
-      auto synced = CatchUp();
-      co_await synced;
-    } else {
+      continue;
+    }
+    Error why = found ? lookups_.WhyUnfinished(**found) : ErrorFor(open, found.error());
+    if (!IsRetryable(why.code) && why.code != Code::kEndOfStream) co_return wire::Outcome();
+    if (std::exchange(current, true)) {
       auto telling = TellReader(open.stream, std::move(why), deadline);
       co_return co_await telling;
     }
+    auto synced = CatchUp();
+    co_await synced;
   }
+}
+
+bool Gateway::PassesOver(const wire::Open& open, const core::StagedStep& staged) const {
+  return open.next_after && open.known_incomplete.contains(staged.step) &&
+         core::IsCutOffByRewind(lookups_.StreamOf(staged), staged);
+}
+
+Gateway::Submitted Gateway::GiveUp(const wire::Open& open) {
+  const core::Release release{.step = open.pin.step,
+                              .consumer = open.pin.consumer,
+                              .saw_incomplete = true,
+                              .as_of = state_.index,
+                              .subscribed_ranks = open.ranks};
+  return Submit(core::StreamCommand{open.stream, open.epoch, release, open.life});
 }
 
 io::Signal<bool> Gateway::AwaitStep(const wire::Open& open, Instant deadline) {
@@ -332,14 +390,21 @@ io::Signal<bool> Gateway::AwaitStep(const wire::Open& open, Instant deadline) {
 Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& heard_at) {
   std::uint32_t races_lost = 0;
   TentativePin pin(proposer_);
-  const Instant began = self_.loop.Now();
+  OpenClock clock(*this, deadline);
+  Generation passed_over{};
   for (bool current = false, pinned_early = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open, races_lost);
-    Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
+    const Instant give_up_at = clock.AnswerAt(open, found);
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
       const core::StagedStep& staged = **found;
       open.pin.step = staged.step;
+      if (PassesOver(open, staged) &&
+          std::exchange(passed_over, staged.generation) != staged.generation) {
+        auto given_up = GiveUp(open);
+        co_await given_up;
+        continue;
+      }
       if (!Holds(staged, open.pin) && InOutage()) {
         auto over = Changed(OutageSleepers(), Instant::max());
         co_await over;
@@ -360,17 +425,11 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& 
         continue;
       }
       if (!staged.catalog.present()) {
-        auto returning = AwaitCatalog(**found, began, deadline);
+        auto returning = AwaitCatalog(**found, clock.began(), deadline);
         if (Status coming = co_await returning; !coming) co_return std::move(coming.error());
         continue;
       }
-      if (staged.complete()) {
-        give_up_at = began;
-        current = true;
-      } else if (core::IsOverdue(staged)) {
-        give_up_at =
-            std::min(deadline, began + WaitBeforeTelling(lookups_.StreamOf(staged), staged, open));
-      }
+      current = current || staged.complete();
     }
     if (!found &&
         (found.error().code == Code::kNotYet || found.error().code == Code::kProducerLost)) {
@@ -439,7 +498,7 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     }
     co_return answer;
   }
-  Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
+  Error why = found ? lookups_.WhyUnfinished(**found) : ErrorFor(open, found.error());
   // A pin that is there at the last seal counts as a read, and the group could not give up.
   if (auto unpin = found && why.code == Code::kIncomplete ? pin.Give() : std::nullopt) {
     const Generation generation = (*found)->generation;

@@ -63,6 +63,7 @@ class Gateway {
     std::shared_ptr<Deferred> deferred;  // If it came during an outage.
   };
   class TentativePin;
+  class OpenClock;
   using DeclareKey =
       std::tuple<std::string, std::optional<core::Life>, core::Epoch, Step, Digest, bool>;
 
@@ -74,6 +75,9 @@ class Gateway {
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
   Answer Open(wire::Open open, Instant deadline, const Instant& heard_at);
   Answer Peek(wire::Open open, Instant deadline);
+  // Whether a Next has come back to a step that nobody can finish, and so gives it up.
+  [[nodiscard]] bool PassesOver(const wire::Open& open, const core::StagedStep& staged) const;
+  Submitted GiveUp(const wire::Open& open);
   // Lets the leader know that a reader waits, and ends when the caller should look again.
   io::Signal<bool> AwaitStep(const wire::Open& open, Instant deadline);
   // The answer to an open that waits no longer, or none if it is to look again.

@@ -3,19 +3,16 @@
 Trigger: step numbers have gaps (10, 20, 30), and a step is declared after later ones have filled
 memory, with no flash. Its put is told that the rest "is kept for the step that a reader opens". A
 plain `Next` or `Open` ends that wait at once. `any_of` does not, and does not pass the step either.
-Cause: src/core/streams/order.cpp. After a gap, IsDue needs a reader's pin on the step, and
-Gateway::Peek (src/node/gateway/gateway.cpp) never pins.
 """
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 SIZE = 8 * MIB
 
 
-@open_bug("any_of_deadlocks_with_late_step")
 def test_any_of_deadlocks_with_late_step(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     model, values, layout = client.writer("s"), filled(SIZE), declaration(SIZE)

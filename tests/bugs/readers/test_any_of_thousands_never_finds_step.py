@@ -4,16 +4,12 @@ Trigger: one call names more readers than its gateway takes calls, which is abou
 node, and half as many if others wait there. A cluster may have 16,384 streams in use. Every try
 then ends with `backpressure`, on an idle cluster, so a step of a stream late in the list is never
 read. If all those streams have ended, the call never gives `end_of_stream` either.
-Cause: `AwaitAny` in src/client/any_reader.cpp. All peeks are sent at once, the first refusal
-(`Connection` in src/node/gateway/control_port.cpp) ends the whole round, and the next round has the
-same order.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import InvalidArgumentError, TooLargeError
 
 
-@open_bug("any_of_thousands_never_finds_step")
 def test_any_of_thousands_never_finds_step(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     members = [f"member{number}" for number in range(3000 if trigger else 500)]

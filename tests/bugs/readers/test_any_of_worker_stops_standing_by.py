@@ -4,16 +4,12 @@ Trigger: a worker that serves several streams drops a step, which another worker
 step that was aborted while it had it open, or that another worker took and released during a pause,
 does the same. From then on it gets `end_of_stream` while others still work. If one of them dies,
 every loop has ended cleanly and that step is never done.
-Cause: `AwaitAny` in src/client/any_reader.cpp. `has_a_step` is judged by ReaderState::OwnSteps,
-which keeps every step that this worker opened and did not release itself, for as long as the worker
-lives.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import EndOfStreamError
 
 
-@open_bug("any_of_worker_stops_standing_by")
 def test_any_of_worker_stops_standing_by(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

@@ -6,17 +6,14 @@ and dies. It is rewound to the step after the checkpoint, as docs/restarting.md 
 succeeds in silence, and the reader gets `incomplete` at every call. Nobody can finish that step,
 yet the loop of docs/python.md takes the error for a model that will return. The backlog then fills
 the cluster.
-Cause: `Apply` in src/core/rules/stream_rules.cpp keeps such a step, and NextToRead
-(src/core/steps/verdicts.cpp) stops at it until it is released.
 """
 
 from contextlib import suppress
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError, RewoundError
 
 
-@open_bug("cut_off_step_stops_readers_for_good")
 def test_cut_off_step_stops_readers_for_good(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     halves = declaration(200, participants=2)

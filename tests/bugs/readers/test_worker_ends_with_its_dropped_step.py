@@ -2,16 +2,13 @@
 
 Trigger: the last worker that runs, or every worker in turn, drops one step after an error. Each
 then gets `end_of_stream`, with `stand_by` on, and the job exits with 0 and lacks that step.
-Cause: src/core/steps/workers.cpp. NextToTake leaves out the worker's `opened` steps, and stands by
-only for steps that another worker pins.
 """
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 from sluice import SluiceError
 from sluice.errors import RetryableError
 
 
-@open_bug("worker_ends_with_its_dropped_step")
 def test_worker_ends_with_its_dropped_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

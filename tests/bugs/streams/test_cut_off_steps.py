@@ -45,7 +45,8 @@ def test_reader_waits_for_cut_off_step(lab: Lab) -> None:
     reader = client.reader("s", "g", timeout=2 * PATIENCE)
     assert isinstance(error_of(reader.next), IncompleteError)
     began = time.monotonic()
-    assert isinstance(error_of(reader.next), IncompleteError)
+    assert isinstance(error_of(lambda: reader.open(0)), IncompleteError)
     waited = time.monotonic() - began
     assert waited > 0.4, "a loop would spin"
     expect(waited < PATIENCE, "it waited until its time was up")
+    assert reader.next().number == 1
