@@ -396,6 +396,10 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       co_await noted;
     }
     reader->incomplete.erase(answer->step);
+    for (const Step ended : answer->ended) {
+      reader->known_to = std::max(reader->known_to, ended + 1);
+      ForgetOpened(*reader, ended, epoch);
+    }
     reader->resumed = reader->resumed || !step;
     const auto [own, is_new] = reader->opened.try_emplace(answer->step);
     opened->first_open = is_new || own->second.refused;

@@ -483,6 +483,7 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.notable = core::IsNotable(lookups_.StreamOf(staged), staged, open.pin.consumer);
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(staged), open.pin.consumer.group, staged.step);
+    opened.ended = lookups_.EndedAmong(open, staged);
     opened.delivery = lookups_.DeliveryFor(open, staged);
     const bool must_last = open.resumes || !opened.skipped.empty() ||
                            core::BeginningMustLast(staged, open.pin.consumer.group);

@@ -154,6 +154,20 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   return std::pair(awaited, kPatienceWithOtherGroups);
 }
 
+// The newest are left, since a late release of one is judged by the reader's note of its open.
+std::vector<Step> Lookups::EndedAmong(const wire::Open& open,
+                                      const core::StagedStep& staged) const {
+  constexpr std::size_t kLeft = 64;
+  std::vector<Step> ended;
+  if (!open.next_after || open.next_after->size() < 2 * kLeft) return ended;
+  const core::StepSet& freed = StreamOf(staged).history.freed;
+  const auto& live = StreamOf(staged).steps.live;
+  std::ranges::copy_if(*open.next_after, std::back_inserter(ended),
+                       [&](Step step) { return !live.contains(step) && freed.Has(step); });
+  ended.resize(ended.size() - std::min(ended.size(), kLeft));
+  return ended;
+}
+
 std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::StagedStep& staged) const {
   if (open.role == wire::ReaderRole::kRank) return 1;
   return core::DeliveriesOf(state_, staged, open.pin.consumer.group);

@@ -31,6 +31,9 @@ class Lookups {
   [[nodiscard]] std::optional<std::pair<Generation, Duration>> RoomAwaitedBy(
       const wire::Open& open) const;
 
+  // As in wire::Opened, for an open that has found that step.
+  [[nodiscard]] std::vector<Step> EndedAmong(const wire::Open& open,
+                                             const core::StagedStep& staged) const;
   [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open,
                                           const core::StagedStep& staged) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;

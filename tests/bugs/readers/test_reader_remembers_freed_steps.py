@@ -4,17 +4,13 @@ with each `Next`, so it slows without end.
 Trigger: a dispatcher learns of each step by `Next`, and the task that does the work releases it by
 number through its own reader, or with `sluice release`. Steps that are aborted after their open, or
 that a worker drops and another finishes, count in the same way.
-Cause: only the reader's own release erases from `reader.opened` (`ReleaseIn` in
-src/client/reading.cpp). `Inform` copies the whole set into every request, and the gateway decodes
-it and holds it while the call waits. No answer says which of them are freed.
 """
 
 import time
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
-@open_bug("reader_remembers_freed_steps")
 def test_reader_remembers_freed_steps(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     writer, dispatcher = client.writer("s"), client.reader("s", "g")
