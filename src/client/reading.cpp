@@ -10,8 +10,6 @@
 namespace sluice::client {
 namespace {
 
-// After this long, one more round trip is nothing.
-constexpr Duration kForeseenLasts = 20ms;
 // Even a Next that will not wait for a step gives an earlier one the time for its round trip.
 constexpr Timeout kLeastWaitForTurn = 250ms;
 
@@ -479,7 +477,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
 }
 
 bool Session::JustOpened(const StepState& step) const {
-  return step.opened_at > std::max(loop_.Now() - kForeseenLasts, decided_at_);
+  return step.opened_at > std::max(loop_.Now() - wire::kForeseenLasts, decided_at_);
 }
 
 Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {

@@ -40,6 +40,9 @@ struct Open {
   std::set<Step> dropped{};        // Those of a worker's `next_after` that it has let go of.
   Timeout dropped_for{};           // Since it last did so.
 };
+// For so long a client's gets rely on what came with an open. Then one more round trip is nothing.
+inline constexpr Duration kForeseenLasts = 20ms;
+
 struct EnclosedPut {
   PutId put{};
   Bytes body;  // Its bytes, and then their checksums.

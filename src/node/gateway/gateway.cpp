@@ -164,7 +164,19 @@ Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant deadline) {
   const core::Awaits awaits = core::AwaitedBy(command.action);
   if (awaits == core::Awaits::kNothing) return Serve(core::Command(std::move(command)), deadline);
   std::string stream = command.stream;
-  return SubmitToLast(std::move(command), std::move(stream), awaits, deadline);
+  const bool discards = std::holds_alternative<core::Abort>(command.action) ||
+                        std::holds_alternative<core::Rewind>(command.action) ||
+                        std::holds_alternative<core::Retire>(command.action) ||
+                        std::holds_alternative<core::Unsubscribe>(command.action);
+  Answer answer = SubmitToLast(std::move(command), std::move(stream), awaits, deadline);
+  return discards ? OnceReadersKnow(std::move(answer)) : std::move(answer);
+}
+
+Gateway::Answer Gateway::OnceReadersKnow(Answer answer) {
+  wire::Reply::What reply = co_await answer;
+  auto over = io::Sleep(self_.loop, wire::kForeseenLasts);
+  co_await over;
+  co_return reply;
 }
 
 Gateway::Answer Gateway::Serve(core::Attest attest, Instant deadline) {

@@ -67,6 +67,8 @@ class Gateway {
   using DeclareKey =
       std::tuple<std::string, std::optional<core::Life>, core::Epoch, Step, Digest, bool>;
 
+  // For a command that takes steps from their readers, whose later gets must all fail.
+  Answer OnceReadersKnow(Answer answer);
   Answer SubmitToLast(core::Command command, std::string stream, core::Awaits awaits,
                       Instant deadline);
   Answer TellReader(const std::string& stream, wire::Reply::What answer, Instant deadline,

@@ -4,18 +4,14 @@ of a small step.
 Trigger: plain use. A reader opens a step of up to some tens of KiB, another client discards it, and
 the reader then gets it, all within 20 ms. docs/model.md warns of it. The reader takes a value of
 the discarded attempt, with no error.
-Cause: 0.4.0 sends small steps' bytes with the open (journal/hops.md). Within `kForeseenLasts`
-(`kForeseenLasts` and `JustOpened` in src/client/reading.cpp) a get uses them and asks nobody. In
-0.3.0 it fetched them from nodes that had already dropped them.
 """
 
 import time
 from functools import partial
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("enclosed_get_outlives_rewind")
 def test_enclosed_get_outlives_rewind(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5)
     client, other = cluster.connect(), cluster.connect()

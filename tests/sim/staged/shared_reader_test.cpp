@@ -26,7 +26,7 @@ class SharedReader : public testing::Test {
       machine.disk = users_.cluster.BlankDisk();
       users_.cluster.Start(machine);
     }
-    model_.AcceptLoss();
+    model_.AcceptLossOnceItIsNamed();
   }
   Call<User::StepPtr> StartNext(Timeout timeout = User::kPatience) {
     return user_.StartOpen(reader_, std::nullopt, timeout);
