@@ -1,11 +1,13 @@
 # recut_put_never_clears_seal
 
-**Found by** a model, testing the fix of seals.
+**Found by** a model, testing the fixes of seals.
 
-**How it showed.** A non-blocking put ran out of time, and the rank put the same cells in two halves. Every seal got `cancelled`.
+**How it showed.** A non-blocking put failed, and its cells were then saved in two halves. Every seal still got `cancelled`. No release had this.
 
-**Cause.** The client [knows an unsaved piece](seal_passes_failed_sealing_put.md) only by the hash of its box.
+**Cause.** [The note of a failed put](seal_passes_failed_sealing_put.md) had only hashes of its boxes.
 
-**Open.** It would have to keep the boxes, and subtract those that are saved. Nothing is lost: the message says to open the writer again, after which the seal succeeds.
+**Fix.** It keeps the boxes, and each saved box is taken away from them.
 
-**Test.** `test_recut_put_never_clears_seal`.
+**Cost.** A piece with an index list must still be repeated with the same list.
+
+**Tests.** `test_recut_put_never_clears_seal`.

@@ -1,5 +1,5 @@
 // A writer's non-blocking puts that have failed. A seal would turn their pieces into holes, so it
-// is refused until each piece has been saved, or its caller has seen that it never can be.
+// is refused until all their cells are saved, or their caller has seen that they never can be.
 #pragma once
 
 #include <map>
@@ -36,19 +36,25 @@ class UnsavedPuts {
     Step step_;
     std::uint64_t serial_;
     std::shared_ptr<const Notice> notice_;
-    std::vector<std::uint64_t> pieces_;
+    Bytes places_;  // Encoded, since few puts will need them.
   };
 
   // The put's caller has been given its error.
   void NoteSeen(Notice& notice, const Error& error) const;
 
  private:
+  // By array, and by any index list and its axis. Nothing is known of the step, so a box may be
+  // wrong.
+  using Places =
+      std::map<std::pair<std::string, std::pair<Digest, std::uint32_t>>, std::vector<Box>>;
   struct Failure {
-    std::vector<std::uint64_t> pieces;  // The sorted hashes of their places.
+    Places places;
     std::shared_ptr<const Notice> notice;
   };
 
-  void Forget(Step step, const std::vector<std::uint64_t>& pieces);
+  [[nodiscard]] static Places Decoded(ByteView encoded);
+  [[nodiscard]] static Places Without(const Places& places, const Places& saved);
+  void Forget(Step step, const Places& saved);
 
   std::multimap<Step, Failure> failures_;
   std::uint64_t puts_ = 0;

@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("recut_put_never_clears_seal")
 def test_recut_put_never_clears_seal(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     writer, layout = client.writer("s"), declaration(8, queue_limit=1)
