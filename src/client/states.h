@@ -21,6 +21,7 @@
 namespace sluice::client {
 
 class PutBuffer;
+class Tries;
 struct PutCall;
 
 // Copies that stand in for pieces' memory, by the `data` that such a piece gives. It has no
@@ -188,6 +189,7 @@ struct PutCall {
   std::shared_ptr<PutBuffer> buffer{};
   CopiesOfPieces copies{};
   std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
+  const Tries* tries = nullptr;            // Once it runs.
 };
 
 }  // namespace sluice::client

@@ -102,9 +102,11 @@ void Tries::Concern(const std::string& stream, std::optional<Step> step) {
 
 Error Tries::Explain(Error error) const {
   const Instant now = loop_.Now();
-  if (error.code == Code::kUnavailable && hold_ &&
-      now - hold_->unheard_since.value_or(now) < 2 * kMostGatewayPatience) {
-    error = hold_->why;
+  const Tries* const first = first_ ? first_() : nullptr;
+  const std::optional<Hold>& hold = first != nullptr ? first->hold_ : hold_;
+  if (error.code == Code::kUnavailable && hold &&
+      now - hold->unheard_since.value_or(now) < 2 * kMostGatewayPatience) {
+    error = hold->why;
   }
   if (stream_.empty() || error.message.find(Quoted(stream_)) != std::string::npos) return error;
   const std::string subject = step_ ? core::NameOf(stream_, *step_) : "stream " + Quoted(stream_);

@@ -62,6 +62,8 @@ class Tries {
   void NoteHeld(Error why) { hold_ = Hold{std::move(why)}; }
   // Does that, until the call is let go or has ended.
   [[nodiscard]] std::function<void(Error)> HoldListener();
+  // The call waits for another, if this gives one, and is held back for that one's reason.
+  void WaitBehind(std::function<const Tries*()> first) { first_ = std::move(first); }
   // Its time is up, but not its grace, and it has been told no such reason.
   [[nodiscard]] bool AwaitsReason() const;
   void NoteLetGo() {
@@ -109,6 +111,7 @@ class Tries {
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
   std::optional<Hold> hold_;
+  std::function<const Tries*()> first_;
   std::optional<io::Lifetime> listening_;
   std::optional<Blockage> blockage_;
   bool obstacle_told_ = false;

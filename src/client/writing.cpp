@@ -143,7 +143,15 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     const Status filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return filled;
   }
+  call.tries = &tries;
+  if (writer->queue.size() > 1) {
+    tries.WaitBehind([writer]() -> const Tries* {
+      const PutCall* const first = writer->queue.empty() ? nullptr : writer->queue.front().put;
+      return first != nullptr ? first->tries : nullptr;
+    });
+  }
   co_await turn.reached;
+  tries.WaitBehind(nullptr);
   if (call.buffer && call.buffer->emptied()) co_return Status();  // An earlier retry succeeded.
   Attendance::Call attending(attendance_, writer->token, call.step);
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");

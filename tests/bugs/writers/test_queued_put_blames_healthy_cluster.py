@@ -3,15 +3,12 @@ from a healthy cluster.
 
 Trigger: a `start_put` waits for room, and the next put of that writer has a timeout that ends
 first.
-Cause: `Put` in src/client/writing.cpp waits for `turn.reached` with no reason noted, so
-src/client/session.cpp (`OnTick`) ends the call with its stock "did not finish in time".
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("queued_put_blames_healthy_cluster")
 def test_queued_put_blames_healthy_cluster(lab: Lab, trigger: bool) -> None:
     writer = lab.up("--nodes", 3).connect().writer("s")
     layout = declaration(100, queue_limit=1)
