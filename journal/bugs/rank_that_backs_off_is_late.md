@@ -2,10 +2,12 @@
 
 **Found by** a model, testing the fixes of fill timeouts.
 
-**How it showed.** After `backpressure` in one stream, a rank slept for longer than its step in another had left. It was called late.
+**How it showed.** A rank that slept for 3 s between tries of a refused put was late in another stream.
 
-**Cause.** The client reports such a pause only once the next try begins.
+**Cause.** The pause was credited only at the next try, after the verdict.
 
-**Open.** Until then the rank looks like one that has dropped its output, and excusing that would [hide a stopped rank](busy_stream_hides_dead_rank.md).
+**Fix.** Renewals tell of the pause, and the verdict waits up to 10 s for that try. If none comes, the time counts.
 
-**Test.** `test_rank_that_backs_off_is_late`.
+**Cost.** A rank that hangs right after a refusal is reported up to 10 s after it, even under a shorter fill timeout.
+
+**Tests.** `test_rank_that_backs_off_is_late`.

@@ -10,6 +10,8 @@ namespace {
 
 // Quicker puts excuse nothing in other streams, or a rank that neglects one would never be late.
 constexpr Duration kHeldUpAfter = 100ms;
+// A verdict waits so long for a refused put to be tried again.
+constexpr Duration kLongestBackOff = 10s;
 
 }  // namespace
 
@@ -31,8 +33,9 @@ Attendance::Call::~Call() {
   attendance_.running_.erase(place_);
 }
 
-void Attendance::Add(Token writer, const std::string& stream) {
-  writers_.try_emplace(writer, std::make_shared<Writer>(Writer{stream}));
+void Attendance::Add(Token writer, const std::string& stream, std::function<bool()> is_awaited) {
+  writers_.try_emplace(writer, std::make_shared<Writer>(
+                                   Writer{.stream = stream, .is_awaited = std::move(is_awaited)}));
 }
 
 void Attendance::Remove(Token writer) { writers_.erase(writer); }
@@ -52,19 +55,34 @@ wire::Ping Attendance::TakePing(SessionId session) {
   return ping;
 }
 
+std::map<std::string_view, Instant> Attendance::Pauses() const {
+  std::map<std::string_view, Instant> pauses;
+  for (const auto& [token, writer] : writers_) {
+    const std::optional<Instant> at = writer->refused_at;
+    if (!at || loop_.Now() - *at > kLongestBackOff) continue;
+    Instant& first = pauses.try_emplace(writer->stream, *at).first->second;
+    first = std::min(first, *at);
+  }
+  return pauses;
+}
+
 std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
   std::set<std::string_view> still_holding;
   for (const Running& call : running_) {
     if (Note(call)) still_holding.insert(call.writer->stream);
   }
   std::vector<Edge> edges = std::exchange(edges_, {});
-  if (edges.empty()) return {};
+  const std::map<std::string_view, Instant> pauses = Pauses();
+  const bool blocked = std::exchange(blocked_, false);
+  if (edges.empty() && pauses.empty()) return {};
   std::ranges::stable_sort(edges, {}, &Edge::at);
 
   Duration by_any{};
   std::map<std::string_view, Duration> by_only;
   std::map<std::string_view, int> holding;
-  Instant last = edges.front().at;
+  const Instant now = loop_.Now();
+  const Instant first = edges.empty() ? now : edges.front().at;
+  Instant last = first;
   for (const auto& [at, begins, writer] : edges) {
     const Duration lasted = at - std::exchange(last, at);
     if (!holding.empty()) by_any += lasted;
@@ -75,12 +93,19 @@ std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
   }
 
   std::vector<wire::HoldUp> hold_ups;
-  const auto window = std::chrono::ceil<Timeout>(loop_.Now() - edges.front().at);
+  const auto window = std::chrono::ceil<Timeout>(now - first);
   for (const auto& [token, writer] : writers_) {
     const auto held = std::chrono::ceil<Timeout>(by_any - by_only[writer->stream]);
-    if (held == Timeout()) continue;
-    hold_ups.push_back({token, writer->last, window, held,
-                        still_holding.size() > still_holding.count(writer->stream)});
+    const bool goes_on = still_holding.size() > still_holding.count(writer->stream);
+    const bool pausing = !goes_on && pauses.size() > pauses.count(writer->stream);
+    if (held == Timeout() && !pausing) continue;
+    Timeout paused{};
+    for (const auto& [stream, since] : pauses) {
+      if (pausing && stream != writer->stream)
+        paused = std::max(paused, std::chrono::floor<Timeout>(now - since));
+    }
+    hold_ups.push_back(
+        {token, writer->last, window, held, goes_on || pausing, paused, blocked || pausing});
   }
   return hold_ups;
 }
@@ -92,6 +117,7 @@ bool Attendance::Note(const Running& call) {
   writer.lowest = std::min(writer.lowest.value_or(call.step), call.step);
   const Instant now = loop_.Now();
   if (!call.refused && now - call.since < kHeldUpAfter) return false;
+  blocked_ = blocked_ || writer.is_awaited();
   edges_.insert(edges_.end(), {{call.since, true, call.writer}, {now, false, call.writer}});
   return true;
 }

@@ -4,7 +4,7 @@
 // A writer that has been in a put since the last ping starts its fill timeout again, for that step
 // and later ones. While a put is held up, the clocks of the session's writers of other streams
 // stand still, from the step that each put last. A rank that has passed over a step stays late for
-// it.
+// it. A pause between a refusal and the next try counts as held up too.
 #pragma once
 
 #include <list>
@@ -24,6 +24,7 @@ class Attendance {
     std::string stream;
     Step last = 0;
     std::optional<Step> lowest{};         // Since the last ping.
+    std::function<bool()> is_awaited{};   // By its program, in any call.
     std::optional<Instant> refused_at{};  // If its last put ended for lack of room.
   };
   struct Running {
@@ -60,7 +61,7 @@ class Attendance {
 
   explicit Attendance(io::Loop& loop) : loop_(loop) {}
 
-  void Add(Token writer, const std::string& stream);
+  void Add(Token writer, const std::string& stream, std::function<bool()> is_awaited);
   void Remove(Token writer);
   [[nodiscard]] wire::Ping TakePing(SessionId session);
 
@@ -68,12 +69,15 @@ class Attendance {
   [[nodiscard]] std::shared_ptr<Writer> Find(Token writer) const;
   // True if the call is held up.
   bool Note(const Running& call);
+  // By stream: when a put was refused that may yet be tried again.
+  [[nodiscard]] std::map<std::string_view, Instant> Pauses() const;
   [[nodiscard]] std::vector<wire::HoldUp> TakeHoldUps();
 
   io::Loop& loop_;
   std::map<Token, std::shared_ptr<Writer>> writers_;
   std::list<Running> running_;
   std::vector<Edge> edges_;  // Since the last ping.
+  bool blocked_ = false;     // The program has waited for one of those puts.
 };
 
 }  // namespace sluice::client

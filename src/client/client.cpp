@@ -22,6 +22,7 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, T
                        PutCall call, Call<void>::Hooks hooks = {}) {
   if (mode == Mode::kBackground) {
     call.notice = std::make_shared<UnsavedPuts::Notice>();
+    hooks.notice = call.notice;
     hooks.on_error = [handle = writer.get(), notice = call.notice](Driver& driver,
                                                                    const Error& error) {
       driver.Tell([state = handle->state, notice, error](Session& /*session*/) {

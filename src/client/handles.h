@@ -81,6 +81,7 @@ class Call {
     // For an open that does not block. Both run on the caller's thread.
     std::function<void()> on_wait{};
     std::function<bool()> ends_if_awaited{};
+    std::shared_ptr<UnsavedPuts::Notice> notice{};  // For a put that does not block.
   };
 
   template <class Owner, class Make>
@@ -108,6 +109,7 @@ class Call {
   }
 
   bool Done() {
+    NoteAwaited();
     return driver_->Done(*slot_) || (hooks_.ends_if_awaited && hooks_.ends_if_awaited());
   }
   Result<T> Wait() {
@@ -141,8 +143,12 @@ class Call {
   }
 
  private:
+  void NoteAwaited() {
+    if (hooks_.notice) hooks_.notice->awaited = true;
+  }
   // False if interrupted.
   bool AwaitEnd() {
+    NoteAwaited();
     if (hooks_.buffer) hooks_.buffer->NoteAwaited();
     if (hooks_.on_wait) hooks_.on_wait();
     const bool ended = driver_->Wait(slot_);

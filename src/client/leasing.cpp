@@ -73,7 +73,10 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
   writer->tenure = opened->tenure;
   writer->packing_pays = has_remote_nodes_;
   writer->life = look.life;
-  attendance_.Add(writer->token, stream);
+  attendance_.Add(writer->token, stream, [held = std::weak_ptr(writer)] {
+    const WriterPtr state = held.lock();
+    return state && IsAwaited(*state);
+  });
   writers_[writer->token] = writer;
   co_return writer;
 }
@@ -95,7 +98,7 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
   });
   const Result<wire::Outcome> looked = co_await looking;
   if (!looked) co_return Fail(looked.error());
-  attendance_.Add(writer->token, stream);
+  attendance_.Add(writer->token, stream, [] { return true; });
   co_return writer;
 }
 

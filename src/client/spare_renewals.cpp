@@ -19,7 +19,7 @@ void RenewWhile(const std::function<bool()>& needed, SessionId session, const Wa
     Instant due = loop.Now() + RandomPartOf(way.spread, loop);
     while (!own.struck() && needed()) {
       if (loop.Now() >= due) {
-        calls.Renew(wire::Ping{session}, way);
+        calls.Renew(wire::Ping{.session = session, .putting = {}, .bare = true}, way);
         due = loop.Now() + std::max<Duration>(kLeasePeriod, way.spread);
       }
       loop.RunOnce(kTickPeriod);

@@ -51,4 +51,10 @@ void Turn::PassWhenItMay() {
   loop_.Post([wake = place_->wake] { wake(true); });
 }
 
+bool IsAwaited(const WriterState& writer) {
+  return std::ranges::any_of(writer.queue, [](const Queued& call) {
+    return call.put == nullptr || !call.put->notice || call.put->notice->awaited;
+  });
+}
+
 }  // namespace sluice::client

@@ -29,4 +29,7 @@ class Turn {
   std::optional<io::Lifetime> watching_;
 };
 
+// Whether the program waits for any of the writer's calls, or has asked after one.
+[[nodiscard]] bool IsAwaited(const WriterState& writer);
+
 }  // namespace sluice::client

@@ -2,6 +2,7 @@
 // is refused until all their cells are saved, or their caller has seen that they never can be.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <vector>
@@ -15,6 +16,8 @@ class UnsavedPuts {
   // A non-blocking put shares this with the handle through which its caller takes the result.
   struct Notice {
     std::uint64_t first_put_after = UINT64_MAX;  // Its caller saw that it was refused for good.
+    std::atomic<bool> awaited =
+        false;  // Its caller has waited for it, or asked whether it is done.
   };
 
   // Lasts as long as a put does. Unless it is told that the put was saved, that has failed.

@@ -63,7 +63,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   void RepeatLease() const {
     if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) {
-      port_.NoteRenewal({session_});
+      port_.NoteRenewal(BarePing());
     }
   }
 
@@ -83,7 +83,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   // Its pings are behind the request that waits, and neither end must take the other for silent.
-  void AnswerUnreadPing() { Serve(0, wire::Ping{session_}, {}); }
+  void AnswerUnreadPing() { Serve(0, BarePing(), {}); }
 
   bool LongMessageArrives() {
     const std::uint64_t received = channel_->ReceivedBytes();
@@ -127,6 +127,10 @@ class ControlPort::Connection final : public io::Receiver {
     Intake::Room room;
     Gateway::Answer answer;
   };
+
+  [[nodiscard]] wire::Ping BarePing() const {
+    return {.session = session_, .putting = {}, .bare = true};
+  }
 
   bool Handle(const wire::Introduce& introduction) {
     if (introduction.from >= kMaxNodes) return false;
@@ -374,7 +378,7 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 }
 
 void ControlPort::NoteRenewal(const wire::Ping& ping) {
-  leases_.sessions.push_back(ping.session);
+  (ping.bare ? leases_.bare_sessions : leases_.sessions).push_back(ping.session);
   leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
   leases_.held_up.insert(leases_.held_up.end(), ping.held_up.begin(), ping.held_up.end());
   if (ping.pins) leases_.pins.emplace_back(ping.session, *ping.pins);

@@ -61,6 +61,7 @@ void FillClocks::Hear(const wire::Heartbeat& heartbeat) {
     constexpr Timeout kLongest = std::chrono::years(1);
     report.window = std::clamp(report.window, Timeout(), kLongest);
     report.held = std::clamp(report.held, Timeout(), report.window);
+    report.paused = std::clamp(report.paused, Timeout(), kLongest);
     hold_ups_[report.writer].push_back({report, now_});
   }
   for (const Generation generation : heartbeat.receiving) {
@@ -109,6 +110,7 @@ FillClocks::Fill& FillClocks::Watch(const core::StagedStep& staged) {
                    .first->second;
   if (std::exchange(fill.knows_begun, true)) return fill;
   fill.late = staged.fill.late;
+  fill.step = staged.step;
   for (const core::Put& put : staged.contents.puts) {
     if (staged.sealed.Lacks(put.participant)) fill.begun.try_emplace(put.participant, now_);
   }
@@ -177,8 +179,20 @@ Duration FillClocks::QuietOf(const core::StagedStep& staged, Fill& fill) const {
 
 Duration FillClocks::QuietOf(const core::Stream& stream, const Fill& fill, Rank rank,
                              Duration since) const {
-  if (fill.standstill.empty() || !Renews(stream.writers, rank)) return now_ - since;
-  return fill.standstill.RanBetween(since, std::max(since, fill.held_since.value_or(now_)));
+  if (!Renews(stream.writers, rank)) return now_ - since;
+  const Waits& waits = fill.held.contains(rank) ? fill.of_held : fill.of_all;
+  const Duration until = std::min(waits.since.value_or(now_), KnownUntil(stream, fill.step, rank));
+  return waits.standstill.RanBetween(since, std::max(since, until));
+}
+
+Duration FillClocks::KnownUntil(const core::Stream& stream, Step step, Rank rank) const {
+  const auto [page, writer] = stream.writers.leases.Locate(rank);
+  const std::optional<LastWord> word = last_word_of_(page->sessions[writer->session]);
+  if (!word) return now_;
+  const auto put = putting_.find(writer->token);
+  const bool was_putting =
+      put != putting_.end() && put->second.step <= step && put->second.heard_at >= word->at;
+  return word->is_busy || was_putting ? word->at : now_;
 }
 
 std::optional<Duration> FillClocks::PutAt(const core::Stream& stream,
@@ -194,22 +208,28 @@ std::optional<Duration> FillClocks::PutAt(const core::Stream& stream,
 }
 
 void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const {
-  fill.held_since.reset();
+  fill.of_all.since = fill.of_held.since = std::nullopt;
   if (hold_ups_.empty()) return;
-  const Duration lately =
-      std::max<Duration>(staged.declaration().fill_timeout, Timeouts(state_).suspect);
   const core::Leases& leases = state_.streams.at(staged.stream).writers.leases;
-  leases.ForEachAttached([&](Rank rank, const core::Leases::Entry& writer, SessionId /*session*/) {
+  leases.ForEachAttached([&](Rank rank, const core::Leases::Entry& writer, SessionId session) {
     const auto found = staged.sealed.Lacks(rank) ? hold_ups_.find(writer.token) : hold_ups_.end();
     if (found == hold_ups_.end()) return;
     for (const auto& [report, heard_at] : found->second) {
       if (report.step > staged.step || heard_at < fill.credited_at) continue;
-      fill.standstill.Note(heard_at - report.window, heard_at, report.held);
+      fill.held.insert(rank);
+      fill.of_held.standstill.Note(heard_at - report.window, heard_at, report.held);
+      if (report.blocks)
+        fill.of_all.standstill.Note(heard_at - report.window, heard_at, report.held);
     }
     const auto& [last, heard_at] = found->second.back();
-    if (last.goes_on && last.step <= staged.step && now_ - heard_at < lately) {
-      fill.held_since = std::min(fill.held_since.value_or(heard_at), heard_at);
-    }
+    const std::optional<LastWord> word = last_word_of_(session);
+    if (!last.goes_on || last.step > staged.step) return;
+    // Renewals may overtake each other.
+    if ((word ? word->at : now_) - heard_at >= Timeouts(state_).suspect) return;
+    fill.held.insert(rank);
+    const Duration since = heard_at - last.paused;
+    fill.of_held.since = std::min(fill.of_held.since.value_or(since), since);
+    if (last.blocks) fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
   });
   fill.credited_at = now_;
 }
@@ -287,7 +307,7 @@ std::optional<Rank> FillClocks::LateAfterClosing(const core::StagedStep& staged,
 }
 
 void FillClocks::ForgetOldReports() {
-  Duration longest = Timeouts(state_).suspect;
+  Duration longest = 1min;  // No lease outlasts that without a renewal.
   for (const auto& [name, stream] : state_.streams) {
     longest = std::max<Duration>(longest, stream.newest.fill_timeout);
   }

@@ -9,11 +9,15 @@
 // | Is in any other state   | The same, or from the step's last put by any rank  | Expire  |
 //
 // The last row lets a program put its ranks in turn. While a missing rank is held up in another
-// stream, time stands still for all that renew their leases, since those may be waiting for it.
+// stream, its time stands still. If its program waits for that put, so does the time of all that
+// renew their leases, since those may be waiting for it in turn.
+//
+// An excuse lasts until its client is heard without it, or the client's lease lapses.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -43,7 +47,15 @@ class FillClocks {
   // Whether a client that was last heard at that time has had a way to be heard since.
   using CouldBeHeard = std::function<bool(Duration since)>;
 
-  FillClocks(const core::State& state, const Duration& now) : state_(state), now_(now) {}
+  // When a client last told of its writers. None once its lease has lapsed.
+  struct LastWord {
+    Duration at{};
+    bool is_busy = false;  // It has renewed since, but could say no more.
+  };
+  using LastWordOf = std::function<std::optional<LastWord>(SessionId)>;
+
+  FillClocks(const core::State& state, const Duration& now, LastWordOf last_word_of)
+      : state_(state), now_(now), last_word_of_(std::move(last_word_of)) {}
 
   void Inherit(const std::vector<wire::Clocks::Fill>& clocks, Duration read_at);
   // After a review.
@@ -65,6 +77,10 @@ class FillClocks {
     wire::HoldUp report;
     Duration heard_at{};
   };
+  struct Waits {
+    Standstill standstill{};
+    std::optional<Duration> since{};  // One was still going on when last heard.
+  };
   struct Fill {
     std::uint64_t progress = 0;
     Duration since{};
@@ -74,9 +90,11 @@ class FillClocks {
     std::map<Rank, Duration> begun{};  // When each last put. None has sealed.
     bool knows_begun = false;
     std::optional<Rank> late{};  // As in the ledger.
-    Standstill standstill{};
+    Step step = 0;
+    Waits of_all{};   // Those that block their programs.
+    Waits of_held{};  // These and the others, which count only for the ranks in `held`.
+    std::set<Rank> held{};
     Duration credited_at = Duration::min();  // That has the hold-ups that were heard before.
-    std::optional<Duration> held_since{};    // A missing rank was still held up when last heard.
   };
 
   Fill& Watch(const core::StagedStep& staged);
@@ -87,6 +105,8 @@ class FillClocks {
   Duration QuietOf(const core::StagedStep& staged, Fill& fill) const;
   [[nodiscard]] Duration QuietOf(const core::Stream& stream, const Fill& fill, Rank rank,
                                  Duration since) const;
+  // Up to when it is known what the rank has been doing.
+  [[nodiscard]] Duration KnownUntil(const core::Stream& stream, Step step, Rank rank) const;
   // When the rank was last heard putting that step or an earlier one.
   [[nodiscard]] std::optional<Duration> PutAt(const core::Stream& stream,
                                               const core::StagedStep& staged, Rank rank) const;
@@ -102,6 +122,7 @@ class FillClocks {
 
   const core::State& state_;
   const Duration& now_;
+  LastWordOf last_word_of_;
   std::map<Generation, Fill> fills_;
   bool reviewed_ = false;
   boost::unordered_flat_map<Token, Putting> putting_;

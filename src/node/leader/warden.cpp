@@ -62,12 +62,15 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
   }
   watch.heard_at = now_;
   if (state_.FindNode({heartbeat.node, heartbeat.incarnation}) != nullptr) watch.since = now_;
-  for (const SessionId session : heartbeat.sessions) {
+  const auto renew = [this](SessionId session) -> Lease& {
     Lease& lease = leases_[session];
     lease.since = now_;
     lease.heard = true;
     lease.heard_in = state_.index;
-  }
+    return lease;
+  };
+  for (const SessionId session : heartbeat.bare_sessions) renew(session).bare_at = now_;
+  for (const SessionId session : heartbeat.sessions) renew(session).reported_at = now_;
   for (const auto& [session, pins] : heartbeat.pins) {
     Lease& lease = leases_[session];
     lease.listed_at = now_;
@@ -184,7 +187,10 @@ FillClocks::LostRanks Warden::ReviewWriters(Commands& commands) {
       Lease& lease = LeaseOf(session);
       // An open is a sign of life too, and may overtake the renewal that went before it.
       if (writer.opened_at > lease.newest_open) {
-        lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
+        lease.since = now_;
+        lease.newest_open = writer.opened_at;
+        lease.heard = false;
+        lease.heard_in = 0;
       }
       if (stream.ending.IsTentative(writer.token)) {
         if (!HasLapsed(lease, timeouts.writer_lease, timeouts)) return;
@@ -308,6 +314,14 @@ Duration Warden::TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) con
   if (4 * absent > state_.NodeCount()) return spread_;
   const auto waits = static_cast<Duration::rep>(std::max<std::size_t>(absent, 1));
   return std::min<Duration>(spread_, waits * (kMostGatewayPatience + timeouts.slack));
+}
+
+std::optional<FillClocks::LastWord> Warden::LastWordOf(SessionId session) const {
+  const auto found = leases_.find(session);
+  if (found == leases_.end()) return std::nullopt;
+  const Lease& lease = found->second;
+  if (HasWriterLapsed(lease, {}, Timeouts(state_))) return std::nullopt;
+  return FillClocks::LastWord{lease.reported_at, lease.bare_at > lease.reported_at};
 }
 
 Warden::Lease& Warden::LeaseOf(SessionId session) {

@@ -61,6 +61,8 @@ class Warden {
     bool needed = false;
     bool awaited = false;  // It has a writer that is not lost, or that a step may lack.
     LogIndex heard_in = 0;
+    Duration reported_at{};               // Its last renewal that told of its writers,
+    Duration bare_at{};                   // and its last other one.
     std::vector<Token> pins{};            // Sorted, as it last listed them,
     std::optional<Duration> listed_at{};  // and when that was.
   };
@@ -78,6 +80,7 @@ class Warden {
                                      const Timeouts& timeouts) const;
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
   [[nodiscard]] Duration TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const;
+  [[nodiscard]] std::optional<FillClocks::LastWord> LastWordOf(SessionId session) const;
   Lease& LeaseOf(SessionId session);
 
   const core::State& state_;
@@ -89,7 +92,7 @@ class Warden {
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
-  FillClocks fills_{state_, now_};
+  FillClocks fills_{state_, now_, std::bind_front(&Warden::LastWordOf, this)};
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
   std::map<Token, Duration> unlisted_since_;

@@ -5,18 +5,14 @@ Trigger: one node loses its way to the leader, under a fill timeout of about a s
 reach every voter all the time, and keeps its lease. Timeouts of 2 s held on up to seven nodes. By
 the code, the gap grows by 0.2 ms for each client of the cluster, so it is 2 s with Tidewater's, and
 near the default 30 s with 131,072. A reader that gives the step up discards a healthy one.
-Cause: a rank's excuse travels with its renewals, and Warden::Overdue (src/node/leader/warden.cpp)
-wants one within the fill timeout. It has none of the grace that HasLapsed gives a lease while a
-node is silent.
 """
 
-from lab import Lab, Network, declaration, error_of, expect, filled, open_bug
+from lab import Lab, Network, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 CLIENTS = 24  # So that each node is the gateway of some.
 
 
-@open_bug("cut_off_gateway_blames_waiting_rank")
 def test_cut_off_gateway_blames_waiting_rank(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(3, network=network)

@@ -3,11 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import NotYetError
 
 
-@open_bug("rank_that_backs_off_is_late")
 def test_rank_that_backs_off_is_late(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client, limited = cluster.connect(), declaration(8, queue_limit=1)

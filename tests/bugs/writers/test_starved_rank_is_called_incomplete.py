@@ -2,9 +2,8 @@
 
 Trigger: a fill timeout of a few seconds, and a rank that has a 240th of a core. Blocking puts
 seldom show it.
-Cause: the client's background thread is nicer by 10 (`kBackgroundNiceness` in
-src/client/driver.cpp), and keeps the loop when it loses the core. The keeper then renews only the
-lease, and does not say that the rank is putting (`RenewWhile` in src/client/spare_renewals.cpp).
+Cause: probably that the client's keeper does the starved thread's work (`kStarvedFor` in
+src/client/driver.cpp). While it does, nobody sends spare renewals, and the lease lapses.
 """
 
 import os

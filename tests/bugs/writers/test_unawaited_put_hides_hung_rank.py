@@ -1,0 +1,28 @@
+"""A put that waits for room excuses other ranks only if its own program waits for it."""
+
+from lab import Lab, declaration, error_of, expect, filled
+from sluice.errors import IncompleteError, NotYetError
+
+
+def verdict(lab: Lab, *, held_up: bool, polls: bool) -> Exception | None:
+    cluster = lab.up("--nodes", 3)
+    client, limited = cluster.connect(), declaration(8, queue_limit=1)
+    ranks = [client.writer("s", 0), cluster.connect().writer("s", 1)]
+    diagnostics = client.writer("d")
+    diagnostics.put(0, filled(8), limited)
+    put = diagnostics.start_put(1, filled(8), limited, timeout=None) if held_up else None
+    if put and polls:
+        assert not put.done()
+    halves = declaration(4, participants=2, fill_timeout=3)
+    ranks[1].put(0, filled(1), halves, start=(2,), seal=False)
+    return error_of(cluster.connect().reader("s", "g", timeout=8 if polls else 30).next)
+
+
+def test_unawaited_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
+    error = verdict(lab, held_up=trigger, polls=False)
+    expect(isinstance(error, IncompleteError), error)
+
+
+def test_polled_put_excuses_the_other_ranks(lab: Lab) -> None:
+    error = verdict(lab, held_up=True, polls=True)
+    expect(isinstance(error, NotYetError), error)
