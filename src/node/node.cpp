@@ -15,6 +15,7 @@
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
 #include "node/history/history_desk.h"
+#include "node/leader/kept_clocks.h"
 #include "node/leader/leader.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/enrolment.h"
@@ -91,6 +92,7 @@ class StagingNode final : public Node {
         gateway_(self_, state(), proposer_, feed_, *store_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         log_clock_(config.clock_offset),
+        clocks_(state(), self_.loop, *io_.log, *io_.disk_loop, config.clock_offset),
         history_(state(), HistoryBytesFor(io_.arena.size())),
         lookout_(self_, state(), peers_, feed_),
         port_({self_, state(), peers_, feed_, gateway_, surveyor_, history_desk_, replica_checker_,
@@ -124,6 +126,7 @@ class StagingNode final : public Node {
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
+    clocks_.Load();
     enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_, impasse_,
                        config.past, !store_->Generations().empty());
     self_.loop.Post(lifetime_.Guard([this] { Tick(); }));
@@ -246,7 +249,7 @@ class StagingNode final : public Node {
     } else if constexpr (std::is_same_v<Message, wire::Echo>) {
       outreach_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Clocks>) {
-      if (from == feed_.leader()) clocks_ = {std::move(message), self_.loop.Now()};
+      if (from == feed_.leader()) clocks_.Note(std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       port_.RepeatLeases();
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
@@ -385,7 +388,8 @@ class StagingNode final : public Node {
     if (leader_ || !member_->Leading()) return;
     leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_, outreach_,
                     log_clock_);
-    leader_->Inherit(clocks_.first, self_.loop.Now() - clocks_.second);
+    const auto [clocks, age] = clocks_.ForNewLeader();
+    leader_->Inherit(clocks, age);
     leader_->Tick();
     FollowFeed();
   }
@@ -527,6 +531,7 @@ class StagingNode final : public Node {
   Gateway gateway_;
   Surveyor surveyor_;
   LogClock log_clock_;
+  KeptClocks clocks_;
   StepHistory history_;
   HistoryDesk history_desk_{self_, state(), history_, peers_, feed_};
   Lookout lookout_;
@@ -537,7 +542,6 @@ class StagingNode final : public Node {
   std::unique_ptr<consensus::Member> member_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
-  std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
   std::string folder_in_memory_;
   bool flash_shares_disk_ = false;

@@ -49,8 +49,8 @@ void Warden::Inherit(const wire::Clocks& clocks, Duration age) {
   if (age > kClocksGoStale) return;
   const Duration read_at = now_ - std::min(age, Timeouts(state_).in_touch);
   fills_.Inherit(clocks.fills, read_at);
-  for (const auto& [session, newest_open, silence] : clocks.leases) {
-    leases_[session] = {.since = read_at - silence, .newest_open = newest_open};
+  for (const auto& [session, newest_open, silence, audible] : clocks.leases) {
+    leases_[session] = {.since = read_at - silence, .newest_open = newest_open, .audible = audible};
   }
 }
 
@@ -171,8 +171,11 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
 wire::Clocks Warden::ReadClocks() {
   wire::Clocks clocks{fills_.Read()};
   for (auto& [session, lease] : leases_) {
-    if (!std::exchange(lease.awaited, false) || now_ - lease.since < kWorthTelling) continue;
-    clocks.leases.push_back({session, lease.newest_open, now_ - lease.since});
+    const bool fenced = std::exchange(lease.fenced, false);
+    const bool awaited = std::exchange(lease.awaited, false) && now_ - lease.since >= kWorthTelling;
+    if (!awaited && !fenced) continue;
+    clocks.leases.push_back(
+        {session, lease.newest_open, now_ - lease.since, AudibleSilenceOf(lease)});
   }
   return clocks;
 }
@@ -223,7 +226,12 @@ void Warden::ReviewFenced(Commands& commands) {
   for (const auto& entry : state_.streams) {
     const core::Stream& stream = entry.second;
     stream.writers.fenced.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
-      if (!HasLapsed(LeaseOf(session), timeouts.writer_lease, timeouts)) return;
+      Lease& lease = LeaseOf(session);
+      lease.fenced = true;
+      const bool lapsed_earlier =
+          lease.since < Duration() &&
+          lease.audible > timeouts.writer_lease + timeouts.lease_grace + spread_;
+      if (!lapsed_earlier && !HasLapsed(lease, timeouts.writer_lease, timeouts)) return;
       commands.emplace_back(
           core::StreamCommand{entry.first, stream.epoch(), core::SetLost{rank, writer.token}});
     });
@@ -322,6 +330,14 @@ std::optional<FillClocks::LastWord> Warden::LastWordOf(SessionId session) const 
   const Lease& lease = found->second;
   if (HasWriterLapsed(lease, {}, Timeouts(state_))) return std::nullopt;
   return FillClocks::LastWord{lease.reported_at, lease.bare_at > lease.reported_at};
+}
+
+// Short terms add up, if each is long enough for a client that runs to have called the voters.
+Duration Warden::AudibleSilenceOf(const Lease& lease) const {
+  const Duration turn = kLeasePeriod + Timeouts(state_).slack + spread_;
+  const Duration silence = now_ - std::max(lease.since, Duration());
+  const Duration own = silence >= turn ? silence : Duration();
+  return lease.since < Duration() ? lease.audible + own : own;
 }
 
 Warden::Lease& Warden::LeaseOf(SessionId session) {

@@ -60,7 +60,9 @@ class Warden {
     bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
     bool awaited = false;  // It has a writer that is not lost, or that a step may lack.
+    bool fenced = false;   // It has one whose successor waits.
     LogIndex heard_in = 0;
+    Duration audible{};                   // As in wire::Clocks, before this term.
     Duration reported_at{};               // Its last renewal that told of its writers,
     Duration bare_at{};                   // and its last other one.
     std::vector<Token> pins{};            // Sorted, as it last listed them,
@@ -81,6 +83,7 @@ class Warden {
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
   [[nodiscard]] Duration TimeToBeHeard(const Lease& lease, const Timeouts& timeouts) const;
   [[nodiscard]] std::optional<FillClocks::LastWord> LastWordOf(SessionId session) const;
+  [[nodiscard]] Duration AudibleSilenceOf(const Lease& lease) const;
   Lease& LeaseOf(SessionId session);
 
   const core::State& state_;

@@ -2,18 +2,15 @@
 
 Trigger: a rank is killed and started again at once, while the lead changes every second or two.
 Other puts go on meanwhile.
-Cause: `ReadClocks` in src/node/leader/warden.cpp hands on only the clocks of leases that are
-`awaited`, which ReviewFenced never sets, and it has no cap like `kLongOverdue`.
 """
 
 import time
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 SECONDS = 25
 
 
-@open_bug("elections_hold_restarted_rank")
 def test_elections_hold_restarted_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()

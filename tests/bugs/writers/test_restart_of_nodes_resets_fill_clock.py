@@ -4,19 +4,16 @@ a second.
 Trigger: all nodes, or two of three, are restarted while a rank is dead. `incomplete` and
 `producer_lost` then come up to a whole timeout late, where docs/limits.md says that the clock only
 stands still, unless the outage lasts a minute.
-Cause: the voters keep the leader's clocks only in their processes' memory (`StagingNode` in
-src/node/node.cpp), and a restarted one that wins the election has none, even if another voter does.
 """
 
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 30
 
 
-@open_bug("restart_of_nodes_resets_fill_clock")
 def test_restart_of_nodes_resets_fill_clock(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
