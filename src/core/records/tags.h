@@ -243,10 +243,10 @@ struct Tags<core::StagedStep> {
     field(641, staged.fill.returns);
     field(642, staged.repeats);
     field(643, staged.holders.released_earlier);
-    field(770, staged.room.paused);
     field(644, staged.mixing);
     field(645, staged.opens.dropped);
     field(646, staged.opens.awaited);
+    field(770, staged.room.paused);
   }
 };
 
