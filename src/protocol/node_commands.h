@@ -54,11 +54,13 @@ struct Remove {
   std::uint64_t map_version = 0;
 };
 
-// What repair asks of a node's memory, which the shares do not show.
+// What repair asks of a node's memory, and whatever else the shares do not show of it.
 struct RepairLoad {
   // Rebuilt fragments of evicted shares. They stay in the arena until flash takes them, if ever.
   std::uint64_t unspilled_bytes = 0;
   bool lacking = false;  // Some fragment that is placed on the node has yet to be rebuilt.
+  // Free, but in pages that hold something else. Puts can use it, but the ledger cannot borrow it.
+  std::uint64_t splintered_bytes = 0;
   bool operator==(const RepairLoad&) const = default;
 };
 struct ReportRepair {

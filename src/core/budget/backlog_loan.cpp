@@ -36,6 +36,12 @@ void ReckonSettled(State& state, StagedStep& staged) {
   const bool settled = staged.complete() && staged.freed_as == 0 &&
                        (!staged.catalog.present() || GainFromLeaving(state, staged) == 0);
   if (settled != staged.settled()) CountPooledAsSettled(state, staged, settled);
+  std::set<Step>& unsettled = state.streams.at(staged.stream).steps.unsettled.value;
+  if (settled || staged.freed_as != 0) {
+    unsettled.erase(staged.step);
+  } else {
+    unsettled.insert(staged.step);
+  }
   const std::uint64_t bytes = settled ? staged.metadata.own + staged.metadata.puts : 0;
   Check(staged.metadata.settled <= state.settled_metadata, "each settled step is in their sum");
   state.settled_metadata += bytes - std::exchange(staged.metadata.settled, bytes);

@@ -18,6 +18,12 @@
 namespace sluice::core {
 namespace {
 
+void Unlist(Catalogs& all, const StagedStep& staged) {
+  all.wanted.erase(staged.generation);
+  all.recalled.erase(staged.generation);
+  all.away->erase({staged.metadata.whole, staged.generation});
+}
+
 // After any change to the record, or to the catalog's stage.
 void ReckonCatalog(State& state, const StagedStep& staged, CatalogRecord& record) {
   const auto set = [](std::uint64_t& part, std::uint64_t& sum, std::uint64_t value) {
@@ -31,8 +37,8 @@ void ReckonCatalog(State& state, const StagedStep& staged, CatalogRecord& record
   set(record.settled_metadata, state.settled_metadata, own);
   RepayBacklogLoan(state);
 
-  all.wanted.erase(staged.generation);
-  all.recalled.erase(staged.generation);
+  Unlist(all, staged);
+  if (away) all.away->emplace(staged.metadata.whole, staged.generation);
   if (record.use != CatalogUse::kNone) (away ? all.wanted : all.recalled).insert(staged.generation);
   state.changes->catalogs.insert(staged.generation);
 }
@@ -284,8 +290,7 @@ void ForgetCatalog(State& state, const StagedStep& staged) {
   state.metadata_bytes -= record.metadata_bytes;
   state.settled_metadata -= record.settled_metadata;
   RepayBacklogLoan(state);
-  all.wanted.erase(staged.generation);
-  all.recalled.erase(staged.generation);
+  Unlist(all, staged);
   state.changes->catalogs.insert(staged.generation);
   Check(!all.records.empty() || state.page_bytes == 0,
         "the catalogs' sums are those of their records");

@@ -10,6 +10,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "protocol/catalog_commands.h"
 
 namespace sluice::core {
@@ -88,6 +89,7 @@ struct Catalogs {
   std::map<Generation, CatalogRecord> records;
   std::set<Generation> wanted;    // Those with a use that are away,
   std::set<Generation> recalled;  // and those that are returning or here.
+  Unsaved<std::set<std::pair<std::uint64_t, Generation>>> away;  // By what their return adds.
 
   [[nodiscard]] const CatalogRecord* Find(Generation generation) const {
     const auto found = records.find(generation);

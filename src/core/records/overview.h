@@ -59,7 +59,8 @@ struct Overview {
   std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
   std::uint64_t loan_bytes = 0;          // For steps,
   std::uint64_t backlog_loan_bytes = 0;  // for those that are settled,
-  std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
+  std::uint64_t dormant_loan_bytes = 0;  // for dormant streams,
+  std::uint64_t recall_loan_bytes = 0;   // and for a catalog's return. That one is empty.
 
   FoundingId founded_as = kUnnamedFounding;
   // See recovery/lineage.h for these two.
@@ -80,8 +81,8 @@ struct Overview {
   std::optional<KeptFiles> kept_files;  // Until `sluice forget`.
   std::optional<WithheldSteps> withheld;
 
-  std::uint64_t metadata_bytes =
-      0;                          // A bound on the ledger's memory, without those last two loans.
+  // A bound on the ledger's memory, without what the backlogs' and dormant streams' loans cover.
+  std::uint64_t metadata_bytes = 0;
   std::uint64_t index_bytes = 0;  // The part of the whole for each store's index,
   std::uint64_t page_bytes = 0;   // and for each node's pages of catalogs.
 
@@ -99,7 +100,7 @@ struct Overview {
   // For all that grows with the cluster, since ids may be far apart.
   [[nodiscard]] std::size_t NodeCount() const { return members != 0 ? members : nodes.size(); }
   [[nodiscard]] std::uint64_t lent_bytes() const {
-    return loan_bytes + backlog_loan_bytes + dormant_loan_bytes;
+    return loan_bytes + backlog_loan_bytes + dormant_loan_bytes + recall_loan_bytes;
   }
   // A bound on the memory that the whole ledger takes.
   [[nodiscard]] std::uint64_t whole_bytes() const {

@@ -130,6 +130,7 @@ struct StreamSteps {
   std::map<Step, Generation> live{};
   std::set<Step> unfinished{};              // The live steps that are not complete.
   Unsaved<std::set<Step>> with_catalogs{};  // The live steps whose catalogs are in the ledger.
+  Unsaved<std::set<Step>> unsettled{};      // Of those. See budget/backlog_loan.h.
   std::map<Step, Generation> remembered{};  // The last few that were freed.
 };
 

@@ -21,6 +21,12 @@ struct Load {
   bool operator==(const Load&) const = default;
 };
 
+// In the ledger's own memory.
+struct Growth {
+  std::uint64_t added = 0;
+  std::uint64_t whole = 0;  // If the step shared nothing with others.
+};
+
 struct StreamRoom {
   // As its newest step declares them. 0: not declared.
   std::uint32_t open_steps = 0;
@@ -31,6 +37,7 @@ struct StreamRoom {
   std::optional<FineCut> fine_cut;          // Of the step that was completed last.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   Load largest;  // Of the steps that were completed since its window last ended.
+  std::optional<Growth> last_records;       // Of the step that was completed last, unless few.
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;

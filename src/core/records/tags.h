@@ -76,6 +76,8 @@ struct Tags<core::State> {
     field(360, state.unnoted_disks);
     field(410, state.settled_metadata);
     field(601, state.began_on_few_hosts);
+    field(800, state.recall_loan_bytes);
+    field(801, state.call_awaits_ledger);
   }
 };
 
@@ -182,6 +184,7 @@ struct Tags<core::Stream> {
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(771, stream.room.largest);
+    field(802, stream.room.last_records);
   }
 };
 

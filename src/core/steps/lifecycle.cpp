@@ -263,8 +263,11 @@ void RebuildLookups(State& state) {
     state.CountFlashDue(staged);
     for (const auto& [node, share] : staged.storage.shares)
       state.evictable->Note(generation, {}, share);
-    if (staged.catalog.present())
-      state.streams.at(staged.stream).steps.with_catalogs->insert(staged.step);
+    Stream& stream = state.streams.at(staged.stream);
+    if (staged.catalog.present()) stream.steps.with_catalogs->insert(staged.step);
+    if (!staged.settled()) stream.steps.unsettled->insert(staged.step);
+    if (staged.catalog.stage == CatalogStage::kAway)
+      state.catalogs.away->emplace(staged.metadata.whole, generation);
   }
   for (auto* steps : {&state.steps, &state.remembered}) {
     for (auto& [generation, staged] : *steps) {
