@@ -67,7 +67,7 @@ std::uint64_t BacklogLoanWanted(const State& state) {
       state.replicated_bytes() > kMostReplicatedOnLoan) {
     return lent;
   }
-  return std::min(state.settled_metadata, lent + Excess(state.lendable_bytes, state.lent_bytes()));
+  return std::min(state.settled_metadata, lent + LeftToLend(state));
 }
 
 void SetBacklogLoan(State& state, std::uint64_t bytes) {

@@ -9,6 +9,7 @@
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
 #include "core/streams/order.h"
+#include "core/windows/grants.h"
 #include "core/windows/promise.h"
 
 namespace sluice::core {
@@ -39,8 +40,12 @@ std::uint64_t BacklogEighths(const Stream& stream, Step step) {
   return HasGapBefore(stream, step) ? 4 : 7;
 }
 
+std::uint64_t LeftToLend(const State& state) {
+  return Excess(state.lendable_bytes, state.lent_bytes() - state.recall_loan_bytes);
+}
+
 bool MayBorrow(const State& state, const Stream& stream, Step step) {
-  if (state.lent_bytes() >= state.lendable_bytes) {
+  if (LeftToLend(state) == 0) {
     return stream.steps.live.size() < 2 || step <= std::next(stream.steps.live.begin())->first;
   }
   const std::set<Step>& steps = stream.steps.with_catalogs.value;
@@ -147,6 +152,12 @@ bool Borrow(State& state, std::uint64_t bytes, std::int64_t need) {
   }
   SetLoan(state, before);
   return false;
+}
+
+bool BorrowSpare(State& state, std::uint64_t bytes, std::int64_t need) {
+  const std::int64_t left = FreeRoom(state).all - BytesToBringOver(state) -
+                            static_cast<std::int64_t>(bytes * Members(state));
+  return left >= 0 && left >= Grants(state).KeptForNextSteps() && Borrow(state, bytes, need);
 }
 
 }  // namespace sluice::core

@@ -296,8 +296,14 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
 }
 
 Status MakeRoomForPin(State& state, const StagedStep& staged) {
-  const std::uint64_t over = Excess(state.metadata_bytes, MetadataBudget(state) + OwnBudget(state));
-  if (over == 0 || Borrow(state, over, ReservationFor(state, staged))) return {};
+  const auto over = [&] {
+    return Excess(state.metadata_bytes, MetadataBudget(state) + OwnBudget(state));
+  };
+  while (over() > 0 && (Borrow(state, over(), ReservationFor(state, staged)) ||
+                        ForgetSpare(state, state.streams.at(staged.stream)))) {
+  }
+  // A catalog that has returned with no loan must not keep its own readers out.
+  if (over() == 0 || over() <= Excess(RecalledMetadata(state), state.loan_bytes)) return {};
   return Fail(Code::kBackpressure,
               "{} cannot be opened yet: the ledger is full of readers' open steps; release some, "
               "or raise the nodes' --memory",

@@ -7,13 +7,10 @@
 #include <ranges>
 
 #include "core/budget/backlog_loan.h"
-#include "core/budget/loan.h"
-#include "core/budget/metadata_room.h"
 #include "core/catalogs/contents.h"
 #include "core/catalogs/edition.h"
-#include "core/cluster/room.h"
+#include "core/catalogs/recall_room.h"
 #include "core/records/metadata.h"
-#include "core/windows/grants.h"
 
 namespace sluice::core {
 namespace {
@@ -43,60 +40,21 @@ void ReckonCatalog(State& state, const StagedStep& staged, CatalogRecord& record
   state.changes->catalogs.insert(staged.generation);
 }
 
-void SetEdition(State& state, CatalogRecord& record, std::optional<Edition> edition) {
+void SetEdition(State& state, CatalogRecord& record, std::optional<Edition> edition,
+                std::span<const NodeId> spared = {}) {
   if (record.edition) state.disk_due = state.index;
   record.edition = std::move(edition);
   Check(record.page_bytes <= state.page_bytes, "each catalog's pages are in their sum");
   state.page_bytes -= record.page_bytes;
-  record.page_bytes = record.edition ? PagesMetadata(state, record.edition->bytes) : 0;
+  record.page_bytes = record.edition ? PagesOfFullestHolder(state, *record.edition, spared) : 0;
   state.page_bytes += record.page_bytes;
-}
-
-// The catalogs that are returning or here for one use.
-std::uint64_t RecalledFor(const State& state, CatalogUse use) {
-  std::uint64_t bytes = 0;
-  for (const Generation generation : state.catalogs.recalled) {
-    if (state.catalogs.records.at(generation).use != use) continue;
-    bytes += state.steps.at(generation).metadata.whole;
-  }
-  return bytes;
-}
-
-// Whether the ledger has room for `more`, once it has borrowed what memory is spare. Repair leaves
-// a quarter of the budget to the steps that are put meanwhile.
-bool BorrowForCatalogs(State& state, CatalogUse use, std::uint64_t more, std::uint64_t most_loan) {
-  const std::uint64_t total = state.metadata_bytes + state.promised_metadata + more;
-  const std::uint64_t over =
-      Excess(use == CatalogUse::kRepair ? total / 3 * 4 : total, MetadataBudget(state));
-  if (over == 0) return true;
-  if (state.loan_bytes + over > most_loan) return false;
-  const std::int64_t spare =
-      FreeRoom(state).all - BytesToBringOver(state) - Grants(state).KeptForNextSteps();
-  return std::cmp_greater_equal(spare, over * Members(state)) && Borrow(state, over, 0);
-}
-
-bool MakeRoomToRecall(State& state, const StagedStep& staged, CatalogUse use) {
-  const std::uint64_t others = RecalledFor(state, use);
-  const auto total = [&] {
-    return state.metadata_bytes + state.promised_metadata + staged.metadata.whole;
-  };
-  const auto over = [&] { return Excess(total(), MetadataBudget(state)); };
-  if (others > 0 && use == CatalogUse::kCall) return over() == 0;
-  if (others > 0) {
-    // One catalog's return, repair and writing overlap with another's.
-    return others + staged.metadata.whole <= kMostRecalledForRepair &&
-           BorrowForCatalogs(state, use, staged.metadata.whole, state.lendable_bytes / 8);
-  }
-  while (over() > 0 && (ForgetUnawaited(state, 0) || Borrow(state, over(), 0))) {
-  }
-  return true;
 }
 
 // Too few disks work for this catalog to leave as it should, and others must not wait for that. So
 // the ledger borrows its room if it can, and it no longer counts against its use.
 bool EndTurnWithoutLeaving(State& state, const StagedStep& staged) {
   CatalogRecord& record = state.catalogs.records.at(staged.generation);
-  if (!BorrowForCatalogs(state, record.use, 0, state.lendable_bytes)) return false;
+  if (!MakeRoomToStay(state, record.use)) return false;
   record.use = CatalogUse::kNone;
   ReckonCatalog(state, staged, record);
   state.changes->room = true;
@@ -111,6 +69,24 @@ void AbandonHopelessReturns(State& state) {
     if (staged.catalog.present() || !FindUnreachablePage(state, record.edition.value())) continue;
     staged.catalog.stage = CatalogStage::kAway;
     record.returned.clear();
+    ReckonCatalog(state, staged, record);
+  }
+}
+
+// Those that have been away the longest go first, so that all have their turns.
+void RecallFor(State& state, CatalogUse use) {
+  std::vector<std::pair<LogIndex, Generation>> line;
+  for (const Generation generation : state.catalogs.wanted) {
+    const CatalogRecord& record = state.catalogs.records.at(generation);
+    if (record.use == use) line.emplace_back(record.left_at, generation);
+  }
+  std::ranges::sort(line);
+  for (const Generation generation : std::views::values(line)) {
+    StagedStep& staged = state.steps.at(generation);
+    CatalogRecord& record = state.catalogs.records.at(generation);
+    if (FindUnreachablePage(state, record.edition.value()) != nullptr) continue;
+    if (!MakeRoomToRecall(state, staged, use)) break;
+    staged.catalog.stage = CatalogStage::kReturning;
     ReckonCatalog(state, staged, record);
   }
 }
@@ -146,7 +122,8 @@ void Apply(State& state, StagedStep& staged, const CutCatalog& cut) {
   }
   CatalogRecord& record = state.catalogs.records[staged.generation];
   record.summary = {};  // Fragments may have moved since part of it was made.
-  SetEdition(state, record, CutEdition(state, EncodeCatalog(staged), cut.page_bytes, cut.spared));
+  SetEdition(state, record, CutEdition(state, EncodeCatalog(staged), cut.page_bytes, cut.spared),
+             cut.spared);
   ReckonCatalog(state, staged, record);
 }
 
@@ -174,11 +151,13 @@ void Apply(State& state, StagedStep& staged, const PutCatalogAway& command) {
   }
   // The leader repeats the command for as long as the catalog is here.
   if (!SummariseMore(state, staged, record.summary)) return ReckonCatalog(state, staged, record);
-  record.use = CatalogUse::kNone;
+  const CatalogUse use = std::exchange(record.use, CatalogUse::kNone);
   record.left_at = state.index;
   DropCatalog(state, staged);
   ReckonCatalog(state, staged, record);
   state.Touch(staged);
+  // If there is room for only one, calls and repair take turns.
+  if (use == CatalogUse::kCall) RecallFor(state, CatalogUse::kRepair);
 }
 
 void Apply(State& state, StagedStep& staged, const WantCatalog& want) {
@@ -207,23 +186,9 @@ void Apply(State& state, StagedStep& staged, const ReturnPage& returned) {
 
 void RecallCatalogs(State& state) {
   if (state.changes->nodes || !state.changes->catalogs.empty()) AbandonHopelessReturns(state);
-  for (const CatalogUse use : {CatalogUse::kCall, CatalogUse::kRepair}) {
-    // Those that have been away the longest go first, so that all have their turns.
-    std::vector<std::pair<LogIndex, Generation>> line;
-    for (const Generation generation : state.catalogs.wanted) {
-      const CatalogRecord& record = state.catalogs.records.at(generation);
-      if (record.use == use) line.emplace_back(record.left_at, generation);
-    }
-    std::ranges::sort(line);
-    for (const Generation generation : std::views::values(line)) {
-      StagedStep& staged = state.steps.at(generation);
-      CatalogRecord& record = state.catalogs.records.at(generation);
-      if (FindUnreachablePage(state, record.edition.value()) != nullptr) continue;
-      if (!MakeRoomToRecall(state, staged, use)) break;
-      staged.catalog.stage = CatalogStage::kReturning;
-      ReckonCatalog(state, staged, record);
-    }
-  }
+  KeepRecallLoan(state);
+  RecallFor(state, CatalogUse::kCall);
+  RecallFor(state, CatalogUse::kRepair);
 }
 
 Status NeedCatalog(State& state, Generation generation) {

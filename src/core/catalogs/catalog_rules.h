@@ -13,17 +13,14 @@
 
 namespace sluice::core {
 
-// A larger ledger would lengthen the nodes' timeouts.
-inline constexpr std::uint64_t kMostRecalledForRepair = 64 * kMiB;
-
 void Apply(State& state, StagedStep& staged, const CutCatalog& cut);
 void Apply(State& state, StagedStep& staged, const ReportPages& report);
 void Apply(State& state, StagedStep& staged, const PutCatalogAway& command);
 void Apply(State& state, StagedStep& staged, const WantCatalog& want);
 void Apply(State& state, StagedStep& staged, const ReturnPage& returned);
 
-// Lets wanted catalogs return while they fit the ledger's budget, calls' before repairs'. Only
-// reading frees anything, and repair must not wait for readers, so each may always have one.
+// Lets wanted catalogs return while there is room for them, calls' before repairs'. There always is
+// for one: see recall_room.h.
 void RecallCatalogs(State& state);
 
 // For a call that needs the catalog. If that is not here, it is wanted, and the call may retry.

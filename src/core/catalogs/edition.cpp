@@ -85,6 +85,25 @@ Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_b
   return edition;
 }
 
+// Each catalog has another fullest holder, so over many of them a node has only what is its due.
+// The fewer nodes are left once other domains have been drawn, the more that is.
+std::uint64_t PagesOfFullestHolder(const Overview& state, const Edition& edition,
+                                   std::span<const NodeId> spared) {
+  const std::vector<NodeId> nodes = PossibleHolders(state, spared);
+  boost::container::flat_map<NodeId, std::size_t> by_id;
+  for (const NodeId node : nodes) ++by_id[state.nodes[node].domain];
+  const auto sizes = std::views::values(by_id);
+  std::vector<std::size_t> domains(sizes.begin(), sizes.end());
+  std::ranges::sort(domains, std::greater());
+  const std::uint64_t all = RoundUp(edition.bytes, kBlockBytes);
+  std::uint64_t due = 0;
+  std::size_t left = nodes.size();
+  for (std::size_t copy = 0; copy < kPageCopies && left > 0; left -= domains[copy++]) {
+    due += DivideUp(all, left);
+  }
+  return edition.makeshift ? all : std::min(all, 2 * due);
+}
+
 bool IsWellPlaced(const Overview& state, const Edition& edition) {
   const auto stays = [&](const auto& holder) {
     return holder.second != PagesOnNode::kGone && TakesPuts(state.nodes[holder.first].state());

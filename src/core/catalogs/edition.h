@@ -22,6 +22,9 @@ namespace sluice::core {
 // One of those two holds.
 [[nodiscard]] Edition CutEdition(const Overview& state, ByteView catalog, std::uint32_t page_bytes,
                                  std::span<const NodeId> spared);
+// What the pages may take of a node's memory, if it is drawn twice as often as the likeliest is.
+[[nodiscard]] std::uint64_t PagesOfFullestHolder(const Overview& state, const Edition& edition,
+                                                 std::span<const NodeId> spared);
 
 // Each of its holders is staying and has lost nothing, and they are enough. Some may be awaited.
 [[nodiscard]] bool IsWellPlaced(const Overview& state, const Edition& edition);

@@ -287,6 +287,15 @@ std::uint64_t PagesMetadata(const State& state, std::uint64_t bytes) {
   return std::min(all, DivideUp(2 * kPageCopies * all, Members(state)));
 }
 
+std::uint64_t RecalledMetadata(const State& state, std::optional<CatalogUse> use) {
+  std::uint64_t bytes = 0;
+  for (const Generation generation : state.catalogs.recalled) {
+    if (use && state.catalogs.records.at(generation).use != use) continue;
+    bytes += state.steps.at(generation).metadata.whole;
+  }
+  return bytes;
+}
+
 std::uint64_t LeastStepMetadata(const StagedStep& staged) {
   return EmptyStepMetadata(staged.declaration()) + NameCost(staged.stream) +
          RanksCost(staged.sealed.members.size()) - RanksCost(staged.declaration().participants);

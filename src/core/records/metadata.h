@@ -45,8 +45,11 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 
 // Without its pages,
 [[nodiscard]] std::uint64_t MetadataOf(const CatalogRecord& record);
-// of which a node holds about so much, if the catalog has `bytes`.
+// of which a node holds about so much, if the catalog has `bytes` and the domains are alike.
 [[nodiscard]] std::uint64_t PagesMetadata(const State& state, std::uint64_t bytes);
+// The catalogs that are returning or have returned: for one `use`, or for any.
+[[nodiscard]] std::uint64_t RecalledMetadata(const State& state,
+                                             std::optional<CatalogUse> use = std::nullopt);
 // What MetadataOf gives at least, for as long as the step's catalog stays where it is.
 [[nodiscard]] std::uint64_t LeastStepMetadata(const StagedStep& staged);
 // The puts of a step that has been freed.

@@ -76,7 +76,8 @@ struct Records {
   Catalogs catalogs;
   Generation last_generation{};
   Generation overdrawn_by{};  // The last step that was let past the metadata budget.
-  bool call_awaits_ledger = false;  // It has refused a call that is needed, and freed nothing since.
+  bool call_awaits_ledger =
+      false;  // It has refused a call that is needed, and freed nothing since.
   std::uint64_t last_spill_order = 0;
   std::map<std::string, LogIndex> awaited_streams;  // See admission/awaited.h.
   std::uint64_t stream_metadata_bytes = 0;          // The streams' own part of `metadata_bytes`.

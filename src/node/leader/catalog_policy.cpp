@@ -6,8 +6,8 @@
 #include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
-#include "core/catalogs/catalog_rules.h"
 #include "core/catalogs/edition.h"
+#include "core/catalogs/recall_room.h"
 #include "core/records/metadata.h"
 #include "node/timeouts.h"
 
@@ -41,6 +41,12 @@ bool HasJustBeenRepaired(const core::State& state, const core::StagedStep& stage
          std::ranges::all_of(std::views::keys(staged.storage.shares), is_up);
 }
 
+// Nobody has it open, and it borrows beside the loan into which it could return.
+bool HoldsMemoryTwice(const core::State& state, const core::StagedStep& staged) {
+  return state.recall_loan_bytes > 0 && staged.opens.pins.empty() &&
+         staged.metadata.whole > core::OwnBudget(state);
+}
+
 bool AStepAwaitsTheLedger(const core::State& state) {
   const auto waits = [&](Generation generation) {
     return !core::HasMetadataRoomToFill(state, state.steps.at(generation));
@@ -70,6 +76,12 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
     if (!core::FindUnreachablePage(state_, record.edition.value()))
       round.waiting.insert(record.use);
   }
+  // A use that has no catalog here waits for those of the other.
+  const auto has_none = [&](core::CatalogUse use) {
+    return core::RecalledMetadata(state_, use) == 0;
+  };
+  if (std::ranges::any_of(round.waiting, has_none))
+    round.waiting = {core::CatalogUse::kRepair, core::CatalogUse::kCall};
   for (const auto& [name, stream] : state_.streams) Review(name, stream, round);
   return std::move(round.commands);
 }
@@ -121,6 +133,7 @@ bool CatalogPolicy::ShouldLeave(const core::StagedStep& staged, Demand demand, b
     return idle || (here > kCatalogTurn && unmoved > Timeouts(state_).catalog_lease);
   }
   if (!idle || limits_.longest_stay) return idle;
+  if (HoldsMemoryTwice(state_, staged) && !state_.line->empty()) return true;
   if (demand != Demand::kNone) return demand == Demand::kSoon && starved;
   if (round.tight || round.idle_bytes + gain > IdleAllowance(state_)) return true;
   round.idle_bytes += gain;

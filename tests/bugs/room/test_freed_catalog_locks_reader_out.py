@@ -1,20 +1,9 @@
-"""A reader that is catching up can open no further step, with "the ledger is full of readers' open
-steps", although it has none open.
+"""A reader that is catching up in a full cluster goes on past a finely cut step."""
 
-Trigger: with or without flash, analysis falls behind until memory is full, and one step of the
-backlog has many more boxes or ranks than the oldest. The reader reads and releases that step. From
-then on each open gets `backpressure`, and only a release without reading would end that.
-Cause: the step's catalog came back with no loan (`MakeRoomToRecall` in
-src/core/catalogs/catalog_rules.cpp), and is remembered once the step is freed.
-src/core/budget/metadata_room.cpp (`MakeRoomForPin`) tries only to borrow. Unlike its neighbours it
-does not forget freed steps.
-"""
-
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.boxes import BOXES_A_PUT, fall_behind
 
 
-@open_bug("freed_catalog_locks_reader_out")
 def test_freed_catalog_locks_reader_out(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(7, "--memory", "128MiB")
     cluster.start_all()

@@ -1,23 +1,13 @@
-"""With no fault, every node passes its --memory when someone opens a step whose large catalog has
-left a full cluster.
-
-Trigger: a stream's steps have many boxes that change, as an adaptive mesh has, and its reader lags,
-so their catalogs leave. Other streams' backlogs then take the memory that the ledger gave back. An
-observer, an export or a second group opens one of those steps. With 660,000 boxes a step, nodes of
-256 MiB take 267.
-Cause: src/core/catalogs/catalog_rules.cpp (`MakeRoomToRecall`) borrows what it can, and lets the
-first catalog return whether or not that was enough. No room is kept for it while it is away, and it
-may be as large as the loan that it first needed.
-"""
+"""No node passes its --memory when an observer opens steps whose large catalogs have left, after
+other streams have filled the cluster."""
 
 import numpy as np
 
-from lab import MIB, Lab, declaration, expect, noise, open_bug
+from lab import MIB, Lab, declaration, expect, noise
 from lab.boxes import put_many_boxes
 from lab.memory import fill_with_data, peak_of
 
 
-@open_bug("opening_a_large_catalog_passes_memory", "returning_catalog_passes_node_memory")
 def test_opening_a_large_catalog_passes_memory(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "256MiB")
     cluster.start_all()
