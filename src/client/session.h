@@ -13,6 +13,7 @@
 #include "client/background_work.h"
 #include "client/gateway_link.h"
 #include "client/lists/covering.h"
+#include "client/lists/cut_turn.h"
 #include "client/lists/known_cuts.h"
 #include "client/lists/memory_turn.h"
 #include "client/met_streams.h"
@@ -366,6 +367,7 @@ class Session {
   bool always_asks_directory_ = false;
   std::uint64_t tables_read_ = 0;
   KnownCuts known_cuts_;
+  CutTurn::Lines awaited_cuts_;
   MemoryTurn::Line listed_gets_;
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;

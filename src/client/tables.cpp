@@ -33,6 +33,12 @@ Session::Lookup Session::LookupOf(Tries& tries, StepState& step) {
 Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
   if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
   if (CutPtr known = known_cuts_.Find(*step.listed_cut)) co_return known;
+  const Digest name =
+      DigestOf(Encode(std::pair(step.reader->stream, std::pair(step.pin.step, step.fingerprint))));
+  CutTurn turn(loop_, awaited_cuts_, tries, *step.listed_cut, name);
+  auto awaited = turn.Await();
+  const CutPtr given = co_await awaited;
+  if (given) co_return given;
 
   const Lookup lookup = LookupOf(tries, step);
   auto known = std::make_shared<KnownCut>(step.schema);
@@ -46,6 +52,7 @@ Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
   if (!boxes) co_return Fail(boxes.error());
   known->NoteBoxes(*boxes);
   if (!known->lost) known_cuts_.Keep(*step.listed_cut, known);
+  turn.Share(known);
   co_return known;
 }
 

@@ -1,18 +1,8 @@
-"""Gets that begin together on one client each fetch and hold all of a mesh's lists, so a reader
-takes 1 GiB for a step of 32 MiB.
-
-Trigger: 128 threads of one reader each get their own slice of a mesh from 16 producers, as its
-first gets. The reader grows by 1 GiB and receives as much. In the control, a get of one cell comes
-first, and the same gets take 170 MiB and receive 40. The manual states as a limit that such a
-client reads all the lists, but not that each of its gets does, past the bound on memory.
-Cause: src/client/tables.cpp (`Session::CutOf`) finds only a cut that is finished, which it keeps.
-So every get that begins before then makes its own plan of all puts and its own copy of all tables,
-and no budget counts those.
-"""
+"""Gets that begin together on one client fetch a mesh's lists once between them."""
 
 import numpy as np
 
-from lab import MIB, Lab, Network, expect, open_bug
+from lab import MIB, Lab, Network, expect
 from lab.links import received_by
 from sluice import Array, Declaration, IndexList
 
@@ -43,7 +33,6 @@ READER = """
 """
 
 
-@open_bug("simultaneous_gets_each_hold_all_lists")
 def test_simultaneous_gets_each_hold_all_lists(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(4, "--memory", "128MiB", network=network)
