@@ -6,11 +6,13 @@
 MiB, where a restart of 0.4.0 takes 220.
 
 **Cause.** The ledger's loan pays for one state. A migration held the sealed state, a converted one, and at its end a
-third, and asked for no loan.
+third.
 
-**Fix.** **Still open.** Dropping the second state before the third is made, and borrowing for two, brought the peak to
-266 to 278 MiB in three runs. The rest needs a conversion that frees each old step as it goes.
+**Fix.** Only one state is unpacked at a time. The sealed ledger waits as a snapshot while a converted state exists, and
+that state gives up its records when an old entry comes. The conversion reads the old records without their lookups,
+which are most of their size. A salvage, which does need a second state, borrows for it. Borrowing for two states was
+tried first, and left 266 to 278 MiB, since the arena had no more to lend.
 
 **Test.** `test_upgrade_passes_node_memory`.
 
-**Cost.** None so far.
+**Cost.** An upgrade decodes its ledger up to three more times.

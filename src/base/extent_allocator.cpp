@@ -6,7 +6,9 @@
 
 namespace sluice {
 
-ExtentAllocator::ExtentAllocator(std::uint32_t granules) { Add({0, granules}); }
+ExtentAllocator::ExtentAllocator(std::uint32_t granules, Paging paging) : paging_(paging) {
+  Add({0, granules});
+}
 
 std::optional<Extent> ExtentAllocator::Take(std::uint32_t count) {
   const auto best = by_size_.lower_bound({count, 0});
@@ -24,6 +26,17 @@ std::vector<Extent> ExtentAllocator::TakeScattered(std::uint32_t count) {
     count -= extents.back().count;
   }
   return extents;
+}
+
+std::optional<Extent> ExtentAllocator::TakePages(std::uint32_t count) {
+  if (count < paging_.granules || free_in_pages_ == 0) return std::nullopt;
+  auto best = by_size_.lower_bound({count + paging_.granules, 0});
+  if (best == by_size_.end()) --best;
+  const auto [size, end] = *best;
+  Extent pages = PagesIn({end - size, size});
+  pages.count = std::min(pages.count, count / paging_.granules * paging_.granules);
+  Check(pages.count > 0 && Claim(pages), "a hole of two pages has a whole one");
+  return pages;
 }
 
 bool ExtentAllocator::Claim(Extent extent) {
@@ -53,15 +66,25 @@ void ExtentAllocator::Free(Extent extent) {
   }
 }
 
+Extent ExtentAllocator::PagesIn(Extent hole) const {
+  const std::uint32_t page = paging_.granules;
+  if (hole.count < 2 * page) return {};
+  const std::uint32_t skipped = (page - (hole.first % page + paging_.before) % page) % page;
+  return {hole.first + skipped, (hole.count - skipped) / page * page};
+}
+
 void ExtentAllocator::Add(Extent hole) {
   if (hole.count == 0) return;
   holes_.emplace(hole.end(), hole.count);
   by_size_.emplace(hole.count, hole.end());
   free_granules_ += hole.count;
+  free_in_pages_ += PagesIn(hole).count;
 }
 
 void ExtentAllocator::Resize(Holes::iterator hole, std::uint32_t count) {
   free_granules_ = free_granules_ - hole->second + count;
+  free_in_pages_ -= PagesIn({hole->first - hole->second, hole->second}).count;
+  free_in_pages_ += PagesIn({hole->first - count, count}).count;
   auto node = by_size_.extract({hole->second, hole->first});
   if (count == 0) {
     holes_.erase(hole);

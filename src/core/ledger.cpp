@@ -57,6 +57,13 @@ std::optional<std::uint64_t> LoanOf(ByteView snapshot) {
   return reader.ok() && format >= std::byte{4} ? std::optional(rest.second) : std::nullopt;
 }
 
+// Nothing but entries lies between the two, so a step that the later one lacks has been ended.
+bool GoesOnFrom(const Overview& later, const Overview& earlier) {
+  return later.founding() == earlier.founding() && later.era == earlier.era &&
+         later.index > earlier.index && HasPassed(later, LandmarkOf(earlier)) &&
+         later.disputed_since == 0 && earlier.disputed_since == 0;
+}
+
 // To go on without it would lose calls that were acknowledged. Part of it may have been applied, so
 // nothing more may be answered or saved either.
 [[noreturn]] void StopAt(LogIndex index, ByteView entry) {
@@ -178,20 +185,22 @@ Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView /*snapshot*/) {
 
 void Ledger::EndMigration() {
   if (!earlier_) return;
-  state_ = {};  // There is no room for a third state.
+  state_ = {};  // There is no room for two.
   state_ = std::exchange(earlier_, nullptr)->Converted();
   state_.changes->nodes = true;
   state_.changes->room = true;
 }
 
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
+  const std::uint64_t lent = state_.lent_bytes();
   if (earlier_ && FormatOf(entry) < kLedgerFormat) {
+    static_cast<Records&>(state_) = {};  // They would be out of date, and take its memory.
     earlier_->Apply(entry, state_);
+    if (on_loan_ && state_.lent_bytes() > lent) on_loan_(state_.lent_bytes());
     return {};
   }
   EndMigration();
   ++state_.index;
-  const std::uint64_t lent = state_.lent_bytes();
   Applied applied;
   if (!entry.empty()) {
     if (!ApplyBatches(entry, origin, applied)) StopAt(state_.index, entry);
@@ -388,27 +397,39 @@ Result<bool> Ledger::Restore(ByteView snapshot) {
   return Replace(snapshot).map([] { return true; });
 }
 
+// There is no room for two states, so the old one waits encoded, in case the new one is bad.
 Status Ledger::Replace(ByteView snapshot) {
-  const std::optional<std::uint64_t> lent = on_loan_ ? LoanOf(snapshot) : std::nullopt;
+  const Bytes old = Snapshot();
+  Status taken = Unpack(snapshot);
+  if (!taken) Check(Unpack(old).has_value(), "a ledger's own snapshot can be read");
+  return taken;
+}
+
+Status Ledger::Unpack(ByteView snapshot) {
+  const Overview before = std::exchange<Overview>(state_, {});
+  state_ = {};
+  earlier_.reset();
+  if (const auto lent = on_loan_ ? LoanOf(snapshot) : std::nullopt) on_loan_(*lent);
   if (snapshot.empty() || snapshot[0] != kLedgerFormat) {
-    if (lent) on_loan_(2 * *lent);  // The earlier ledger has a state of its own.
     return migration_(snapshot).map([this](std::unique_ptr<EarlierLedger> earlier) {
       earlier_ = std::move(earlier);
-      state_ = {};
       state_ = earlier_->Converted();
     });
   }
-  // There is no room for two states, so the old one waits encoded, in case the new one is bad.
-  const Bytes old = Encode(std::exchange(state_, {}));
-  if (lent) on_loan_(*lent);
   codec::Reader head(snapshot);
   std::ignore = head.Next<SnapshotHead>();
-  Result<State> state = Decode<State>(head.rest());
-  state_ = state ? std::move(*state) : Decode<State>(old).value();
-  RebuildLookups(state_);
-  if (!state) return Fail(state.error());
-  earlier_.reset();
-  return {};
+  return Decode<State>(head.rest()).map([&](State&& state) {
+    state_ = std::move(state);
+    if (on_steps_known_ && GoesOnFrom(state_, before)) on_steps_known_();
+    RebuildLookups(state_);
+  });
+}
+
+Ledger Ledger::Copy() const {
+  if (on_loan_) on_loan_(2 * state_.lent_bytes());
+  Ledger copy(migration_);
+  Check(copy.Unpack(Snapshot()).has_value(), "a ledger's own snapshot can be read");
+  return copy;
 }
 
 }  // namespace sluice::core

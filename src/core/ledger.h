@@ -39,11 +39,16 @@ class Ledger {
 
   // Empty, at index 0, until it is restored.
   // `on_loan` is told what it borrows: before a snapshot is unpacked, and after an entry raises it.
-  explicit Ledger(Migration migration = NoMigration, OnLoan on_loan = nullptr)
-      : migration_(migration), on_loan_(std::move(on_loan)) {}
+  // `on_steps_known` is called halfway through a later snapshot of the same history, when the state
+  // has no lookups yet. Those may need the memory of the steps that have ended meanwhile.
+  explicit Ledger(Migration migration = NoMigration, OnLoan on_loan = nullptr,
+                  std::function<void()> on_steps_known = nullptr)
+      : migration_(migration),
+        on_loan_(std::move(on_loan)),
+        on_steps_known_(std::move(on_steps_known)) {}
   explicit Ledger(State state) : state_(std::move(state)) {}
 
-  // While an earlier release's entries are being applied, only its Overview keeps up.
+  // While an earlier release's entries are being applied, it has only its Overview.
   [[nodiscard]] const State& state() const { return state_; }
   // Brings the rest up to date. Only entries of the present format may follow, and the first of
   // those does this by itself.
@@ -58,12 +63,16 @@ class Ledger {
   [[nodiscard]] Result<bool> Restore(ByteView snapshot);
   // Takes it, wherever it stands.
   [[nodiscard]] Status Replace(ByteView snapshot);
+  // It borrows for the copy too.
+  [[nodiscard]] Ledger Copy() const;
   // Whether it has come as far as the snapshot without taking it. See recovery/disputes.h.
   [[nodiscard]] bool SkipTo(ByteView snapshot);
   // See recovery/salvage.h.
   void Salvage(const NewEra& era);
 
  private:
+  // It is left empty if this fails.
+  [[nodiscard]] Status Unpack(ByteView snapshot);
   // These two return whether all of it could be decoded.
   [[nodiscard]] bool ApplyBatches(ByteView entry, Incarnation origin, Applied& applied);
   [[nodiscard]] bool ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);
@@ -72,6 +81,7 @@ class Ledger {
 
   Migration migration_ = NoMigration;
   OnLoan on_loan_;
+  std::function<void()> on_steps_known_;
   std::unique_ptr<EarlierLedger> earlier_;
   State state_;
 };

@@ -136,6 +136,7 @@ Status Host::MakeRoom(const Digest& cut) {
     kept = goes ? kept_.erase(kept) : std::next(kept);
   }
   bytes_ = bytes;
+  hooks_.on_use(std::min<std::uint64_t>(bytes, room_));
   if (fits()) return {};
   return Fail(Code::kTooLarge, "a node has no memory for its part of the index lists");
 }

@@ -19,6 +19,8 @@ class Host {
         locate;
     // Memory for a reply, or null.
     std::function<Body(std::uint64_t bytes)> try_take;
+    // The parts now take so much of their room.
+    std::function<void(std::uint64_t bytes)> on_use;
   };
 
   Host(io::Loop& loop, wire::Credentials credentials, Hooks hooks);

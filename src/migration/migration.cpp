@@ -16,36 +16,60 @@ tl::unexpected<Error> FailAs(const old::Error& error) {
   return Fail(Error{static_cast<Code>(error.code), error.message});
 }
 
+// Without its lookups, which may take several times as much as all the rest.
+old::core::State RecordsIn(ByteView snapshot) {
+  old::codec::Reader head(snapshot);
+  std::ignore = head.Next<std::pair<std::byte, std::pair<LogIndex, std::uint64_t>>>();
+  return old::Decode<old::core::State>(head.rest()).value();
+}
+
 // It opens the still earlier formats as its release did, so a log may have entries of them all.
+//
+// The ledger's loan pays for one state. So while a converted one exists, this is only a snapshot.
 class SealedLedger final : public core::EarlierLedger {
  public:
   [[nodiscard]] old::Status Load(ByteView snapshot) {
     began_earlier_ = snapshot.empty() || snapshot[0] != kSealedFormat;
-    return ledger_.Replace(snapshot);
+    return ledger_.emplace(old::migration::Open).Replace(snapshot);
   }
 
   void Apply(ByteView entry, core::State& state) override {
-    const old::core::Applied applied = ledger_.ApplyEntry(entry, {});
-    CopyOverviewButNodes(ledger_.state(), state);
+    old::core::Ledger& ledger = Unpacked();
+    const old::core::Applied applied = ledger.ApplyEntry(entry, {});
+    CopyOverviewButNodes(ledger.state(), state);
     // It tells nothing about an entry that it has passed on to a ledger before its own.
     const bool untold = began_earlier_ && !applied.had_commands;
     if (applied.changes.nodes || applied.changes.on_disk || untold) {
-      CopyNodes(ledger_.state(), state);
+      CopyNodes(ledger.state(), state);
     }
   }
 
-  [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
+  [[nodiscard]] Bytes Snapshot() const override { return ledger_ ? ledger_->Snapshot() : packed_; }
 
-  [[nodiscard]] core::State Converted() const override {
-    if (!began_earlier_) return Convert(ledger_.state());
-    // Its own state may be behind, and to bring that up to date would end its migration.
-    old::core::Ledger whole(old::migration::Open);
-    Check(whole.Replace(Snapshot()).has_value(), "a ledger's own snapshot can be read");
-    return Convert(whole.state());
+  [[nodiscard]] core::State Converted() override {
+    if (ledger_) packed_ = ledger_->Snapshot();
+    // Its own state may be behind, and to bring that up to date ends its migration.
+    Bytes whole;
+    if (packed_.at(0) != kSealedFormat) {
+      if (!ledger_) Reload();
+      ledger_.value().EndMigration();
+      whole = ledger_.value().Snapshot();
+    }
+    ledger_.reset();
+    return Convert(RecordsIn(whole.empty() ? packed_ : whole));
   }
 
  private:
-  old::core::Ledger ledger_{old::migration::Open};
+  void Reload() { Check(Load(packed_).has_value(), "a ledger's own snapshot can be read"); }
+
+  old::core::Ledger& Unpacked() {
+    if (!ledger_) Reload();
+    packed_ = Bytes();
+    return ledger_.value();
+  }
+
+  std::optional<old::core::Ledger> ledger_;
+  Bytes packed_;  // While there is no ledger.
   bool began_earlier_ = false;
 };
 

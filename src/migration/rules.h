@@ -16,6 +16,7 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 
 // For the whole state, once its streams are done and its lookups are built. Every replica must get
 // the same result. It may use today's rules, and must keep the state's sums in step.
+// `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
 inline const std::initializer_list<StreamRule> kStreamRules{};

@@ -504,14 +504,15 @@ class StagingNode final : public Node {
 
   NodeIo io_;
   Self self_;
-  core::Ledger ledger_{migration::Open, [this](std::uint64_t bytes) { keeper_.ExpectLoan(bytes); }};
+  core::Ledger ledger_{migration::Open, [this](std::uint64_t bytes) { keeper_.ExpectLoan(bytes); },
+                       [this] { keeper_.LendEndedSteps(); }};
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<port::DataServer>> data_servers_;
   transfer::StandIn stand_in_{
       *io_.repair.front(), self_.cluster.credentials,
       std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};
   std::uint64_t stand_in_map_version_ = 0;
-  DirectoryDesk directory_desk_{self_, state(), *io_.repair.back(), store_->served()};
+  DirectoryDesk directory_desk_{self_, state(), *io_.repair.back(), *store_};
   Peers peers_;
   Impasse impasse_{self_, state(), peers_};
   DiskCopy disk_copy_;

@@ -57,6 +57,7 @@ struct Remove {
 // What repair asks of a node's memory, and whatever else the shares do not show of it.
 struct RepairLoad {
   // Rebuilt fragments of evicted shares. They stay in the arena until flash takes them, if ever.
+  // With them come the memory that the system withholds, and what directories have borrowed.
   std::uint64_t unspilled_bytes = 0;
   bool lacking = false;  // Some fragment that is placed on the node has yet to be rebuilt.
   // Free, but in pages that hold something else. Puts can use it, but the ledger cannot borrow it.

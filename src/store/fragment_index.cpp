@@ -311,6 +311,7 @@ StoreNews FragmentIndex::TakeNews() {
   StoreNews news{Drain(written_), Drain(spilled_), Drain(damaged_), refused};
   news.index_full = std::exchange(was_full_, false);
   news.unread_through = unread_through_;
+  news.splintered_bytes = arena_.splintered_bytes();
   return news;
 }
 
@@ -392,13 +393,13 @@ std::optional<FragmentId> FragmentIndex::PopEvictable(Generation generation,
   return id;
 }
 
-Spans FragmentIndex::SetAside(std::uint32_t bytes) {
+ByteSpan FragmentIndex::SetAside(std::uint32_t bytes) {
   const std::scoped_lock cache_bytes(cache_bytes_mutex_);
   const std::scoped_lock lock(mutex_);
-  cache_.MakeRoom(bytes);
-  Spans parts = arena_.SetAside(bytes);
-  for (const ByteSpan part : parts) aside_bytes_ += part.size();
-  return parts;
+  cache_.MakePagesFree(bytes);
+  const ByteSpan part = arena_.SetAside(bytes);
+  aside_bytes_ += part.size();
+  return part;
 }
 
 bool FragmentIndex::SetAside(ByteSpan part) {

@@ -128,7 +128,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
                                                          std::uint64_t resident_bytes);
 
   // As in Arena. What is set aside does not count as capacity.
-  [[nodiscard]] Spans SetAside(std::uint32_t bytes);
+  [[nodiscard]] ByteSpan SetAside(std::uint32_t bytes);
   [[nodiscard]] bool SetAside(ByteSpan part);
   void PutBack(ByteSpan part);
   // On top of its own.

@@ -62,9 +62,9 @@ std::uint64_t Loan::Set(std::uint64_t bytes) {
 
 void Loan::RaiseTo(std::uint64_t bytes) {
   for (std::uint64_t lent = LentBytes(); lent + kBlockBytes <= bytes; lent = LentBytes()) {
-    const Spans pieces = index_.SetAside(std::min(bytes - lent, kPieceBytes));
-    if (pieces.empty()) return;
-    for (const ByteSpan piece : pieces) Lend(piece);
+    const ByteSpan piece = index_.SetAside(std::min(bytes - lent, kPieceBytes));
+    if (piece.empty()) return;
+    Lend(piece);
   }
 }
 

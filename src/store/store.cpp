@@ -55,6 +55,7 @@ class TieredStore final : public Store {
     const bool verifying = check_.running();
     StoreNews news = index_->TakeNews();
     news.verifying = verifying;
+    news.directory_bytes = for_directories_;
     news.served_ranks = served_.served_ranks.exchange(false);
     news.flash_suspect = suspect;
     news.flash_hung = hung;
@@ -101,9 +102,15 @@ class TieredStore final : public Store {
   void Trim(const FragmentId& id) override { index_->Trim(id); }
   std::uint64_t LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) override {
     index_->AllowHeap(index_bytes);
-    return loan_.Set(arena_bytes);
+    for_ledger_ = arena_bytes;
+    return loan_.Set(arena_bytes + for_directories_);
   }
-  void LendAtOnce(std::uint64_t arena_bytes) override { loan_.RaiseTo(arena_bytes); }
+  void LendAtOnce(std::uint64_t arena_bytes) override {
+    loan_.RaiseTo(arena_bytes + for_directories_);
+  }
+  void LendToDirectories(std::uint64_t arena_bytes) override {
+    if (for_directories_.exchange(arena_bytes) < arena_bytes) LendAtOnce(for_ledger_);
+  }
 
   void ExpectReads(std::vector<FragmentId> fragments) override {
     if (flash_) flash_->ExpectReads(std::move(fragments));
@@ -116,6 +123,8 @@ class TieredStore final : public Store {
   std::vector<io::Loop*> arena_loops_;
   ArenaCheck check_;
   Loan loan_;
+  std::atomic<std::uint64_t> for_ledger_ = 0;
+  std::atomic<std::uint64_t> for_directories_ = 0;
   std::unique_ptr<FlashTier> flash_;
   Served served_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
 };

@@ -88,6 +88,8 @@ struct StoreNews {
   // Spill files that have yet to be taken back may hold generations up to this one.
   std::optional<Generation> unread_through{};
   std::optional<Error> flash_error{};  // The last.
+  std::uint64_t splintered_bytes = 0;  // Free, but of no use to a loan. Every look says so,
+  std::uint64_t directory_bytes = 0;   // and what is lent to directories.
 };
 
 // Thread-safe. Nothing here waits for flash, except Open, for one segment. Destroy it after its
@@ -159,6 +161,8 @@ class Store {
   virtual std::uint64_t LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) = 0;
   // Raises the loan to this, however long that takes. What an earlier process had lent stays lent.
   virtual void LendAtOnce(std::uint64_t arena_bytes) = 0;
+  // Lends so much beside the ledger's loan. A rise takes effect at once.
+  virtual void LendToDirectories(std::uint64_t arena_bytes) = 0;
 
   // For DataServer.
   [[nodiscard]] virtual Served& served() = 0;

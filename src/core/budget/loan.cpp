@@ -137,7 +137,8 @@ void TrySetDormantLoan(State& state, std::uint64_t bytes) {
 
 bool LoanIsCovered(const State& state) {
   return std::ranges::all_of(state.nodes, [](const Node& node) {
-    return !TakesPuts(node.state()) || node.memory_used() <= node.info.memory_bytes;
+    return !TakesPuts(node.state()) ||
+           node.memory_used() + node.repair.splintered_bytes <= node.info.memory_bytes;
   });
 }
 

@@ -181,7 +181,8 @@ Status Apply(State& state, const ReportRepair& report) {
   if (report.as_of < node->repair_reported_at) return {};
   const bool mended = node->repair.lacking && !report.load.lacking;
   node->repair = {std::min(report.load.unspilled_bytes, node->info.memory_bytes),
-                  report.load.lacking};
+                  report.load.lacking,
+                  std::min(report.load.splintered_bytes, node->info.memory_bytes)};
   node->repair_reported_at = state.index;
   if (mended) ReviewLosses(state);
   state.changes->room = true;

@@ -14,7 +14,8 @@ class EarlierLedger {
   // Keeps the Overview in `state` up to date, apart from the nodes' sums.
   virtual void Apply(ByteView entry, State& state) = 0;
   [[nodiscard]] virtual Bytes Snapshot() const = 0;
-  [[nodiscard]] virtual State Converted() const = 0;
+  // It takes little memory from then on, until it applies another entry.
+  [[nodiscard]] virtual State Converted() = 0;
 };
 
 // Opens a snapshot that is not in the present format, or refuses it.

@@ -1,8 +1,12 @@
 #include "node/gateway/directory_desk.h"
 
+#include <algorithm>
+
+#include "core/cluster/room.h"
 #include "core/membership/membership.h"
 #include "core/records/metadata.h"
 #include "core/steps/lists.h"
+#include "store/served.h"
 
 namespace sluice::node {
 namespace {
@@ -55,28 +59,54 @@ Result<directory::ShareSources> SourcesOf(const core::State& state,
   return AddLastPut(*last, sources).map([&] { return std::move(sources); });
 }
 
+// A step waits for memory, and none that a directory could serve is left.
+bool OnlyHoldsStepsUp(const core::State& state) {
+  const auto has_lists = [](const auto& step) { return step.second.lists.table_bytes > 0; };
+  return !state.line->empty() && std::ranges::none_of(state.steps, has_lists);
+}
+
 }  // namespace
 
 DirectoryDesk::DirectoryDesk(const Self& self, const core::State& state, io::Loop& loop,
-                             store::Served& served)
+                             store::Store& store)
     : self_(self),
       state_(state),
       loop_(loop),
+      store_(store),
       host_(loop, self.cluster.credentials,
             {[this](const directory::Subject& subject, std::uint32_t share, const Located& done) {
                self_.loop.Post([=, this] { Locate(subject, share, done, {}); });
              },
-             std::bind_front(&store::ReadService::TryTakeScratch, &served.reads)}) {
-  served.directory = std::bind_front(&directory::Host::Ask, &host_);
+             std::bind_front(&store::ReadService::TryTakeScratch, &store.served().reads),
+             std::bind_front(&DirectoryDesk::BorrowFor, this)}) {
+  store.served().directory = std::bind_front(&directory::Host::Ask, &host_);
 }
 
-// They take what the ledger leaves of its share and its loan, and give it back within a second.
+// They take what the ledger leaves of its share and its loan, and borrow the rest from the arena.
 void DirectoryDesk::Tick() {
-  const std::uint64_t budget = core::MetadataBudget(state_);
-  host_.SetRoom(budget - std::min(budget, state_.metadata_bytes));
+  left_by_ledger_ = core::Excess(core::MetadataBudget(state_), state_.metadata_bytes);
+  const std::uint64_t room = left_by_ledger_ + MostLoan();
+  host_.SetRoom(room);
+  BorrowFor(std::min(host_.bytes(), room));
   if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
     host_.SetMap(core::MapOf(state_));
   }
+}
+
+// The ledger hears of the loan, and then counts it as used. So later steps do not take it back.
+std::uint64_t DirectoryDesk::MostLoan() const {
+  const core::Node* node = state_.FindNode(self_.receipt());
+  if (node == nullptr || (host_.bytes() > 0 && OnlyHoldsStepsUp(state_))) return 0;
+  const std::uint64_t spare = core::Excess(
+      core::RoomBeside(state_, self_.id(), state_.promised_bytes), node->repair.splintered_bytes);
+  const std::uint64_t heard = std::min<std::uint64_t>(loan_bytes_, node->repair.unspilled_bytes);
+  return std::min(std::max<std::uint64_t>(heard + spare, loan_bytes_),
+                  node->info.memory_bytes / 16);
+}
+
+void DirectoryDesk::BorrowFor(std::uint64_t bytes) {
+  constexpr std::uint64_t kLumpBytes = 256 * kKiB;
+  store_.LendToDirectories(loan_bytes_ = RoundUp(core::Excess(bytes, left_by_ledger_), kLumpBytes));
 }
 
 void DirectoryDesk::Locate(const directory::Subject& subject, std::uint32_t share,

@@ -8,7 +8,9 @@
 #include "core/budget/metadata_room.h"
 #include "core/catalogs/edition.h"
 #include "core/catalogs/recall_room.h"
+#include "core/cluster/room.h"
 #include "core/records/metadata.h"
+#include "core/windows/window.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -45,6 +47,12 @@ bool HasJustBeenRepaired(const core::State& state, const core::StagedStep& stage
 bool HoldsMemoryTwice(const core::State& state, const core::StagedStep& staged) {
   return state.recall_loan_bytes > 0 && staged.opens.pins.empty() &&
          staged.metadata.whole > core::OwnBudget(state);
+}
+
+bool AStepAwaitsMemoryOf(const core::State& state, const core::StagedStep& staged) {
+  return !state.line->empty() &&
+         std::cmp_less(core::FreeRoom(state).safe - core::MostKeptForWindows(state),
+                       2 * staged.metadata.whole * core::Members(state));
 }
 
 bool AStepAwaitsTheLedger(const core::State& state) {
@@ -133,7 +141,7 @@ bool CatalogPolicy::ShouldLeave(const core::StagedStep& staged, Demand demand, b
     return idle || (here > kCatalogTurn && unmoved > Timeouts(state_).catalog_lease);
   }
   if (!idle || limits_.longest_stay) return idle;
-  if (HoldsMemoryTwice(state_, staged) && !state_.line->empty()) return true;
+  if (HoldsMemoryTwice(state_, staged) && AStepAwaitsMemoryOf(state_, staged)) return true;
   if (demand != Demand::kNone) return demand == Demand::kSoon && starved;
   if (round.tight || round.idle_bytes + gain > IdleAllowance(state_)) return true;
   round.idle_bytes += gain;

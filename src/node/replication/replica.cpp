@@ -109,8 +109,7 @@ Bytes Replica::Provenance() const {
 }
 
 core::Ledger Replica::CopyWith(std::span<const ByteView> entries) const {
-  core::Ledger copy(migration::Open);
-  Check(copy.Restore(Snapshot()).has_value(), "a ledger's own snapshot can be read");
+  core::Ledger copy = ledger_.Copy();
   for (const ByteView entry : entries) std::ignore = copy.ApplyEntry(entry, {});
   return copy;
 }

@@ -68,6 +68,17 @@ void Keeper::ExpectLoan(std::uint64_t bytes) {
   if (!Enrolled()) store_.LendAtOnce(bytes);
 }
 
+// Their files are left to the audit.
+void Keeper::LendEndedSteps() {
+  if (state_.lent_bytes() == 0 || !trusts_replica_()) return;
+  for (const Generation generation : store_.Generations()) {
+    if (room_.UsedBytes() + state_.lent_bytes() <= self_.info.memory_bytes / 8 * 7) break;
+    if (steps_.HeardOf(generation) && steps_.Find(generation) == nullptr)
+      unclaimed_.TakeOutOfMemory(generation);
+  }
+  store_.LendAtOnce(state_.lent_bytes());
+}
+
 void Keeper::RecheckAll() { StartOver(true); }
 
 void Keeper::StartOver(bool doubt) {
@@ -109,7 +120,8 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   planner_.BeginTurn();
   StartRebuilds();
   catalogs_.Ask();
-  room_.Report({spills_.UncountedBytes(), lacks || (room_.Full() && planner_.SeeksOwn())});
+  room_.Report({spills_.UncountedBytes() + news.directory_bytes,
+                lacks || (room_.Full() && planner_.SeeksOwn()), news.splintered_bytes});
 }
 
 void Keeper::StartRebuilds() {

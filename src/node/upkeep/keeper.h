@@ -18,6 +18,8 @@ class Keeper {
 
   // The ledger is about to take so much of the arena's memory.
   void ExpectLoan(std::uint64_t bytes);
+  // For a snapshot that is being unpacked. Ended steps leave memory, as far as its loan needs that.
+  void LendEndedSteps();
   [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes) {
     return room_.LendForMessage(bytes);
   }

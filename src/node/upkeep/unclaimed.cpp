@@ -38,6 +38,11 @@ bool Unclaimed::Keep(Generation generation, Stay stay) {
   return true;
 }
 
+void Unclaimed::TakeOutOfMemory(Generation generation) {
+  leaving_memory_[generation] = {};
+  while (leaving_memory_.contains(generation)) TakePartOutOfMemory(generation);
+}
+
 void Unclaimed::TakeTurn() {
   std::erase_if(leaving_memory_, [this](const auto& leaving) {
     return !kept_.contains(leaving.first) || state_.FindStep(leaving.first) != nullptr;

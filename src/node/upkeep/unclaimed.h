@@ -21,6 +21,8 @@ class Unclaimed {
   [[nodiscard]] bool KeepEnded(Generation generation);
   // or is found to lack it.
   [[nodiscard]] bool KeepFound(Generation generation);
+  // All at once, for any generation that the ledger has ended.
+  void TakeOutOfMemory(Generation generation);
   // Goes on taking those out of memory that were too large for one turn.
   void TakeTurn();
   [[nodiscard]] bool WantsAnotherTurn() const { return !leaving_memory_.empty(); }

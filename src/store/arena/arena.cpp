@@ -21,6 +21,16 @@ std::uint32_t GranulesFor(std::uint32_t length) {
   return static_cast<std::uint32_t>(StoredBytes(length) / kArenaGranuleBytes);
 }
 
+std::uint64_t StartOfRecords(std::uint32_t granules) {
+  return RoundUp(kRecordHeaderBytes + DivideUp(granules, CHAR_BIT) + granules * sizeof(NextGranule),
+                 kArenaGranuleBytes);
+}
+
+Paging PagingOf(std::uint32_t granules) {
+  return {kBlockBytes / kArenaGranuleBytes,
+          static_cast<std::uint32_t>(StartOfRecords(granules) % kBlockBytes / kArenaGranuleBytes)};
+}
+
 }  // namespace
 
 Spans Slice(const Spans& spans, std::uint64_t offset, std::uint64_t bytes) {
@@ -72,14 +82,15 @@ std::uint32_t Arena::GranulesIn(std::uint64_t arena_bytes) {
 }
 
 Arena::Arena(ByteSpan memory, std::uint64_t owner)
-    : memory_(memory), owner_(owner), granules_(GranulesIn(memory.size())), allocator_(granules_) {
+    : memory_(memory),
+      owner_(owner),
+      granules_(GranulesIn(memory.size())),
+      allocator_(granules_, PagingOf(granules_)) {
   if (granules_ == 0) return;
   const std::uint64_t mark_bytes = DivideUp(granules_, CHAR_BIT);
   marks_ = Marks(memory.subspan(kRecordHeaderBytes, mark_bytes));
   links_ = memory.subspan(kRecordHeaderBytes + mark_bytes, granules_ * sizeof(NextGranule));
-  records_ =
-      memory.subspan(RoundUp(kRecordHeaderBytes + mark_bytes + links_.size(), kArenaGranuleBytes),
-                     granules_ * kArenaGranuleBytes);
+  records_ = memory.subspan(StartOfRecords(granules_), granules_ * kArenaGranuleBytes);
 }
 
 Status Arena::Label() {
@@ -186,13 +197,8 @@ void Arena::Free(std::span<const Slot> slots) {
   if (run.count > 0) allocator_.Free(run);
 }
 
-Spans Arena::SetAside(std::uint32_t bytes) {
-  const std::uint32_t count = bytes / kArenaGranuleBytes;
-  if (count > allocator_.free_granules()) return {};
-  if (const std::optional<Extent> whole = allocator_.Take(count)) return {BytesOf(*whole)};
-  Spans spans;
-  for (const Extent extent : allocator_.TakeScattered(count)) spans.push_back(BytesOf(extent));
-  return spans;
+ByteSpan Arena::SetAside(std::uint32_t bytes) {
+  return BytesOf(allocator_.TakePages(bytes / kArenaGranuleBytes).value_or(Extent{}));
 }
 
 bool Arena::SetAside(ByteSpan part) {

@@ -57,6 +57,10 @@ class Arena {
   [[nodiscard]] std::uint64_t free_bytes() const {
     return allocator_.free_granules() * kArenaGranuleBytes;
   }
+  // The part of that which cannot be given to the system, since it shares its pages with records.
+  [[nodiscard]] std::uint64_t splintered_bytes() const {
+    return free_bytes() - allocator_.free_in_pages() * kArenaGranuleBytes;
+  }
   [[nodiscard]] std::uint64_t used_bytes() const { return capacity_bytes() - free_bytes(); }
 
   // Takes exactly StoredBytes(length), and fails only if fewer are free.
@@ -71,8 +75,9 @@ class Arena {
   // Neighbours that come in the order of their addresses are freed as one.
   void Free(std::span<const Slot> slots);
 
-  // These take whole granules that are free, for no record: so many bytes, or just this part.
-  [[nodiscard]] Spans SetAside(std::uint32_t bytes);
+  // These take what is free, for no record: whole pages of up to so many bytes, which may be none,
+  // or just this part.
+  [[nodiscard]] ByteSpan SetAside(std::uint32_t bytes);
   [[nodiscard]] bool SetAside(ByteSpan part);
   void PutBack(ByteSpan part) { allocator_.Free(ExtentOf(part)); }
 

@@ -65,6 +65,10 @@ void ReadCache::MakeRoom(std::uint32_t length) {
   while (!by_place_.empty() && arena_.free_bytes() < StoredBytes(length)) RemoveOne();
 }
 
+void ReadCache::MakePagesFree(std::uint32_t bytes) {
+  while (!by_place_.empty() && arena_.free_bytes() - arena_.splintered_bytes() < bytes) RemoveOne();
+}
+
 void ReadCache::Forget(SegmentNumber segment) {
   auto next = by_place_.lower_bound({segment, 0});
   while (next != by_place_.end() && next->first.segment == segment) Remove((next++)->second);

@@ -41,6 +41,8 @@ class ReadCache {
   void NoteServed(FlashPlace place, std::uint32_t bytes);
   // Gives up copies until the arena can allocate this length, or none is left.
   void MakeRoom(std::uint32_t length);
+  // Likewise, for so many bytes of whole pages.
+  void MakePagesFree(std::uint32_t bytes);
   void Forget(SegmentNumber segment);
 
  private:

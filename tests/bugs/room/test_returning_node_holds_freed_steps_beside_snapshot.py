@@ -1,19 +1,11 @@
-"""A node that crashed while memory was full passes its --memory when it starts again.
+"""A node that crashed while it was full starts again within its --memory, though the ledger has
+since borrowed the room of its steps."""
 
-Trigger: a node is killed while a backlog fills its arena. Meanwhile the backlog is released, and
-the ledger borrows that room for other records, here two steps of 600,000 boxes. The node of 256 MiB
-then takes 309.
-Cause: src/node/upkeep/room_account.cpp (`LendForMessage`) can lend only what is free in the arena.
-The fragments of the freed steps stay there until the snapshot has been received and unpacked,
-beside them.
-"""
-
-from lab import MIB, Lab, expect, open_bug
+from lab import MIB, Lab, expect
 from lab.boxes import put_many_boxes
 from lab.memory import fill_with_data, peak_of
 
 
-@open_bug("returning_node_holds_freed_steps_beside_snapshot")
 def test_returning_node_holds_freed_steps_beside_snapshot(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "256MiB")
     cluster.start_all()

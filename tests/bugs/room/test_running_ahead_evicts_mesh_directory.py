@@ -1,27 +1,11 @@
-"""Once the model is two steps ahead, nearly empty nodes drop a mesh's directory that had fitted,
-and a small get fetches every list.
-
-Trigger: 4,096 consumers open step 0 of a mesh while its 8,192 producers are still putting step 2. A
-new reader of 100 cells of step 0 then receives 3.5 MiB, where it had received 4 KiB. In the
-control, the model waits. The mesh does fit. The manual states as a limit that readers fetch all
-lists if those do not fit in the ledger's free part. But it also says that the ledger needs no
-sizing, since it borrows, and that a backlog needs no setting and does not fill it. Here a backlog
-of two steps fills it, nothing is borrowed though 95% of the memory for data is free, and
-`--ledger-memory 32MiB` is a cure.
-Cause: `Tick` in src/node/gateway/directory_desk.cpp gives the directory only what the records
-leave, and no loan counts it. Later steps may take seven eighths of the budget (`Shortfall` in
-src/core/budget/loan.cpp), and pins take the rest, since they borrow only far past it
-(`MakeRoomForPin` in src/core/budget/metadata_room.cpp). `SweepLater` in src/directory/host.cpp then
-drops the bands of the step that is being read, refuses to make them again, and `CutFor` in
-src/client/excerpts.cpp turns to the tables. Nothing tells the user or the operator.
-"""
+"""The nodes keep a mesh's directory while later steps and readers' pins fill the ledger."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from lab import KIB, Lab, Network, expect, open_bug
+from lab import KIB, Lab, Network, expect
 from lab.links import received_by
 from sluice import Array, Declaration, IndexList
 
@@ -36,7 +20,6 @@ STATION = """
 """
 
 
-@open_bug("running_ahead_evicts_mesh_directory")
 def test_running_ahead_evicts_mesh_directory(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(4, "--memory", "256MiB", network=network)

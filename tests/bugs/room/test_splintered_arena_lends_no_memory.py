@@ -1,26 +1,14 @@
-"""A node passes its --memory when the ledger borrows from an arena whose free room lies between
-small fragments.
-
-Trigger: no fault. The same ranks make small puts to two streams, and both readers fall behind, so
-the fragments alternate in the arena. One reader catches up. Then some backlog's records borrow the
-memory that it has freed. A node of 128 MiB takes 152. Large attributes only make the borrowing
-quick, and two parities on three nodes only make every node hold every put. With one parity and
-three streams the node took about 138 MiB, counting its code. Under a job's memory limit the kernel
-would kill every node.
-Cause: src/store/arena/arena.cpp (`SetAside`) lends any free granules of 256 bytes, and `Lend` in
-src/store/loan.cpp counts them all, but `RealMapping` in src/io/files.cpp (`GiveUp`) can return only
-whole pages to the system. Holes of under 8 KiB give little or nothing.
-"""
+"""No node passes its --memory when a backlog's records would borrow free room that lies between
+small fragments, and so frees no page."""
 
 import numpy as np
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, noise, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled, noise
 from lab.memory import fill_with_catalogs, memory_of
 
 RANKS, BYTES = 400, 3000
 
 
-@open_bug("splintered_arena_lends_no_memory")
 def test_splintered_arena_lends_no_memory(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "128MiB", init=("--parity", 2))
     cluster.start_all()

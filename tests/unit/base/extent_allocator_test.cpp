@@ -75,5 +75,25 @@ TEST(ExtentAllocatorTest, ReusesAHoleBeforeUntouchedMemory) {
   EXPECT_EQ(allocator.Take(10), first);
 }
 
+TEST(ExtentAllocatorTest, TakesOnlyWholePagesAndAllThatItCounts) {
+  constexpr Paging kPaging{.granules = 16, .before = 5};
+  ExtentAllocator allocator(4000, kPaging);
+  std::vector<Extent> holes;
+  for (std::uint32_t count = 1; count < 70; ++count) {
+    holes.push_back(allocator.Take(count).value());
+    ASSERT_TRUE(allocator.Take(1));
+  }
+  for (const Extent hole : holes) allocator.Free(hole);
+
+  std::uint32_t left = allocator.free_in_pages();
+  EXPECT_LT(left, allocator.free_granules());
+  while (const std::optional<Extent> pages = allocator.TakePages(4000)) {
+    EXPECT_EQ((pages->first + kPaging.before) % kPaging.granules, 0);
+    EXPECT_EQ(pages->count % kPaging.granules, 0);
+    left -= pages->count;
+  }
+  EXPECT_EQ(left, 0);
+}
+
 }  // namespace
 }  // namespace sluice

@@ -56,6 +56,7 @@ class ListedStore final : public store::Store {
     return 0;
   }
   void LendAtOnce(std::uint64_t /*arena_bytes*/) override {}
+  void LendToDirectories(std::uint64_t /*arena_bytes*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   void Trim(const FragmentId& /*id*/) override {}
   void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}
