@@ -65,7 +65,6 @@ class Admission {
 
   void Run() {
     RelieveShortages(state_);
-    while (AwaitsLoan(state_) && vital_.EvictOne()) RelieveShortages(state_);
     while (RepairIsCramped(state_) && vital_.EvictOne()) {
     }
     for (bool changed = true; changed;) {
@@ -209,12 +208,13 @@ class Admission {
     if (state_.streams.size() != streams) EndDeal();  // Finished ones made way.
     raised_loan_ = state_.loan_bytes > before;
     const bool due = IsDue(state_, staged);
-    if ((!due && !HasMetadataRoomToFill(state_, staged)) || !find_room()) {
+    Stream& stream = state_.streams.at(staged.stream);
+    if ((!ComesFirst(state_, stream, staged.step) && !HasMetadataRoomToFill(state_, staged)) ||
+        !find_room()) {
       SetLoan(state_, std::min(before, state_.loan_bytes));
       if (raised_loan_) EndDeal();
       return false;
     }
-    Stream& stream = state_.streams.at(staged.stream);
     if (grants_) grants_->Take(staged, need);
     ForgetProspects();
     // Newer steps that were only declared must not fill the room of one that may come before.
@@ -224,6 +224,7 @@ class Admission {
         if (IsUnused(newer)) Revoke(newer);
       }
     }
+    staged.metadata.short_of.reset();
     SetReservation(state_, staged, staged.contents.stored_bytes + need);
     state_.PromiseMetadata(staged, MetadataToFill(state_, staged));
     return true;
@@ -334,6 +335,7 @@ bool RoomIsVital(const State& state) {
 void Admit(State& state) {
   do {
     Admission(state).Run();
+    if (RepayIdleLoan(state)) Admission(state).Run();
   } while (SkipForWaitingStep(state));
 }
 

@@ -12,12 +12,20 @@
 
 namespace sluice::core {
 
-// How much of the budget a backlog may use: less if an earlier step may yet turn up.
-[[nodiscard]] std::uint64_t BacklogEighths(const Stream& stream, Step step);
+// How far a class of the stream's steps may fill the ledger, in 64ths of the budget. What other
+// streams have borrowed is neither part of that, nor counts against it.
+[[nodiscard]] std::uint64_t LimitFor(const State& state, const Stream& stream, std::uint64_t parts);
+// The loan with which the step's backlog could take the ledger to `total`.
+[[nodiscard]] std::uint64_t LoanForBacklog(const State& state, const Stream& stream, Step step,
+                                           std::uint64_t total);
+// Whether the step leaves half of the budget to an earlier one that may yet turn up.
+[[nodiscard]] bool LeavesHalf(const State& state, const Stream& stream, Step step);
+// Whether it may use all of the budget: it is needed, and no earlier step is yet to be finished.
+[[nodiscard]] bool ComesFirst(const State& state, const Stream& stream, Step step);
 // By how much the loans that hold records may still grow, for a backlog.
 [[nodiscard]] std::uint64_t LeftToLend(const State& state);
-// Only two steps of a stream may: the one that is read next, and one to fill meanwhile. Those whose
-// catalogs are away do not count, until the loans together have reached their limit.
+// Any needed step may. So may two of each stream, such as the one that is read next and one to fill
+// meanwhile. Monitors' steps do not count, and nor do settled ones that have their own loan.
 [[nodiscard]] bool MayBorrow(const State& state, const Stream& stream, Step step);
 // The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
 [[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);
@@ -33,6 +41,12 @@ void TellNodesOfLoans(State& state);
 [[nodiscard]] bool Borrow(State& state, std::uint64_t bytes, std::int64_t need);
 // The same, but it leaves what repair and the streams' next steps need.
 [[nodiscard]] bool BorrowSpare(State& state, std::uint64_t bytes, std::int64_t need);
+// The same for a step, which need not be declared. If it is needed, other steps make way for it.
+// If not, it leaves the other streams their windows.
+[[nodiscard]] bool BorrowFor(State& state, const Stream& stream, Step step, std::uint64_t bytes);
+// For steps that wait: gives back what only freed steps hold, or nothing does. Whether there was
+// any.
+[[nodiscard]] bool RepayIdleLoan(State& state);
 
 [[nodiscard]] std::uint64_t LendableBy(const NodeInfo& node);
 // Before a node joins, which lowers the budget if it is smaller than the others. Sets the loan so

@@ -46,12 +46,6 @@ bool FitsJustAhead(const State& state, const Stream& stream, Step step, const Gr
   return false;
 }
 
-bool ComesFirst(const State& state, const Stream& stream, Step step) {
-  if (const StagedStep* staged = state.FindLive(stream, step)) return IsDue(state, *staged);
-  const StagedStep* const oldest = OldestInWindow(state, stream);
-  return oldest == nullptr || step < oldest->step;
-}
-
 // The ledger's records, with those that are promised to other steps, once this one has grown so.
 std::uint64_t TotalWith(const State& state, const StagedStep* staged, std::uint64_t added) {
   const std::uint64_t own = staged != nullptr ? staged->metadata.promised : 0;
@@ -64,25 +58,34 @@ bool IsNextToFinish(const Stream& stream, const StagedStep* staged) {
 }
 
 // How far a stream's first unfinished step may fill the ledger, if it is not the oldest.
-std::uint64_t FinishingLimit(const State& state) { return MetadataBudget(state) / 64 * 59; }
+std::uint64_t FinishingLimit(const State& state, const Stream& stream) {
+  return LimitFor(state, stream, 59);
+}
 
-// A stream's second step may borrow too, if that leaves the first all that it is likely to need.
-bool FitsBesideOldest(const State& state, const Stream& stream, Step step, const Growth& growth) {
-  const StagedStep* second = state.FindLive(stream, step);
-  if (second == nullptr || !MayBorrow(state, stream, step)) return false;
-  const StagedStep& oldest = state.steps.at(stream.steps.live.begin()->second);
-  const std::uint64_t larger =
-      std::max(second->metadata.whole + growth.whole,
-               oldest.metadata.whole + ForeseenRest(oldest, oldest.metadata.whole));
-  const std::int64_t need = ReservationFor(state, oldest) + ReservationFor(state, *second);
-  return stream.metadata_bytes + 2 * larger <= MostLoan(state, need) / 8 * 7;
+// A later step may borrow too, if that leaves the earlier ones all that they are likely to need.
+bool FitsBesideEarlier(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  const StagedStep* own = state.FindLive(stream, step);
+  if (own != nullptr ? !MayBorrow(state, stream, step) : !IsNeeded(state, stream, step))
+    return false;
+  std::uint64_t largest = growth.whole + (own != nullptr ? own->metadata.whole : 0);
+  std::int64_t need = own != nullptr ? ReservationFor(state, *own) : 0;
+  std::uint64_t steps = 1;
+  for (const Step number : stream.steps.unfinished) {
+    if (number >= step) break;
+    const StagedStep& earlier = *state.FindLive(stream, number);
+    largest =
+        std::max(largest, earlier.metadata.whole + ForeseenRest(earlier, earlier.metadata.whole));
+    need += ReservationFor(state, earlier);
+    ++steps;
+  }
+  return stream.metadata_bytes + steps * largest <= MostLoan(state, need) / 8 * 7;
 }
 
 bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
   return !stream.steps.unfinished.empty() && *stream.steps.unfinished.begin() < step &&
          !FitsJustAhead(state, stream, step, growth) &&
          HeldAhead(state, stream) + growth.whole > AheadLimit(state) &&
-         !FitsBesideOldest(state, stream, step, growth);
+         !FitsBesideEarlier(state, stream, step, growth);
 }
 
 // At most one step that readers have yet to open comes before it, and its stream by itself would
@@ -110,7 +113,7 @@ bool LeavesRoomForGap(const State& state, const Stream& stream, Step step, const
     const std::uint64_t to_come = number == step ? growth.whole : staged.metadata.promised;
     largest = std::max(largest, staged.metadata.whole + to_come);
   }
-  return total + largest + largest / 8 <= FinishingLimit(state);
+  return total + largest + largest / 8 <= FinishingLimit(state, stream);
 }
 
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
@@ -122,16 +125,17 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
   const std::uint64_t total = TotalWith(state, staged, growth.added);
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
-  if (total > budget / 2 && HasGapBefore(stream, step) &&
+  if (total > LimitFor(state, stream, 32) && LeavesHalf(state, stream, step) &&
       !(IsNoBacklogYet(state, stream, step, growth) &&
         LeavesRoomForGap(state, stream, step, growth, total))) {
     return false;
   }
   if (IsNextToFinish(stream, staged) || FollowsOpenSteps(state, stream, step)) {
-    return total <= FinishingLimit(state);
+    return total <= FinishingLimit(state, stream);
   }
-  if (total <= budget / 64 * 58 && FitsJustAhead(state, stream, step, growth)) return true;
-  return total <= budget - budget / 8 && !IsTooFarAhead(state, stream, step, growth);
+  if (total <= LimitFor(state, stream, 58) && FitsJustAhead(state, stream, step, growth))
+    return true;
+  return total <= LimitFor(state, stream, 56) && !IsTooFarAhead(state, stream, step, growth);
 }
 
 // Its late ranks may start again from some steps back.
@@ -150,11 +154,6 @@ std::uint64_t WholeOf(const State& state, const Stream& stream, Step step, const
   return staged != nullptr ? stream.metadata_bytes + staged->metadata.whole + growth.whole : 0;
 }
 
-std::int64_t NeedOf(const State& state, const Stream& stream, Step step) {
-  const StagedStep* staged = state.FindLive(stream, step);
-  return staged != nullptr ? ReservationFor(state, *staged) : 0;
-}
-
 // Far fewer than the ledger's own share can hold. So it is not they that have filled it.
 bool StreamsAreFew(const State& state) {
   return state.streams.size() <= OwnBudget(state) / (32 * kKiB);
@@ -171,10 +170,7 @@ bool WorthALoan(const State& state, const Stream& stream, Step step, const Growt
 Error Overgrown(const State& state, const Stream& stream, const StagedStep& staged,
                 std::uint64_t whole) {
   const std::int64_t need = ReservationFor(state, staged);
-  // Its stream's later steps cannot be freed first, so it does not wait for their memory.
-  const bool others_hold_room =
-      state.steps.size() > stream.steps.live.size() || !IsOldest(state, staged);
-  if (whole <= MostStepMetadata(state, need) && others_hold_room) {
+  if (whole <= MostStepMetadata(state, need)) {
     return {Code::kBackpressure,
             fmt::format("{} must wait: the ledger is full, and other steps hold the memory that it "
                         "could borrow",
@@ -189,6 +185,25 @@ Error Overgrown(const State& state, const Stream& stream, const StagedStep& stag
                       "boxes, or index lists. Otherwise {}",
                       staged.Name(), FormatSize(StepMetadataLimit(state)),
                       MemoryThatWouldDo(state, std::max(whole, likely), need))};
+}
+
+// For a call that adds to no step's catalog. It forgets and borrows until it is `short_by` nothing.
+bool MakeRoomForCall(State& state, const Stream& stream, std::optional<Step> borrower,
+                     const std::function<std::uint64_t()>& short_by) {
+  const auto borrow = [&] {
+    return borrower &&
+           (Borrow(state, short_by(), 0) || BorrowFor(state, stream, *borrower, short_by()));
+  };
+  while (short_by() > 0) {
+    if (!ForgetSpare(state, stream) && !borrow() && !ForgetOpens(state)) return false;
+  }
+  return true;
+}
+
+// The leader then sends catalogs away and steps to flash, though no declared step waits.
+void NoteRefusal(State& state, const Stream& stream, Step step) {
+  state.refused =
+      std::max(state.refused, IsNeeded(state, stream, step) ? Refused::kNeeded : Refused::kBacklog);
 }
 
 }  // namespace
@@ -253,7 +268,7 @@ std::uint64_t MetadataToFill(const State& state, const StagedStep& staged) {
     like_model = so_far + ForeseenRest(*model, so_far);
   }
   // An eighth more, for uneven puts and for the readers that pin it meanwhile.
-  return std::max(FillingMetadata(state, staged), like_model) / 8 * 9;
+  return Excess(std::max(FillingMetadata(state, staged), like_model) / 8 * 9, staged.metadata.puts);
 }
 
 bool HasMetadataRoomToFill(const State& state, const StagedStep& staged) {
@@ -265,45 +280,54 @@ void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::u
   staged.metadata.added += added;
   std::uint64_t promise = Excess(staged.metadata.promised, added);
   if (IsNextToFinish(stream, &staged)) {
-    const std::uint64_t free = Excess(FinishingLimit(state), TotalWith(state, &staged, 0));
+    const std::uint64_t free = Excess(FinishingLimit(state, stream), TotalWith(state, &staged, 0));
     promise = std::max(promise, std::min(ForeseenRest(staged, staged.metadata.added), free));
   }
   state.PromiseMetadata(staged, promise);
 }
 
 Status MakeRoomForWriter(State& state, const Stream& stream) {
-  constexpr std::uint64_t kMostForLease = 2 * kKiB;
-  const auto borrow = [&] {
-    const std::int64_t need =
-        ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
-    return Borrow(state, kMostForLease, need);
-  };
-  while (stream.metadata_bytes > MetadataBudget(state) / 2) {
-    if (borrow() || ForgetOpens(state, &stream)) continue;
-    return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
-                stream.writers.leases.size());
-  }
-  while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
-    if (ForgetSpare(state, stream)) continue;
-    const bool awaited = !stream.steps.unfinished.empty() &&
-                         stream.writers.leases.size() < stream.newest.participants;
-    if (((awaited || StreamsAreFew(state)) && borrow()) || ForgetOpens(state)) continue;
+  const std::set<Step>& unfinished = stream.steps.unfinished;
+  const Step next = unfinished.empty() ? stream.End() : *unfinished.begin();
+  const auto must_wait = [&] {
+    NoteRefusal(state, stream, next);
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "
                 "raise the nodes' --memory");
+  };
+  while (const std::uint64_t over = Excess(2 * stream.metadata_bytes, MetadataBudget(state))) {
+    const std::int64_t need =
+        ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
+    const bool may_fit = state.loan_bytes + over <= MostLoan(state, need);
+    if ((may_fit && BorrowFor(state, stream, next, over)) || ForgetOpens(state, &stream)) continue;
+    if (may_fit) return must_wait();
+    return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
+                stream.writers.leases.size());
   }
-  return {};
+  const bool awaited =
+      !unfinished.empty() && stream.writers.leases.size() < stream.newest.participants;
+  const auto borrower = awaited || StreamsAreFew(state) || stream.history.freed_steps > 0 ||
+                                !stream.steps.live.empty()
+                            ? std::optional(next)
+                            : std::nullopt;
+  const auto over = [&] {
+    return Excess(state.metadata_bytes + kLeasePageMetadata, MetadataBudget(state));
+  };
+  if (MakeRoomForCall(state, stream, borrower, over)) return {};
+  return must_wait();
 }
 
 Status MakeRoomForPin(State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
   const auto over = [&] {
     return Excess(state.metadata_bytes, MetadataBudget(state) + OwnBudget(state));
   };
-  while (over() > 0 && (Borrow(state, over(), ReservationFor(state, staged)) ||
-                        ForgetSpare(state, state.streams.at(staged.stream)))) {
-  }
   // A catalog that has returned with no loan must not keep its own readers out.
-  if (over() == 0 || over() <= Excess(RecalledMetadata(state), state.loan_bytes)) return {};
+  if (MakeRoomForCall(state, stream, staged.step, over) ||
+      over() <= Excess(RecalledMetadata(state), state.loan_bytes)) {
+    return {};
+  }
+  NoteRefusal(state, stream, staged.step);
   return Fail(Code::kBackpressure,
               "{} cannot be opened yet: the ledger is full of readers' open steps; release some, "
               "or raise the nodes' --memory",
@@ -313,11 +337,13 @@ Status MakeRoomForPin(State& state, const StagedStep& staged) {
 bool MakeRoomForSubscription(State& state, const Stream& stream, std::uint64_t bytes,
                              bool awaited) {
   if (bytes == 0) return true;
+  const StagedStep* oldest = awaited ? OldestInWindow(state, stream) : nullptr;
+  const Step step = oldest != nullptr ? oldest->step : stream.End();
   const auto over = [&] { return Excess(state.metadata_bytes + bytes, MetadataBudget(state)); };
-  while (over() > 0 &&
-         (ForgetSpare(state, stream) || Borrow(state, over(), 0) || ForgetOpens(state))) {
-  }
-  return over() <= (awaited ? OwnBudget(state) / 2 : 0);
+  if (MakeRoomForCall(state, stream, step, over) || (awaited && over() <= OwnBudget(state) / 2))
+    return true;
+  NoteRefusal(state, stream, step);
+  return false;
 }
 
 bool BorrowForNewStream(State& state) {
@@ -372,22 +398,32 @@ bool ForgetOpens(State& state, const Stream* only) {
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t whole = WholeOf(state, stream, step, growth);
   if (whole > StepMetadataLimit(state)) {
-    return Borrow(state, whole - StepMetadataLimit(state), NeedOf(state, stream, step)) ||
+    return BorrowFor(state, stream, step, whole - StepMetadataLimit(state)) ||
            ForgetOpens(state, &stream);
   }
-  const auto borrow = [&] {
-    return WorthALoan(state, stream, step, growth) &&
-           Borrow(state, growth.added, NeedOf(state, stream, step));
+  const StagedStep* staged = state.FindLive(stream, step);
+  const auto borrow = [&](std::uint64_t bytes) {
+    return bytes > 0 && WorthALoan(state, stream, step, growth) &&
+           BorrowFor(state, stream, step, bytes);
   };
+  const std::uint64_t over = Excess(state.metadata_bytes + growth.added, MetadataBudget(state));
   if (ComesFirst(state, stream, step)) {
-    return ForgetSpare(state, stream) || borrow() || PruneTilings(state, stream) ||
-           ForgetOpens(state);
+    const bool found = ForgetSpare(state, stream) || borrow(over > 0 ? over : growth.added) ||
+                       PruneTilings(state, stream) || ForgetOpens(state);
+    if (!found && staged == nullptr) NoteRefusal(state, stream, step);
+    return found;
   }
-  const std::uint64_t total = TotalWith(state, state.FindLive(stream, step), growth.added);
-  const bool full = total > MetadataBudget(state) / 8 * BacklogEighths(stream, step);
+  // Steps that come first may have used what this one was promised.
+  if (staged != nullptr && growth.added <= staged->metadata.promised)
+    return ForgetUnawaited(state, 1) || (over > 0 && BorrowFor(state, stream, step, over));
+  const std::uint64_t lacking =
+      Excess(LoanForBacklog(state, stream, step, TotalWith(state, staged, growth.added)),
+             state.loan_bytes);
   // A backlog can wait, so it forgets nothing in vain, and the last step that was freed stays.
-  if (IsTooFarAhead(state, stream, step, growth)) return full && borrow();
-  return ForgetUnawaited(state, 1) || (full && borrow());
+  if (IsTooFarAhead(state, stream, step, growth)) return false;
+  const bool found = ForgetUnawaited(state, 1) || borrow(lacking);
+  if (!found && staged == nullptr) NoteRefusal(state, stream, step);
+  return found;
 }
 
 bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth) {
@@ -395,7 +431,7 @@ bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth) {
   const StagedStep* last = state.FindStep(state.overdrawn_by);
   const bool taken = last != nullptr && last != &staged && !last->complete() && !last->fill.expired;
   const Stream& stream = state.streams.at(staged.stream);
-  if (taken || !IsDue(state, staged) ||
+  if (taken || !ComesFirst(state, stream, staged.step) ||
       WholeOf(state, stream, staged.step, growth) > StepMetadataLimit(state) ||
       state.metadata_bytes + growth.added > budget + OwnBudget(state) / 3) {
     return false;
@@ -405,10 +441,14 @@ bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth) {
 }
 
 bool AwaitsLoan(const State& state) {
+  if (state.refused == Refused::kNeeded && LeftToLend(state) > 0) return true;
   return std::ranges::any_of(state.short_of_metadata, [&](Generation generation) {
     const StagedStep& staged = state.steps.at(generation);
-    return IsDue(state, staged) && state.loan_bytes + staged.metadata.short_of.value().added <=
-                                       MostLoan(state, ReservationFor(state, staged));
+    const Stream& stream = state.streams.at(staged.stream);
+    const Growth& growth = staged.metadata.short_of.value();
+    return MayBorrow(state, stream, staged.step) &&
+           !IsTooFarAhead(state, stream, staged.step, growth) &&
+           state.loan_bytes + growth.added <= MostLoan(state, ReservationFor(state, staged));
   });
 }
 
@@ -417,6 +457,7 @@ void RelieveShortages(State& state) {
     StagedStep& staged = state.steps.at(generation);
     const Stream& stream = state.streams.at(staged.stream);
     const Growth growth = staged.metadata.short_of.value();
+    if (staged.room.paused) continue;  // It is judged anew when it is admitted again.
     Status room;
     do {
       room = CheckMetadataRoom(state, staged.stream, stream, staged.step, growth);
@@ -424,6 +465,8 @@ void RelieveShortages(State& state) {
     // A put that has nothing more to wait for goes on, to be refused.
     const bool waits = !room && room.error().code == Code::kBackpressure;
     if (waits && !TryOverdraw(state, staged, growth)) continue;
+    // Otherwise its loan would look idle until the put comes again.
+    if (room) state.PromiseMetadata(staged, std::max(staged.metadata.promised, growth.added));
     staged.metadata.short_of.reset();
     ++staged.fill.progress;
     ReckonStep(state, staged);

@@ -13,6 +13,9 @@
 //                                        first may take an eighth, the second a 24th, the third a
 //                                        48th, and so on, until 58/64 are used. A stream's second
 //                                        step may instead borrow as much as its first.
+//
+// These fractions leave out what other streams have borrowed: see LimitFor. Where nodes lend, any
+// needed step that follows only complete ones counts as its stream's oldest.
 #pragma once
 
 #include "core/records/state.h"
@@ -69,7 +72,7 @@ bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growt
 // The last resort for a put. Steps of several streams can fill the budget between them, with none
 // finished. So one at a time may go on into the part of the ledger's memory that queues share.
 [[nodiscard]] bool TryOverdraw(State& state, const StagedStep& staged, const Growth& growth);
-// Whether a stream's oldest step is short of metadata that it could borrow, if memory were free.
+// Whether a step or a needed call is short of metadata that it could borrow, if memory were free.
 [[nodiscard]] bool AwaitsLoan(const State& state);
 // Lets the puts go on of every step that was short of metadata, and would not be now.
 void RelieveShortages(State& state);

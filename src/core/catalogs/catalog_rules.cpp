@@ -153,6 +153,7 @@ void Apply(State& state, StagedStep& staged, const PutCatalogAway& command) {
   if (!SummariseMore(state, staged, record.summary)) return ReckonCatalog(state, staged, record);
   const CatalogUse use = std::exchange(record.use, CatalogUse::kNone);
   record.left_at = state.index;
+  state.refused = Refused::kNothing;
   DropCatalog(state, staged);
   ReckonCatalog(state, staged, record);
   state.Touch(staged);
@@ -247,6 +248,7 @@ void EndEdition(State& state, const StagedStep& staged) {
 }
 
 void ForgetCatalog(State& state, const StagedStep& staged) {
+  state.refused = Refused::kNothing;
   Catalogs& all = state.catalogs;
   auto forgotten = all.records.extract(staged.generation);
   if (!forgotten) return;

@@ -63,6 +63,9 @@ struct Changes {
   bool room = false;  // Admission is worth another look.
 };
 
+// What a full ledger has refused since it last freed anything. No declared step shows that wait.
+enum class Refused : std::uint8_t { kNothing, kBacklog, kNeeded };
+
 // The part of the ledger that grows with its use.
 struct Records {
   std::map<std::string, Stream, std::less<>> streams;
@@ -76,8 +79,7 @@ struct Records {
   Catalogs catalogs;
   Generation last_generation{};
   Generation overdrawn_by{};  // The last step that was let past the metadata budget.
-  bool call_awaits_ledger =
-      false;  // It has refused a call that is needed, and freed nothing since.
+  Refused refused = Refused::kNothing;
   std::uint64_t last_spill_order = 0;
   std::map<std::string, LogIndex> awaited_streams;  // See admission/awaited.h.
   std::uint64_t stream_metadata_bytes = 0;          // The streams' own part of `metadata_bytes`.

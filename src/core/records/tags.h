@@ -77,7 +77,7 @@ struct Tags<core::State> {
     field(410, state.settled_metadata);
     field(601, state.began_on_few_hosts);
     field(800, state.recall_loan_bytes);
-    field(801, state.call_awaits_ledger);
+    field(801, state.refused);
   }
 };
 

@@ -51,8 +51,11 @@ Status AskForBody(StreamContext& context) {
 Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
   if (Status fits = CheckWindowFits(state, context.name, step, declaration); !fits) return fits;
-  const std::int64_t need =
+  std::int64_t need =
       ReservationFor(PolicyInUse(state), StayingDomains(state), LoadOf(declaration));
+  // As with its bytes, only a size that the stream has had may count on the reserve.
+  if (declaration.participants > context.stream.newest.participants)
+    need += EmptyRoom(state).all - TotalRoom(state);
   const std::uint64_t least = LeastMetadata(state, declaration);
   if (least > StepMetadataLimit(state) && least > MostStepMetadata(state, need)) {
     return Fail(Code::kTooLarge,

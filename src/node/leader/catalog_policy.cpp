@@ -10,6 +10,7 @@
 #include "core/catalogs/recall_room.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
+#include "core/streams/order.h"
 #include "core/windows/window.h"
 #include "node/timeouts.h"
 
@@ -59,7 +60,29 @@ bool AStepAwaitsTheLedger(const core::State& state) {
   const auto waits = [&](Generation generation) {
     return !core::HasMetadataRoomToFill(state, state.steps.at(generation));
   };
-  return !state.short_of_metadata.empty() || std::ranges::any_of(state.line.value, waits);
+  return state.refused != core::Refused::kNothing || !state.short_of_metadata.empty() ||
+         std::ranges::any_of(state.line.value, waits);
+}
+
+bool ANeededStepIsShort(const core::State& state) {
+  return std::ranges::any_of(state.short_of_metadata, [&](Generation generation) {
+    const core::StagedStep& staged = state.steps.at(generation);
+    return !staged.fill.expired &&
+           core::IsNeeded(state, state.streams.at(staged.stream), staged.step);
+  });
+}
+
+// Its readers may keep their steps open until they have one for which the ledger has no room.
+bool AwaitsOwnOpenSteps(const core::State& state, const std::string& name) {
+  const core::Stream& stream = state.streams.at(name);
+  if (stream.steps.unfinished.empty()) {
+    return state.refused == core::Refused::kNeeded && core::IsNeeded(state, stream, stream.End()) &&
+           core::NextStepAwaitsMetadata(state, name, stream);
+  }
+  const core::StagedStep& next = *state.FindLive(stream, *stream.steps.unfinished.begin());
+  return core::FollowsOpenSteps(state, stream, next.step) && !next.opens.pins.empty() &&
+         (next.metadata.short_of ||
+          (!next.has_room() && !core::HasMetadataRoomToFill(state, next)));
 }
 
 }  // namespace
@@ -73,6 +96,7 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
   Round round{now, AStepAwaitsTheLedger(state_)};
   // A backlog whose steps are not numbered in ones must stop at half of the budget.
   round.tight = round.starved || Exceeds(state_, 0, /*eighths=*/3);
+  round.stuck = state_.refused == core::Refused::kNeeded || ANeededStepIsShort(state_);
   if (!round.tight && !limits_.longest_stay && state_.catalogs.records.empty() &&
       state_.metadata_bytes + state_.backlog_loan_bytes <= IdleAllowance(state_)) {
     return {};
@@ -142,7 +166,11 @@ bool CatalogPolicy::ShouldLeave(const core::StagedStep& staged, Demand demand, b
   }
   if (!idle || limits_.longest_stay) return idle;
   if (HoldsMemoryTwice(state_, staged) && AStepAwaitsMemoryOf(state_, staged)) return true;
-  if (demand != Demand::kNone) return demand == Demand::kSoon && starved;
+  if (demand == Demand::kSoon) return starved;
+  if (demand == Demand::kNow) {
+    return staged.opens.pins.empty() ? round.stuck
+                                     : starved && AwaitsOwnOpenSteps(state_, staged.stream);
+  }
   if (round.tight || round.idle_bytes + gain > IdleAllowance(state_)) return true;
   round.idle_bytes += gain;
   return false;

@@ -45,6 +45,7 @@ class CatalogPolicy {
     Instant now;
     bool starved = false;             // A step waits for room in the ledger,
     bool tight = false;               // or may soon.
+    bool stuck = false;               // It is one that readers need, and so it could not borrow.
     std::uint64_t idle_bytes = 0;     // Of the catalogs that stay, though they could go.
     std::uint64_t leaving_bytes = 0;  // Of those that are being written.
     std::set<core::CatalogUse> waiting{};

@@ -1,25 +1,15 @@
-"""A late rank with many boxes gets the final error `too_large`, though the step fits when it is on
-time and over half of memory is empty.
-
-Trigger: one rank's part is cut much more finely than another's, as on a coast, and that other rank
-runs ahead. The late rank's records need a loan from the memory for data, which is all promised to
-later steps. The error blames the cut, and `puts_per_rank` is no cure. The model is left with an
-oldest step that cannot be finished.
-Cause: src/core/budget/loan.cpp (`Borrow`) takes only room that is neither used nor promised, and no
-later step gives way to it, as they do to an oldest step's bytes. src/core/budget/metadata_room.cpp
-(`Overgrown`) then calls the shortage final, since only the stream's own later steps hold the room.
-"""
+"""A late rank with many boxes finishes its step, though later steps have been promised all
+memory."""
 
 from functools import partial
 from itertools import count
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice import Piece
 
 HALF, BOXES, BOXES_A_PUT = 8 * MIB, 160_000, 10_000
 
 
-@open_bug("late_ranks_boxes_get_too_large")
 def test_late_ranks_boxes_get_too_large(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8).connect()
     late, early = client.writer("s", 0), client.writer("s", 1)
