@@ -44,6 +44,5 @@ or a restored backup, because a rule that waits also waits where nobody is comin
 ## What remains
 
 - On a full disk that flash shares with the ledger's copy, files still go before their step's end is on disk. Nothing else makes room there.
-- A container's volume looks the same whether or not its host has mounted the device. The mount's root would tell, but it also differs for every job
-  whose `/tmp` is a private mount, and such a job must start with no operator. This was reasoned, and not tried.
+- A container's volume is judged by its mount's root, with [an exception](bugs/container_takes_unmounted_volume_for_new.md) for folders made for each job.
 - Containers with addresses of their own look like hosts. Only the boot id shows otherwise, and namespaces that stand for hosts share that too.

@@ -2,13 +2,14 @@
 
 **Found by** a model, testing the fixes to recovery.
 
-**How it showed.** Flash was copied back from its devices into the folders that those had covered, without extended attributes. The nodes called it
-absent. The fix of `copy_beneath_flash_mount_gives_data_lost` brought this.
+**How it showed.** Flash that was copied back over its old folder with `cp -rp` was called absent. The counting of starts had brought this, and no
+release had it.
 
-**Cause.** The folder kept its old count of starts.
+**Cause.** The count is an attribute of the folder, which such a copy leaves at its old value.
 
-**Fix.** None yet. That fix stays, since a wait is better than a false `data_lost`.
+**Fix.** A folder is also current if it has a spill file of the last start, whose mark is in the file's name. A file with the count was rejected,
+since every release takes a flash folder that is not empty for one with spills.
 
-**Test.** `test_flash_moved_back_is_absent`, which is expected to fail.
+**Test.** `test_flash_moved_back_is_absent`.
 
-**Cost.** Copy with `cp -a`.
+**Cost.** If the last start spilled nothing, the copy looks like an older one. The node then waits, and says that `--discard` takes it.

@@ -2,13 +2,13 @@
 
 **Found by** a model, testing the fixes to recovery.
 
-**How it showed.** Devices that an accepted loss had given up were mounted at the next boot. Once they were unmounted, the nodes called their true
-folders absent.
+**How it showed.** Devices that an accepted loss had given up were mounted for one boot. Afterwards the cluster waited, with every true folder in
+place.
 
-**Cause.** By reading, the start on the old device overwrites the node's note, though it never serves.
+**Cause.** A start overwrote the node's note with the folder that it found, though it never served from that.
 
-**Fix.** None yet.
+**Fix.** A note that names another folder stays until the node has served from this one, or is given `--discard`.
 
-**Test.** `test_given_up_device_disowns_true_folder`, which is expected to fail.
+**Test.** `test_given_up_device_disowns_true_folder`.
 
-**Cost.** The cluster waits, and deletes nothing.
+**Cost.** None.

@@ -2,12 +2,14 @@
 
 **Found by** a model, testing the fixes to recovery.
 
-**How it showed.** At the first start after an upgrade, old flash folders beneath late mounts still made durable steps read as `data_lost`.
+**How it showed.** At the first start after an upgrade, an old copy of the flash beneath a late mount was taken for the true one, and steps gave
+`data_lost` until the mount came.
 
-**Cause.** Release 0.4.0 counted no starts.
+**Cause.** Release 0.4.0 counted no starts, so 0 was compared with 0. A cleared state folder began at 0 too.
 
-**Fix.** None yet.
+**Fix.** Without a count, a folder beneath an absent device is not trusted. A node with no record asks its note, and counts on from its flash folder's
+number.
 
-**Test.** `test_old_flash_copy_passes_after_upgrade`, which is expected to fail.
+**Test.** `test_old_flash_copy_passes_after_upgrade`.
 
-**Cost.** The steps return with the mounts.
+**Cost.** Flash that was moved off its device just before the upgrade, to the same path, needs one start with `--discard`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -69,6 +70,11 @@ class Host {
   [[nodiscard]] virtual Disk OnDisk() const = 0;
   // Which history its state is of, for another host to judge.
   [[nodiscard]] virtual Bytes Provenance() const { return {}; }
+  // A node whose state is as far as its own but differs, and has more witnesses. Restore then takes
+  // that state.
+  [[nodiscard]] virtual std::optional<NodeId> OutvotedBy(const Disks& /*disks*/) {
+    return std::nullopt;
+  }
   // Starts writing the ballot to it.
   virtual void Pledge(std::uint64_t ballot) = 0;
   // Whether a later salvage is sure to hear of a ballot that these nodes have on disk.

@@ -110,6 +110,10 @@ std::optional<Snapshot> Salvage::Pursue() {
     FetchFrom(NodeOf(furthest.seat));
     return std::nullopt;
   }
+  if (const std::optional<NodeId> sounder = host_.OutvotedBy(DisksOf(all))) {
+    FetchFrom(*sounder);
+    return std::nullopt;
+  }
   if (!HasEnough(testimonies)) return std::nullopt;
 
   const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };

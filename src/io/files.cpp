@@ -413,7 +413,7 @@ bool IsInMemory(const fs::path& path) {
   return device.starts_with("ram") || device.starts_with("zram");
 }
 
-Status MoveDeletedFile(Descriptor& file, const fs::path& path) {
+Status MoveDeletedFile(Descriptor& file, const fs::path& path, const std::function<void()>& on_full) {
   Descriptor created = OpenFile(path, O_RDWR | O_CREAT | O_EXCL);
   if (!created || ftruncate(created.get(), lseek(file.get(), 0, SEEK_END)) < 0)
     return Cannot("create", path);
@@ -428,10 +428,9 @@ Status MoveDeletedFile(Descriptor& file, const fs::path& path) {
         return Cannot("write", path);
       fallocate(old.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, std::ssize(piece));
       // Another program may take the room that has just come free.
-      const Instant deadline = std::chrono::steady_clock::now() + 30s;
       while (lseek(file.get(), at, SEEK_SET) < 0 || !WriteAll(file, piece)) {
-        if (errno != ENOSPC || std::chrono::steady_clock::now() > deadline)
-          return Cannot("write", path);
+        if (errno != ENOSPC) return Cannot("write", path);
+ on_full();
         std::this_thread::sleep_for(10ms);
       }
     }

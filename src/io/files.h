@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "io/descriptor.h"
@@ -21,8 +22,9 @@ enum class Caching { kBuffered, kDirect };
 [[nodiscard]] bool IsInMemory(const std::filesystem::path& path);
 // For a file that was deleted, and that no thread uses any more. Moves its bytes to a new file, a
 // piece at a time, so that they never take their room twice. `file` becomes the new one as soon as
-// that exists, and a later failure leaves it what has been moved.
-[[nodiscard]] Status MoveDeletedFile(Descriptor& file, const std::filesystem::path& path);
+// that exists, and a later failure leaves it what has been moved. On a full file system it calls
+// `on_full` and tries again, without end.
+[[nodiscard]] Status MoveDeletedFile(Descriptor& file, const std::filesystem::path& path, const std::function<void()>& on_full);
 
 // Creates the folder, for its owner only, if it is missing. Another user's is refused, then or
 // later. A buffered one is followed when it moves. A direct one can be read and written only while

@@ -40,14 +40,8 @@ Endpoints LookUp(const Address& address, int flags) {
 
 Address AddressFrom(decltype(&getsockname) query, const Descriptor& socket) {
   Endpoint endpoint;
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (query(socket.get(), endpoint.get(), &endpoint.length) < 0 ||
-      getnameinfo(endpoint.get(), endpoint.length, host.data(), host.size(), port.data(),
-                  port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
-    return {};
-  }
-  return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
+  if (query(socket.get(), endpoint.get(), &endpoint.length) < 0) return {};
+  return NumericAddress(endpoint);
 }
 
 // A connection's window would start at 64 KiB, so its first fragment would take three round trips.
@@ -69,6 +63,16 @@ void ResolveInBackground(const Address& address, std::function<void(Endpoints)> 
   const Status started = Thread::StartDetached([address, done] { done(Resolve(address)); });
   if (started) return;
   done(Fail(Code::kUnavailable, "cannot resolve the name: {}", started.error().message));
+}
+
+Address NumericAddress(const Endpoint& endpoint) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getnameinfo(endpoint.get(), endpoint.length, host.data(), host.size(), port.data(),
+                  port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
 }
 
 Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname, socket); }

@@ -25,6 +25,7 @@ using Endpoints = Result<std::vector<Endpoint>>;  // Never an empty list.
 // Calls `done` at once for a numeric address, and otherwise from a thread of its own.
 void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done);
 
+[[nodiscard]] Address NumericAddress(const Endpoint& endpoint);
 // Numeric. Empty if the socket has none.
 [[nodiscard]] Address LocalAddress(const Descriptor& socket);
 [[nodiscard]] Address PeerAddress(const Descriptor& socket);

@@ -127,6 +127,19 @@ std::optional<std::string> AddressTowards(std::span<const Address> members) {
   return std::nullopt;
 }
 
+std::vector<std::string> NumbersOfHost(const Address& own, std::span<const Address> members) {
+  std::set<std::string> numbers;
+  for (const io::Endpoint& endpoint : io::Resolve(own).value_or(std::vector<io::Endpoint>())) {
+    numbers.insert(io::NumericAddress(endpoint).host);
+  }
+  if (const auto outward = AddressTowards(members)) {
+    std::erase_if(numbers,
+                  [](const std::string& one) { return ip::make_address(one).is_loopback(); });
+    numbers.insert(*outward);
+  }
+  return {numbers.begin(), numbers.end()};
+}
+
 bool IsOwnHost(const std::string& host) {
   const auto binds = [](const io::Endpoint& endpoint) {
     const io::Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));

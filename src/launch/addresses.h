@@ -31,6 +31,12 @@ struct Whereabouts {
 // that resolves to anything but loopback. It sends nothing.
 [[nodiscard]] std::optional<std::string> AddressTowards(std::span<const Address> members);
 
+// What shows that two nodes are on this machine, however each is listed: the numbers of `own`, and
+// the address towards `members`. A host's own name may lead to loopback, as every other's does
+// there.
+[[nodiscard]] std::vector<std::string> NumbersOfHost(const Address& own,
+                                                     std::span<const Address> members);
+
 // Whether that name or address is one of this machine's.
 [[nodiscard]] bool IsOwnHost(const std::string& host);
 

@@ -48,10 +48,7 @@ Status MergeFlash(const DataFolder& from, const DataFolder& into) {
 Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unreleased) {
   const DataFolder last{record.flash_folder};
   const bool waits = unreleased == Unreleased::kRefuse;
-  if (waits && last.path.parent_path() == place && record.LacksFlashDevice() &&
-      !record.FindsItsFlash()) {
-    return {};
-  }
+  if (waits && last.path.parent_path() == place && record.AwaitsFlashDevice()) return {};
   const std::vector<DataFolder> found = record.FindFlash(place);
   std::set<std::string>& missing = record.missing_flash;
   // Beside the record it cannot be unmounted.
@@ -74,6 +71,7 @@ Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unrelea
   Status gathered = CreateFolders(place).and_then([&] { return CreatePrivateFolder(home.path); });
   record.TakeOverFlash(home);
   record.flash_mount = MountPointOf(home.path);
+  record.flash_root = MountRootOf(home.path);
   for (const DataFolder& other : found) {
     if (gathered && other.path != home.path) gathered = MergeFlash(other, home);
   }
@@ -83,8 +81,9 @@ Status GatherFlash(NodeRecord& record, const fs::path& place, Unreleased unrelea
 Result<std::unique_ptr<GuardedDirectory>> OpenFlashFolder(const NodeRecord& record) {
   const DataFolder folder{record.flash_folder};
   // A write creates a deleted folder again, which must not happen beneath a mount point.
-  const auto guard = [folder, mount = record.flash_mount](const std::string& /*name*/) -> Status {
-    if (folder.Exists() || !LacksItsDevice(folder.path, mount)) return {};
+  const auto guard = [folder, mount = record.flash_mount,
+                      root = record.flash_root](const std::string& /*name*/) -> Status {
+    if (folder.Exists() || !LacksItsDevice(folder.path, mount, root)) return {};
     return FlashIsNotThere(folder.path);
   };
   auto opened = record.FindsItsFlash() ? node::Daemon::OpenFlash(folder.path)

@@ -17,10 +17,16 @@ constexpr Duration kLookPeriod = 200ms;
 constexpr Duration kSettleTime = 600ms;
 
 std::string NotMounted(const fs::path& folder, const std::string& mount_point) {
+  const std::string cause =
+      MountPointOf(folder) == mount_point
+          ? fmt::format("the volume {} is now {}, as when its host lacks a device",
+                        Quoted(mount_point), Quoted(MountRootOf(folder)))
+          : "nothing is mounted on " + Quoted(mount_point);
   return fmt::format(
-      "{} is absent, since nothing is mounted on {}: mount the device, or restart the node with "
-      "--discard to do without it",
-      Quoted(folder.native()), Quoted(mount_point));
+      "{} is absent, since {}: mount the device, or restart the node with --discard to do without "
+      "it{}",
+      Quoted(folder.native()), cause,
+      CountSpillFiles(folder) > 0 ? ", and take the copy there, which may be older" : "");
 }
 
 std::string LeadsElsewhere(const fs::path& path) {
@@ -162,9 +168,7 @@ FolderWatch::Finding FolderWatch::LookAtFlash(const NodeRecord& record) const {
   const bool deleted = flash_ && flash_->WasDeleted();
   const bool there = flash_ && flash_->IsAtItsPath();
   if (there && !missed_flash_) return {};
-  if (!record.FindsItsFlash() && record.LacksFlashDevice()) {
-    return {NotMounted(home.path, record.flash_mount)};
-  }
+  if (record.AwaitsFlashDevice()) return {NotMounted(home.path, record.flash_mount)};
 
   Finding finding;
   if (!there && !deleted) {
@@ -209,6 +213,12 @@ Status FolderWatch::CheckClusterFile(const NodeRecord& record) const {
 }
 
 Status FolderWatch::Prepare(const Sight& sight, const NodeRecord& record) const {
+  if (sight.flash.way != Way::kStay && flash_ && !flash_->IsAtItsPath()) {
+    Status fits = CheckRoomForCopy(flash_->Reach(),
+                                   NextFlash(record).value_or(DataFolder{paths_.flash_place}).path,
+                                   paths_.flash_place);
+    if (!fits) return fits;
+  }
   Status made = sight.state.way == Way::kStay ? Status() : PrepareState(sight.state.way, record);
   if (!made || sight.flash.way != Way::kMoveIn) return made;
   return CreateFolders(paths_.flash_place).and_then([&] {
@@ -224,6 +234,7 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
   next->starts = std::max(next->starts, record.starts) + 1;
   next->flash_starts = std::max(next->flash_starts, record.flash_starts);
   next->bars_earlier_releases |= record.bars_earlier_releases;
+  next->moved_in_running = true;
   next->memory = record.memory;
   next->memory_folder = record.memory_folder;
   return paths_.state.Create().and_then([&] { return paths_.state.Write(*next); });
@@ -233,6 +244,7 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
 Status FolderWatch::LeaveForwarding() const {
   return paths_.state.Read().and_then([&](NodeRecord next) {
     next.home_mount = MountPointOf(paths_.state.path());
+    next.home_root = MountRootOf(paths_.state.path());
     if (paths_.flash_place == paths_.state.path()) {
       next.flash_folder = next.NameNewFlash(paths_.flash_place);
     }
@@ -254,12 +266,17 @@ Status FolderWatch::Finish() {
     std::ignore = LeaveForwarding();  // The folder may be gone.
   }
   if (prepared_->flash.way == Way::kStay || !flash_ || flash_->IsAtItsPath()) return {};
+  const std::optional<DataFolder> into = NextFlash(record);
+  if (!into) return {};
+  record.TakeOverFlash(*into);
+  return CopySpillFiles(flash_->Reach(), into->path);
+}
+
+std::optional<DataFolder> FolderWatch::NextFlash(const NodeRecord& record) const {
   const std::vector<DataFolder> found = record.FindFlash(paths_.flash_place);
-  if (found.empty()) return {};
+  if (found.empty()) return std::nullopt;
   const DataFolder same{record.flash_folder};
-  const DataFolder& into = same.Exists() ? same : found.front();
-  record.TakeOverFlash(into);
-  return CopySpillFiles(flash_->Reach(), into.path);
+  return same.Exists() ? same : found.front();
 }
 
 }  // namespace sluice::launch

@@ -92,6 +92,8 @@ class FolderWatch {
   [[nodiscard]] Status Prepare(const Sight& sight, const NodeRecord& record) const;
   [[nodiscard]] Status PrepareState(Way way, const NodeRecord& record) const;
   [[nodiscard]] Status LeaveForwarding() const;
+  // Where the files of a covered folder go.
+  [[nodiscard]] std::optional<DataFolder> NextFlash(const NodeRecord& record) const;
 
   const Paths paths_;
   const std::function<NodeRecord()> record_;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cerrno>
 #include <fstream>
 #include <map>
@@ -27,16 +28,22 @@ std::string WithoutOctalEscapes(std::string text) {
   return text;
 }
 
-std::map<std::string, std::string> MountPointsById() {
-  std::map<std::string, std::string> points;
+struct Mount {
+  std::string root;
+  std::string point;
+};
+
+std::map<std::string, Mount> MountsById() {
+  std::map<std::string, Mount> mounts;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     std::string id;
+    std::string root;
     std::string point;
-    std::istringstream(line) >> id >> point >> point >> point >> point;
-    points[id] = WithoutOctalEscapes(point);
+    std::istringstream(line) >> id >> root >> root >> root >> point;
+    mounts[id] = {WithoutOctalEscapes(root), WithoutOctalEscapes(point)};
   }
-  return points;
+  return mounts;
 }
 
 std::string MountIdOf(const io::Descriptor& open) {
@@ -65,14 +72,36 @@ bool LiesBelow(const fs::path& inner, const fs::path& outer) {
   return unmatched == outer.end() && rest != inner.end();
 }
 
+// Each job or pod may get a folder of its own, whose path differs from the last one's only by an
+// id.
+bool DifferByAnId(std::string one, std::string other) {
+  if (one.size() == other.size()) return true;
+  for (std::string* root : {&one, &other}) {
+    std::erase_if(*root, [](unsigned char letter) { return std::isdigit(letter) != 0; });
+  }
+  return one == other;
+}
+
+// The volume /mnt/nvme/sluice has the root /sluice while its host has the device mounted, and
+// otherwise that whole path.
+bool MayLieBeneath(const std::string& root, const std::string& earlier_root) {
+  return !earlier_root.empty() && root != "/" && !earlier_root.ends_with(root) &&
+         (earlier_root == "/" || !DifferByAnId(root, earlier_root));
+}
+
 }  // namespace
 
-std::string MountPointOf(const fs::path& path) { return MountPointsById()[MountIdOf(path)]; }
+std::string MountPointOf(const fs::path& path) { return MountsById()[MountIdOf(path)].point; }
 
-bool LacksItsDevice(const fs::path& path, const std::string& mount_point) {
-  const auto points = MountPointsById();
-  return std::ranges::count(std::views::values(points), mount_point) == 0 &&
-         LiesBelow(mount_point, MountPointOf(path));
+std::string MountRootOf(const fs::path& path) { return MountsById()[MountIdOf(path)].root; }
+
+bool LacksItsDevice(const fs::path& path, const std::string& mount_point, const std::string& root) {
+  auto mounts = MountsById();
+  const Mount now = mounts[MountIdOf(path)];
+  if (mount_point.empty() || mount_point == "/") return false;
+  if (now.point == mount_point) return MayLieBeneath(now.root, root);
+  return std::ranges::count(std::views::values(mounts), mount_point, &Mount::point) == 0 &&
+         LiesBelow(mount_point, now.point);
 }
 
 bool IsCovered(const fs::path& path, const std::string& mount_point) {
@@ -93,7 +122,7 @@ bool HeldFolder::IsAtItsPath() const { return io::LeadsTo(path_, folder_); }
 bool HeldFolder::WasDeleted() const { return io::WasDeleted(folder_); }
 
 bool HeldFolder::PathHasChangedMounts() const {
-  return MountPointOf(path_) != MountPointsById()[MountIdOf(folder_)];
+  return MountPointOf(path_) != MountsById()[MountIdOf(folder_)].point;
 }
 
 bool HeldFolder::PathIsOnItsMount() const { return MountIdOf(path_) == MountIdOf(folder_); }

@@ -11,11 +11,14 @@ namespace sluice::launch {
 
 // Where the file system is mounted on which `path` lies, or would be created.
 [[nodiscard]] std::string MountPointOf(const std::filesystem::path& path);
+// Which folder of that file system is mounted there.
+[[nodiscard]] std::string MountRootOf(const std::filesystem::path& path);
 // These two take the mount point that `path` once had, and are false if that is "", for unknown.
 // Whether it now leads beneath that. Any device will do, there or where the path has been pointed
-// since, because a new one may have replaced a broken one.
-[[nodiscard]] bool LacksItsDevice(const std::filesystem::path& path,
-                                  const std::string& mount_point);
+// since, because a new one may have replaced a broken one. A container's volume is always mounted,
+// and only another `root` shows that its host lacks the device.
+[[nodiscard]] bool LacksItsDevice(const std::filesystem::path& path, const std::string& mount_point,
+                                  const std::string& root);
 // Whether a device has been mounted over it since.
 [[nodiscard]] bool IsCovered(const std::filesystem::path& path, const std::string& mount_point);
 

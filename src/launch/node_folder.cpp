@@ -10,6 +10,7 @@
 #include "io/ownership.h"
 #include "launch/machine.h"
 #include "launch/mounts.h"
+#include "launch/spill_files.h"
 #include "node/catalogs/page_file.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/standing_note.h"
@@ -34,7 +35,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
     cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
     logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
-    succeeded, unrelated, flash_mount, missing_flash, left_nothing, starts, flash_starts)
+    succeeded, unrelated, flash_mount, missing_flash, left_nothing, starts, flash_starts, home_root,
+    flash_root, flash_mark, moved_in_running)
 
 namespace {
 
@@ -133,14 +135,26 @@ Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
 
 }  // namespace
 
-bool NodeRecord::LacksFlashDevice() const { return LacksItsDevice(flash_folder, flash_mount); }
+bool NodeRecord::LacksFlashDevice() const {
+  return LacksItsDevice(flash_folder, flash_mount, flash_root);
+}
 
 bool NodeRecord::FindsItsFlash() const {
   const DataFolder flash{flash_folder};
   if (!flash.Exists() || !LacksFlashDevice()) return flash.Exists();
   if (flash.path.parent_path() == home && NodeFolder(home).IsUnmounted(*this)) return false;
-  // One that has lost its attributes was brought here by hand.
-  return flash.Founding() == 0 || flash.Starts() >= flash_starts;
+  // A copy by hand may bring no attributes. Release 0.4.0 counted no starts.
+  return flash.Founding() == 0 || (flash_starts != 0 && flash.Starts() >= flash_starts) ||
+         (flash_mark != 0 && HasSpillFileMarked(flash.path, flash_mark));
+}
+
+bool NodeRecord::AwaitsFlashDevice() const {
+  const auto is_uncovered = [&](const fs::path& missing) {
+    return missing.parent_path() == fs::path(flash_folder).parent_path() &&
+           DataFolder{missing}.Exists();
+  };
+  return LacksFlashDevice() && !FindsItsFlash() &&
+         std::ranges::none_of(missing_flash, is_uncovered);
 }
 
 std::vector<DataFolder> NodeRecord::DataFolders() const {
@@ -372,7 +386,7 @@ std::optional<fs::path> NodeFolder::Original() const {
 
 bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
   if (last.machine != HostName() || last.home != path_) return false;
-  if (!LacksItsDevice(path_, last.home_mount)) return false;
+  if (!LacksItsDevice(path_, last.home_mount, last.home_root)) return false;
   // An earlier start may have left one beneath the mount point, of which the device's is a copy.
   const auto found = Read();
   return !found || found->folder_id != last.folder_id || found->starts < last.starts ||

@@ -25,11 +25,13 @@ struct NodeRecord {
   NodeId id = 0;
   std::string machine;          // Where the process ran, whatever its failure domain is called.
   std::string home;             // The path of the node's folder then.
-  std::string home_mount;       // As from MountPointOf, of that path.
+  std::string home_mount;       // As from MountPointOf, of that path,
+  std::string home_root;        // and from MountRootOf.
   std::uint64_t folder_id = 0;  // Drawn once that folder has had a ledger.
   // These rise with each start that uses that folder, and the flash folder. A copy falls behind.
   std::uint64_t starts = 0;
   std::uint64_t flash_starts = 0;
+  std::uint64_t flash_mark = 0;  // In the names of the files that the last of those has spilled.
   Address control;
   std::vector<std::string> networks;  // As in Whereabouts.
   std::vector<Card> cards;            // For the cluster file: none unless it has several.
@@ -46,7 +48,8 @@ struct NodeRecord {
   std::string memory_folder;
   std::string signed_on;  // As in DataFolder::WasSignedOn, of that folder.
   std::string flash_folder;
-  std::string flash_mount;              // As from MountPointOf, of that folder.
+  std::string flash_mount;              // As from MountPointOf, of that folder,
+  std::string flash_root;               // and from MountRootOf.
   std::set<std::string> missing_flash;  // Earlier folders, which steps may still need.
   bool removed = false;
   bool has_left = false;   // It was removed once, so its cluster has certainly been founded.
@@ -56,6 +59,7 @@ struct NodeRecord {
   // At its last stop no step was unreleased, nothing needed the disks, and it has had no ledger
   // since.
   bool left_nothing = false;
+  bool moved_in_running = false;  // To this folder, and so it has left word in the one before.
   bool logs_to_file = false;
   // Its data may be this release's. Until then the release that wrote it can still go on from it.
   bool bars_earlier_releases = false;
@@ -68,6 +72,8 @@ struct NodeRecord {
   [[nodiscard]] bool LacksFlashDevice() const;
   // `flash_folder` leads to that folder, and not to an older copy beneath an absent device.
   [[nodiscard]] bool FindsItsFlash() const;
+  // Not if the device had covered a folder that steps may still need.
+  [[nodiscard]] bool AwaitsFlashDevice() const;
   // Those that are recorded, whether they exist or not, and the node's flash beside them.
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
   // The node's flash folders in `place`, and then wherever it has had one.

@@ -101,7 +101,7 @@ class NodeProcess {
     if (Meets() && record_.bars_earlier_releases && IsAtHome())
       folder_.HideLockFromEarlierReleases();
     if (Status written = IsAtHome() ? folder_.Write(record_) : Status(); !written) return written;
-    if (!OwnsClusterFile()) WriteRecordNote(record_);
+    if (!OwnsClusterFile() && !spares_notes_) WriteRecordNote(record_);
     return {};
   }
 
@@ -158,7 +158,15 @@ class NodeProcess {
     record_.logs_to_file |= options_.log_to_file;
     if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
     stopped_before_ = record_.stopped || record_.memory_folder.empty();
+    spares_notes_ = options_.unreleased == Unreleased::kRefuse && LastServedFromAnotherFolder();
     return {};
+  }
+
+  [[nodiscard]] bool LastServedFromAnotherFolder() const {
+    if (Meets() || record_.folder_id == 0) return false;
+    const auto note = ReadRecordNote(record_.cluster_file, record_.id);
+    return note && note->cluster_id == record_.cluster_id && note->folder_id != 0 &&
+           note->folder_id != record_.folder_id;
   }
 
   Status Bind() {
@@ -434,14 +442,16 @@ class NodeProcess {
   // Each folder has its number before any other file does, so no crash can disown it. A full disk
   // keeps the old one.
   void CountStart() {
-    if (has_flash_folder_ &&
-        DataFolder{record_.flash_folder}.NoteStarts(record_.flash_starts + 1)) {
-      ++record_.flash_starts;
+    if (has_flash_folder_) {
+      const DataFolder flash{record_.flash_folder};
+      const std::uint64_t next = std::max(record_.flash_starts, flash.Starts()) + 1;
+      if (flash.NoteStarts(next)) record_.flash_starts = next;
+      record_.flash_mark = flash_mark_;
     }
     const std::uint64_t before = record_.starts;
     if (IsAtHome()) ++record_.starts;
     if (!Save()) record_.starts = before;
-    Notes().NoteStarts(record_.starts);
+    if (!spares_notes_) Notes().NoteStarts(record_.starts);
   }
 
   Result<Daemon::Ending> Serve() {
@@ -464,6 +474,7 @@ class NodeProcess {
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     config.past = Notes().Recall(record_);
+    config.can_note_folder = config.past.would_recall || record_.moved_in_running;
     config.state_dir = folder_.path();
     config.cards = OfferedCards();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
@@ -472,11 +483,13 @@ class NodeProcess {
         has_flash_folder_ && ShareFileSystem(record_.flash_folder, folder_.path());
     if (const auto boot = node::BootId(); boot && options_.host.empty()) {
       config.boot = ChecksumOf(std::as_bytes(std::span(*boot)));
+      config.addresses = NumbersOfHost(
+          record_.control, std::array{cluster_.founders.front(), cluster_.founders.back()});
     }
     if (tenancy_ && io::IsInMemory(folder_.path())) config.folder_in_memory = folder_.path();
     if (has_flash_folder_ && io::IsInMemory(record_.flash_folder))
       config.folder_in_memory = flash_place_;
-    config.flash_mark = RandomId();
+    config.flash_mark = flash_mark_;
     config.some_flash_is_missing = !record_.missing_flash.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
@@ -557,7 +570,7 @@ class NodeProcess {
       record_.home_mount.clear();
     }
     record_.founding = founding;
-    record_.left_nothing = false;
+    record_.left_nothing = spares_notes_ = false;
     record_.bars_earlier_releases = true;
     // Its host has rebooted in a cluster that goes on, so this is no new job.
     if (!kept_memory_) empty_devices_due_.reset();
@@ -649,8 +662,11 @@ class NodeProcess {
   std::size_t nodes_here_ = 1;
   bool replaces_run_ = false;
   bool stopped_before_ = false;  // No earlier process has left anything untold.
+  // This folder may be one that was given up, so the notes stay another's until it has served.
+  bool spares_notes_ = false;
   bool kept_memory_ = false;
   bool has_flash_folder_ = false;  // It was there at this start.
+  std::uint64_t flash_mark_ = RandomId();
   std::optional<Instant> empty_devices_due_;
   fs::path flash_place_;
   GuardedDirectory* flash_ = nullptr;  // The daemon's.

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "base/text.h"
 #include "io/descriptor.h"
 #include "io/files.h"
 #include "launch/data_folder.h"
@@ -74,6 +77,27 @@ Status MoveSpillFiles(const fs::path& from, const fs::path& into) {
 
 Status CopySpillFiles(const fs::path& from, const fs::path& into) {
   return BringSpillFiles(from, into, Original::kStays);
+}
+
+Status CheckRoomForCopy(const fs::path& from, const fs::path& into, fs::path place) {
+  std::error_code absent;
+  std::uint64_t needed = 0;
+  for (const SegmentName& name : SegmentsIn(from, absent)) {
+    if (fs::exists(into / name.ToString(), absent)) continue;
+    const std::uint64_t bytes = fs::file_size(from / name.ToString(), absent);
+    if (!absent) needed += bytes;
+  }
+  while (place.has_relative_path() && !fs::exists(place, absent)) place = place.parent_path();
+  const std::uint64_t free = fs::space(place, absent).available;
+  if (needed <= free) return {};
+  return Fail(Code::kTooLarge,
+              "its spill files take {}, and that device has {} free: make room, or unmount it",
+              FormatSize(needed), FormatSize(free));
+}
+
+bool HasSpillFileMarked(const fs::path& folder, std::uint64_t mark) {
+  std::error_code unreadable;
+  return std::ranges::count(SegmentsIn(folder, unreadable), mark, &SegmentName::mark) > 0;
 }
 
 std::size_t CountSpillFiles(const fs::path& folder) {

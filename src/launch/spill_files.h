@@ -14,6 +14,13 @@ namespace sluice::launch {
 [[nodiscard]] Status CopySpillFiles(const std::filesystem::path& from,
                                     const std::filesystem::path& into);
 
+// Fails unless the device of `place`, which need not exist yet, could take a copy of the files in
+// `from` that `into` lacks.
+[[nodiscard]] Status CheckRoomForCopy(const std::filesystem::path& from,
+                                      const std::filesystem::path& into,
+                                      std::filesystem::path place);
+
+[[nodiscard]] bool HasSpillFileMarked(const std::filesystem::path& folder, std::uint64_t mark);
 // 0 if the folder cannot be listed.
 [[nodiscard]] std::size_t CountSpillFiles(const std::filesystem::path& folder);
 

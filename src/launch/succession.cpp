@@ -65,6 +65,7 @@ class Succession {
           record_.machine = HostName();
           record_.home = folder_.path();
           record_.home_mount = MountPointOf(folder_.path());
+          record_.home_root = MountRootOf(folder_.path());
           return heir_;
         });
   }
@@ -249,7 +250,7 @@ class Succession {
     Stake stake = OwnStake();
     if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
     if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
-    if (!flash) RecallFlashOutOfSight();
+    RecallFlashOutOfSight();
     if (stake.data.empty()) return CheckIdIsFree(kAskPatiently);
     if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
@@ -270,10 +271,13 @@ class Succession {
   void RecallFlashOutOfSight() {
     const auto note = cluster_ ? NoteOf(options_, *cluster_) : std::nullopt;
     if (!note || note->machine != HostName() || note->left_nothing) return;
-    if (!note->LacksFlashDevice() && !IsCovered(note->flash_folder, note->flash_mount)) return;
+    const bool covered =
+        record_.flash_folder.empty() && IsCovered(note->flash_folder, note->flash_mount);
+    if (!covered && !note->AwaitsFlashDevice()) return;
     if (fs::path(note->flash_folder).parent_path() != options_.FlashPlace(folder_)) return;
     record_.flash_folder = note->flash_folder;
     record_.flash_mount = note->flash_mount;
+    record_.flash_root = note->flash_root;
   }
 
   // All founders may be starting, with nobody to answer, so one asks only if its address is taken.

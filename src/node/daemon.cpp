@@ -22,6 +22,7 @@
 #include "io/threads.h"
 #include "node/arena_file.h"
 #include "node/metrics.h"
+#include "node/pacing.h"
 #include "node/queued_log.h"
 #include "node/replication/boot_note.h"
 #include "node/slack.h"
@@ -316,11 +317,17 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
 // The new file may be deleted in its turn.
 void Daemon::WriteArenaBack(const std::function<bool()>& keeps) {
   constexpr int kTries = 5;
+  // To give up would lose the rest, on all of a host's nodes at once.
+  const auto on_full = [this, warnings = Pace()]() mutable {
+    if (warnings.Due(std::chrono::steady_clock::now(), kWarningPeriod)) {
+      spdlog::error("it serves nothing until there is room to write its memory back to {}", Quoted(memory_folder_.native()));
+    }
+  };
   for (int tries = 0;
        tries < kTries && PlaceOfArena(memory_folder_, held_->arena.get()) == ArenaPlace::kDeleted;
        ++tries) {
     const Status moved =
-        keeps() ? io::MoveDeletedFile(held_->arena, ArenaIn(memory_folder_)) : Status();
+        keeps() ? io::MoveDeletedFile(held_->arena, ArenaIn(memory_folder_), on_full) : Status();
     if (!moved) spdlog::error("it could not write all its memory back: {}", moved.error().message);
   }
 }

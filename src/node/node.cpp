@@ -55,7 +55,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .lends = config.lends_to_ledger,
                    .state_dir = config.state_dir,
                    .cards = config.cards,
-                   .boot = config.boot},
+                   .boot = config.boot,
+                   .addresses = config.addresses},
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree,
@@ -115,6 +116,7 @@ class StagingNode final : public Node {
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
+    if (!config.can_note_folder) disk_copy_.NoteNothingOutside();
     folder_in_memory_ = config.folder_in_memory;
     flash_shares_disk_ = config.flash_shares_disk;
     if (config.disk_is_absent && !store_->Generations().empty()) {
@@ -349,6 +351,11 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] std::string TroubleWithDisks(const FolderTrouble& trouble) const {
+    if (disk_copy_.NeedsToBeNoted()) {
+      return "most state folders were replaced at once, and it cannot note that beside its cluster "
+             "file, so the old ones could bring released steps back: mount those, or restart the "
+             "node with that file, or a copy, in a folder where it can write";
+    }
     const auto counts_on_it = [this](const auto& entry) {
       return core::OnFlash(entry.second, self_.id()) > 0;
     };

@@ -34,8 +34,11 @@ struct NodeConfig {
   NodeId id = 0;  // Any id past the founders' joins the running cluster.
   wire::ClusterFile cluster;
   std::string host;        // Nodes with the same one fail together.
-  std::uint64_t boot = 0;  // As in core::NodeInfo.
-  Address control;         // as others reach them
+  std::uint64_t boot = 0;  // These two as in core::NodeInfo.
+  std::vector<std::string> addresses{};
+  // False if nothing could tell a later start that its state folder has replaced another.
+  bool can_note_folder = true;
+  Address control;  // as others reach them
   Address data;
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;

@@ -28,8 +28,9 @@ struct NodeInfo {
   std::uint64_t disk = 0;
   std::string state_dir{};  // The path of that disk, for messages.
   std::vector<Card> cards{};
-  // Nodes that have the same one, and the same address, are on one host whatever their `host` says.
-  std::uint64_t boot = 0;  // 0 if an operator has named the host.
+  // Nodes that have the same one, and share an address, are on one host whatever their `host` says.
+  std::uint64_t boot = 0;                // 0 if an operator has named the host.
+  std::vector<std::string> addresses{};  // Of that host, as numbers, since `control` may be a name.
 };
 
 // A node has started, or is back after being declared dead.

@@ -134,8 +134,11 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
   if (const auto* import = std::get_if<Import>(&action)) {
     return std::holds_alternative<ImportStream>(import->action);
   }
+  if (const auto* retire = std::get_if<Retire>(&action)) {
+    return !stream.readers.retired.contains(retire->who);
+  }
   // A consumer that was told of a rewind again would discard what it has read since.
-  return IsOneOf<Rewind, Retire, Confirm, Subscribe, Unsubscribe>(action);
+  return IsOneOf<Rewind, Confirm>(action);
 }
 
 Awaits AwaitedBy(const StreamCommand::Action& action) {
@@ -192,6 +195,18 @@ bool Awaited(const Overview& state, const Node& node) {
 void NoteNewDisk(const Overview& state, Node& node) {
   node.on_disk = 0;
   if (node.info.disk != 0) node.disk_since = state.index;
+}
+
+bool OnlyNoteShowsNewDisk(const Overview& state, const Node& node) {
+  const auto replaced = [&](const Node& one) {
+    return one.disk_since > std::max(state.on_disk, state.LossAcceptedAt());
+  };
+  if (!replaced(node)) return false;
+  std::set<NodeId> others;
+  for (const Node& other : state.nodes) {
+    if (!other.removed && !replaced(other)) others.insert(other.domain);
+  }
+  return others.size() <= DisksThatMayBeLost(state);
 }
 
 bool Listed(const Overview& state, const Node& node) {

@@ -35,7 +35,8 @@ namespace sluice::core {
 void MakeEntryDue(State& state, Stream& stream);
 // For a step that is about to be declared.
 void NoteOrder(State& state, Stream& stream, Step step);
-// Whether the command, if it succeeds, must never be undone by a reboot.
+// Whether the command, if it succeeds, must never be undone by a reboot. Only their own rules know
+// whether Subscribe and Unsubscribe change anything, so those make the entry due.
 [[nodiscard]] bool MustLast(const State& state, const Stream& stream,
                             const StreamCommand::Action& action);
 
@@ -67,6 +68,9 @@ enum class Awaits : std::uint8_t {
 [[nodiscard]] bool Awaited(const Overview& state, const Node& node);
 // For a node that is about to be given another disk.
 void NoteNewDisk(const Overview& state, Node& node);
+// So many disks are being replaced with this node's, that the old ones would be enough for a
+// salvage.
+[[nodiscard]] bool OnlyNoteShowsNewDisk(const Overview& state, const Node& node);
 // Whether every salvage will ask the node, and knows its present disk.
 [[nodiscard]] bool Listed(const Overview& state, const Node& node);
 // Whether some disk of these nodes is sure to be found by the next salvage.

@@ -28,6 +28,11 @@ bool HasTooFewHosts(const Overview& state, NodeId leaving = kNoNode) {
   return staying < (state.began_on_few_hosts ? kMinHostDomains : 2);
 }
 
+bool ShareAnAddress(const NodeInfo& one, const NodeInfo& other) {
+  return one.control.host == other.control.host ||
+         std::ranges::find_first_of(one.addresses, other.addresses) != one.addresses.end();
+}
+
 // A container has a name of its own, and a machine may be renamed. An address alone proves nothing
 // behind NAT, nor a boot alone where namespaces stand for hosts.
 std::string HostOf(const Overview& state, const NodeInfo& joining) {
@@ -36,7 +41,7 @@ std::string HostOf(const Overview& state, const NodeInfo& joining) {
     const NodeInfo& known = node.info;
     if (joining.boot == 0 || known.boot == 0) return kNone;
     const bool is_own = known.id == joining.id;
-    const bool same_address = known.control.host == joining.control.host;
+    const bool same_address = ShareAnAddress(known, joining);
     if (same_address && known.boot == joining.boot) return is_own ? kOwnBoot : kOthersBoot;
     if (known.host != joining.host) return kNone;
     if (!is_own) return kOthersName;

@@ -141,6 +141,8 @@ struct EndedSteps {
   std::set<Step> aborted{};   // and of those aborted.
   Step known_from = 0;        // How earlier freed steps ended is forgotten.
   std::uint64_t freed_steps = 0;
+  // The last that a salvage dropped while it stayed only for observers, and when it was put.
+  std::optional<std::pair<Step, Epoch>> lost_to_observers{};
 };
 
 // streams/give_ups.h has its rules.

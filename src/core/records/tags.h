@@ -173,6 +173,7 @@ struct Tags<core::Stream> {
     field(362, stream.disk.in_use_since);
     field(390, stream.early_pins);
     field(560, stream.subscriptions.sizes);
+    field(602, stream.history.lost_to_observers);
     field(620, stream.claims);
     field(621, stream.beginning.written_from);
     field(640, stream.subscriptions.waiting.intervals);

@@ -18,6 +18,14 @@ void AddReign(Overview& state, const Reign& reign) {
   state.reigns.push_back(reign);
 }
 
+// Files of the other history are kept, and would go with a new step that had their number.
+void SkipGenerationsOf(State& state, const Landmark& seen) {
+  constexpr std::uint64_t kMoreThanAnyHistoryDeals = kEraSpan / 1024;
+  const auto last = static_cast<std::uint64_t>(state.last_generation);
+  state.last_generation =
+      Generation{std::max(last, EraStart(seen.index)) + kMoreThanAnyHistoryDeals};
+}
+
 }  // namespace
 
 Status Apply(State& state, const BeginReign& begin) {
@@ -33,7 +41,10 @@ Status Apply(State& state, const Attest& attest) {
   const bool unnoticed = !state.may_lack_streams && !HasPassed(state, seen);
   const bool later =
       attest.by_node && seen.era > state.era && (seen.index >= state.index || unnoticed);
-  if (later || (trusted && !HasPassed(state, seen))) PutAllInDoubt(state, EraAfter(state, seen));
+  if (later || (trusted && !HasPassed(state, seen))) {
+    SkipGenerationsOf(state, seen);
+    PutAllInDoubt(state, EraAfter(state, seen));
+  }
   return {};
 }
 

@@ -122,7 +122,6 @@ void GiveUpDisks(Overview& state, const AcceptedLoss& loss) {
         std::ranges::min_element(state.given_up, {}, &GivenUpFoundings::value_type::second));
   }
   state.given_up[std::exchange(state.founded_as, loss.founding)] = state.index;
-  state.kept_files = {state.index, Generation{state.index}};
   for (const auto& [id, disk] : loss.stand_ins) {
     if (id >= state.nodes.size() || state.nodes[id].removed) continue;
     Node& node = state.nodes[id];

@@ -7,7 +7,9 @@
 #include "core/cluster/disk_copies.h"
 #include "core/recovery/lineage.h"
 #include "core/steps/lifecycle.h"
+#include "core/steps/skips.h"
 #include "core/streams/doubt.h"
+#include "core/streams/holders.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -17,6 +19,21 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
   DropAsLost(state, stream, steps);
   while (!stream.steps.remembered.empty())
     ForgetRemembered(state, stream.steps.remembered.begin()->second);
+}
+
+// Nobody need put these again: a step that all its groups have released, and any but the newest
+// that only groups with a max_lag hold. Those are told that they have skipped it.
+void FreeWhatNobodyIsOwed(State& state, Stream& stream) {
+  for (const Step step : StepsToDrop(state, stream)) {
+    StagedStep& staged = *state.FindLive(stream, step);
+    if (OnlyLags(staged) && step + 1 < stream.End()) {
+      SkipForAll(state, stream, staged);
+      Discard(state, staged);
+    } else if (staged.complete() && !staged.holders.groups.empty() && AllReleased(staged)) {
+      stream.history.lost_to_observers = {step, staged.epoch};
+      Discard(state, staged);
+    }
+  }
 }
 
 }  // namespace
@@ -37,16 +54,18 @@ bool NeedsItsDisks(const State& state) {
 void Salvage(State& state, const NewEra& next) {
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
-  state.last_generation = Generation{next.first_index};
+  state.last_generation = std::max(state.last_generation, Generation{next.first_index});
   state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
+    if (next.vouched) FreeWhatNobodyIsOwed(state, stream);
     const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
   }
+  if (next.accepted) state.kept_files = {state.index, state.last_generation};
   next.accepted ? GiveUpDisks(state, *next.accepted) : AwaitTheDead(state, next.disks);
 }
 

@@ -7,6 +7,7 @@
 #include "core/budget/line.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
+#include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
@@ -263,6 +264,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   groups[name] = *std::move(next);
   if (gains_workers) TurnIntoWorkers(context.state, stream, name);
   DealAgain(context.state, stream, name, ends_waits);
+  MakeEntryDue(context.state, stream);
   context.Changed();
   return {};
 }
@@ -294,6 +296,7 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
     EndRetirements(stream, name);
   }
   DealAgain(context.state, stream, name);
+  MakeEntryDue(context.state, stream);
   context.Changed();
   return {};
 }

@@ -153,6 +153,19 @@ bool LacksItsArrays(const Stream& stream, const std::string& group) {
          found->second.arrays_seen == ArraysSeen::kNever;
 }
 
+// The steps that named its group may be among those that a salvage has lost.
+bool MayHaveForgottenGroups(const State& state, const Stream& stream) {
+  return stream.loss && stream.newest.declared_at < state.era_began_at;
+}
+
+bool IsLostToObserver(const Stream& stream, std::optional<std::pair<Epoch, Step>> after) {
+  if (!stream.history.lost_to_observers) return false;
+  const auto [step, epoch] = *stream.history.lost_to_observers;
+  const bool rewound = stream.epochs.attempt > AttemptOf(epoch) &&
+                       FirstDiscardedSince(stream, AttemptOf(epoch)) <= step;
+  return step + 1 == stream.End() && !rewound && after < std::pair(epoch, step);
+}
+
 bool GaveUp(const StagedStep* staged, const Consumer& consumer) {
   if (staged == nullptr) return false;
   const std::optional<std::size_t> group = FindGroup(*staged, consumer.group);
@@ -291,7 +304,8 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
       NothingToRead(state, fmt::format("the next step of {}", Quoted(name)), stream).value();
   if (unknown) {
     // Until the stream is closed, a later step may still name the group.
-    if (stream.closed()) error.code = Code::kInvalidArgument;
+    if (stream.closed() && !MayHaveForgottenGroups(state, stream))
+      error.code = Code::kInvalidArgument;
     error.message += fmt::format(" ({})", *unknown);
   } else if (LacksItsArrays(stream, consumer.group)) {
     if (stream.closed()) error.code = Code::kNoSuchArray;
@@ -315,6 +329,14 @@ Result<const StagedStep*> NewestToObserve(const State& state, const std::string&
   }
   if (coming != nullptr) return coming;
   if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
+  if (IsLostToObserver(stream, after)) {
+    const Step step = stream.End() - 1;
+    return Fail({Code::kDataLost,
+                 fmt::format("{} stayed only for observers, and was lost with a majority of the "
+                             "ledger's voters; try again once the stream has another step",
+                             NameOf(name, step)),
+                 step});
+  }
   Error error = NothingToRead(state, fmt::format("a new step of {}", Quoted(name)), stream).value();
   if (!after && stream.history.freed_steps > 0)
     error.message += " (its steps so far have been freed)";

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/cluster/disk_copies.h"
 #include "core/recovery/lineage.h"
 #include "io/record_file.h"
 #include "migration/migration.h"
@@ -223,8 +224,14 @@ void DiskCopy::NoteFounding(io::Task note) {
   first ? Write(std::move(note)) : disk_loop_.Post(std::move(note));
 }
 
+bool DiskCopy::NeedsToBeNoted() const {
+  return !can_be_noted_ && Enrolled() &&
+         core::OnlyNoteShowsNewDisk(state_, state_.nodes[self_.id()]);
+}
+
 bool DiskCopy::Owes() const {
-  return keeping_up_ && Enrolled() && state_.disk_due > std::max(state_.on_disk, reported_);
+  return keeping_up_ && Enrolled() && state_.disk_due > std::max(state_.on_disk, reported_) &&
+         !NeedsToBeNoted();
 }
 
 void DiskCopy::StopFollowing() { unwritten_.reset(); }

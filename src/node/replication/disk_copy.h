@@ -53,6 +53,10 @@ class DiskCopy {
   // After it has given up its history for another, of which this disk has nothing.
   void OnGoneBack();
   void Tick(bool votes);
+  // For a node that could not note it if this disk replaced another.
+  void NoteNothingOutside() { can_be_noted_ = false; }
+  // It reports nothing meanwhile, since the old disks could undo that.
+  [[nodiscard]] bool NeedsToBeNoted() const;
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // Its last write found the disk full.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
@@ -110,6 +114,7 @@ class DiskCopy {
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
+  bool can_be_noted_ = true;
   bool lacks_room_ = false;
   bool is_damaged_ = false;
   bool reading_back_ = false;

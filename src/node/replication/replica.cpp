@@ -70,14 +70,43 @@ void Replica::Restore(ByteView snapshot) {
     feed_.Restart();
     return hooks_.on_jumped(Jump::kSkipped);
   }
-  const Result<bool> restored =
-      CheckIsKin(snapshot).and_then([&] { return ledger_.Restore(snapshot); });
+  const Result<bool> restored = CheckIsKin(snapshot).and_then([&] { return Take(snapshot); });
   if (!restored && !std::exchange(unreadable_, restored.error())) {
     spdlog::error("cannot read the ledger: {}", restored.error().message);
   }
   if (!restored.value_or(false)) return;
   feed_.Restart();
   hooks_.on_jumped(Jump::kCopied);
+}
+
+Result<bool> Replica::Take(ByteView snapshot) {
+  if (sounder_.index != state().index || sounder_.hash != ChecksumOf(snapshot)) {
+    return ledger_.Restore(snapshot);
+  }
+  spdlog::error("this node's ledger differs from the others' at entry {}; taking theirs",
+                state().index);
+  hashed_ = std::exchange(sounder_, {});
+  return ledger_.Replace(snapshot).map([] { return true; });
+}
+
+const HashedState& Replica::Hashed() {
+  if (hashed_.index != state().index) hashed_ = {state().index, ChecksumOf(Snapshot())};
+  return hashed_;
+}
+
+std::optional<NodeId> Replica::OutvotedBy(const consensus::Disks& disks) {
+  std::map<std::uint64_t, std::vector<NodeId>> witnesses;
+  for (const auto& [node, disk] : disks) {
+    const HashedState shown = LineageOf(disk).witnessed;
+    if (shown.index == state().index) witnesses[shown.hash].push_back(node);
+  }
+  const auto commonest = std::ranges::max_element(
+      witnesses, {}, [](const auto& entry) { return entry.second.size(); });
+  if (commonest == witnesses.end()) return std::nullopt;
+  const auto& [hash, nodes] = *commonest;
+  if (nodes.size() < 2 || nodes.size() <= witnesses[Hashed().hash].size()) return std::nullopt;
+  sounder_ = {state().index, hash};
+  return nodes[self_.loop.Random() % nodes.size()];
 }
 
 // Peers vet each other, but the log in memory may have been written beside another folder.
@@ -100,6 +129,7 @@ void Replica::NoteFolder(const Past& past) {
       past.last_served == state().founding() && !core::HasPassed(state(), past.on_disk);
   folder_ = {state().founding(), past.last_served,
              replaced ? past.on_disk : core::LandmarkOnDisk(state())};
+  if (!hooks_.is_copy()) folder_->witnessed = Hashed();
 }
 
 // The state may since have been replaced by one that a salvage has fetched.

@@ -12,11 +12,17 @@
 
 namespace sluice::node {
 
+struct HashedState {
+  LogIndex index = 0;
+  std::uint64_t hash = 0;
+};
+
 // Which history a node's copy of the ledger is of.
 struct Lineage {
   FoundingId founding = 0;
   FoundingId last_served = 0;
   core::Landmark landmark;
+  HashedState witnessed{};  // Empty if its state is a copy of another's.
 };
 
 class Replica final : public consensus::Host {
@@ -53,6 +59,7 @@ class Replica final : public consensus::Host {
   [[nodiscard]] std::size_t PlaceOf(NodeId self) override { return place_.In(state(), self); }
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
   [[nodiscard]] Bytes Provenance() const override;
+  [[nodiscard]] std::optional<NodeId> OutvotedBy(const consensus::Disks& disks) override;
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
   [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
@@ -76,6 +83,9 @@ class Replica final : public consensus::Host {
   [[nodiscard]] bool HasOnlyWithheldSteps(std::span<const ByteView> unapplied) const;
   // Fails if the snapshot is of a founding that has nothing to do with the folder's.
   [[nodiscard]] Status CheckIsKin(ByteView snapshot) const;
+  // As core::Ledger::Restore, but it also takes the `sounder_` state.
+  [[nodiscard]] Result<bool> Take(ByteView snapshot);
+  [[nodiscard]] const HashedState& Hashed();
   [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
 
   const Self& self_;
@@ -85,6 +95,8 @@ class Replica final : public consensus::Host {
   const Impasse& impasse_;
   Hooks hooks_;
   std::optional<Lineage> folder_;
+  HashedState hashed_;                    // Its state, when that was last hashed,
+  HashedState sounder_;                   // and one that is to replace it.
   bool has_only_withheld_steps_ = false;  // As of the last roster.
   PlaceInLine place_;
   std::optional<Error> unreadable_;

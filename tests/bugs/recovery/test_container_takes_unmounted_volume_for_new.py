@@ -4,16 +4,16 @@ containers restart on the mounted volumes.
 
 Trigger: the containers start before the hosts' mounts at one boot, and after them at the next. A
 bind mount stands in for the container's volume. In the control the mounts are in time.
-Cause: `LacksItsDevice` in src/launch/mounts.cpp. A node records only the path of its mount point,
-where a container always has a mount. It does not record which file system was there.
 """
 
-from lab import THREE, Lab, expect, open_bug, shell
+from lab import THREE, Lab, expect, shell
 from lab.disks import Devices
-from lab.flash import FLASH, content, durable_steps, unreadable
+from lab.flash import FLASH, content, durable_steps, put_backlog, unreadable
+from lab.waiting import PATIENCE
+
+TRY_AGAIN = 75
 
 
-@open_bug("container_takes_unmounted_volume_for_new")
 def test_container_takes_unmounted_volume_for_new(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "host")
     volumes = [lab.folder / f"volume-{node}" for node in THREE]
@@ -38,7 +38,11 @@ def test_container_takes_unmounted_volume_for_new(lab: Lab, trigger: bool) -> No
         devices.unmount()
     boot()
     for step in range(12):
-        cluster.put(step, content(step))
+        put = cluster.try_put(step, content(step), wait=15 if trigger else PATIENCE)
+        if trigger and put.code == TRY_AGAIN:  # To wait for the devices is right.
+            assert all("volume" in node["folder_trouble"] for node in cluster.status()["nodes"])
+            break
+        put.must()
     cluster.reaches(lambda now: sum(step["durable"] for step in now["buffers"]) >= 2, 15)
     durable = durable_steps(cluster)[:2]
     assert trigger or durable
@@ -49,3 +53,17 @@ def test_container_takes_unmounted_volume_for_new(lab: Lab, trigger: bool) -> No
     boot()
     gone = unreadable(cluster, durable, wait=8)
     expect(not gone, f"steps {gone} were durable, and cannot be read")
+
+
+def test_a_volume_made_for_each_job_needs_no_operator(lab: Lab) -> None:
+    cluster = lab.nodes(3, *FLASH)
+    shell("mkdir volume job-999 job-1000; mount --bind job-999 volume")
+    cluster.start(0, "--flash-dir", lab.folder / "volume")
+    cluster.start_all()
+    durable = put_backlog(cluster)
+
+    cluster.kill(0)
+    shell("umount volume; mount --bind job-1000 volume")
+    cluster.start_all()
+    cluster.kill(1)
+    expect(not unreadable(cluster, durable, wait=30), "node 0 has not rebuilt its flash")

@@ -5,14 +5,11 @@ Trigger: a monitor with `max_lag` dies with a step open, the model and its analy
 and all hosts reboot. Analysis, whose releases are on disk, is told that steps are lost from the
 monitor's on. docs/restarting.md then sends the model back to a checkpoint before that step,
 although nothing that analysis is due has gone.
-Cause: a stream has one first step in doubt, its first that is neither freed nor kept
-(docs/recovery.md, Salvage), whoever held it.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("dead_monitors_step_is_lost_for_all")
 def test_dead_monitors_step_is_lost_for_all(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     cluster.sluice("subscribe", "s", "monitor", "--max-lag", 1).must()

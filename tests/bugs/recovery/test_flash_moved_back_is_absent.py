@@ -3,16 +3,13 @@ place, but the nodes call the folders absent, and their steps are unreadable.
 
 Trigger: the folders that the mounts once covered are still there, and the copy back carries no
 extended attributes (`cp -rp`). The control uses `cp -a`.
-Cause: FindsItsFlash goes by the folder's `user.sluice.starts`, which the copy leaves at its old
-value.
 """
 
-from lab import THREE, Lab, expect, open_bug, shell
+from lab import THREE, Lab, expect, shell
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("flash_moved_back_is_absent")
 def test_flash_moved_back_is_absent(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
     for node in THREE:

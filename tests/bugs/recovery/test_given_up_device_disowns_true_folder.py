@@ -3,17 +3,14 @@ folders. The cluster waits. Once the operator has unmounted them it still waits,
 folder in place, and offers only to mount them or to give up every step.
 
 Trigger: two mounts fail at one boot, the loss is accepted, and they work at the next boot. The
-control has no boot with the old devices. Cause, by reading: the start on the old device overwrites
-`cluster.node-ID` with that folder's id and mount, though it never serves. IsUnmounted then refuses
-the true folder. See also older_copy_on_device_revives_steps.
+control has no boot with the old devices.
 """
 
-from lab import THREE, Lab, expect, open_bug
+from lab import THREE, Lab, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("given_up_device_disowns_true_folder")
 def test_given_up_device_disowns_true_folder(lab: Lab, trigger: bool) -> None:
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "data")
 

@@ -5,17 +5,13 @@ A second worker joins a group that has workers, which neither makes nor changes 
 gets `unavailable`, and from then on so does every release in the stream, of any group, of steps
 that are only in memory. Python repeats such a release before it opens another step, so analysis
 stops.
-Cause: src/core/cluster/disk_copies.cpp (`MustLast`) makes every `Subscribe` due on disk, also one
-that only reaffirms, and `AwaitedBy` has every release wait for the stream's last due entry. By the
-code, a repeated `subscribe` does the same.
 """
 
 import time
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug, run
+from lab import Lab, declaration, error_of, expect, filled, run
 
 
-@open_bug("idle_subscribe_blocks_releases_on_full_disks")
 def test_idle_subscribe_blocks_releases_on_full_disks(lab: Lab, trigger: bool) -> None:
     disk = lab.device("state", "32m")
     cluster = lab.nodes(3)

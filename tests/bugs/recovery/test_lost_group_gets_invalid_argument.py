@@ -2,16 +2,13 @@
 
 Trigger: all hosts reboot within a second of the first step that names a group, and the stream is
 then rewound and closed with no new step.
-Cause: src/core/steps/verdicts.cpp. WhyUnknown trusts `news.groups`, though the salvage may have
-lost the step that named the group: a put waits only for the stream's first use to be on disk.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from lab.full_disk import FullDisk
 from sluice.errors import DataLostError, EndOfStreamError, RewoundError
 
 
-@open_bug("lost_group_gets_invalid_argument")
 def test_lost_group_gets_invalid_argument(lab: Lab, trigger: bool) -> None:
     disk = FullDisk(lab)
     cluster = disk.start(lab.nodes(3))

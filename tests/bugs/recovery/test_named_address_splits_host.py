@@ -3,14 +3,12 @@ that machine's reboot loses acknowledged steps.
 
 Trigger: `init alpha:7000 ...` as in the manual, and a node is added on alpha in another container,
 or after a renaming. Same kernel, same address. The control lists the same addresses as numbers.
-Cause: HostOf (src/core/membership/hosts.cpp) compares `control.host` as text. A founder's is the
-listed name, and a joiner's is a number.
 """
 
 import shutil
 import subprocess
 
-from lab import SLUICE, THREE, Cluster, Lab, expect, open_bug, run, shell
+from lab import SLUICE, THREE, Cluster, Lab, expect, run, shell
 from lab.flash import content, unreadable
 from lab.site import start_on_host
 
@@ -18,7 +16,6 @@ NAMES = ("alpha", "beta", "gamma")
 NUMBERS = ("127.1.0.1", "127.1.0.2", "127.1.0.3")
 
 
-@open_bug("named_address_splits_host")
 def test_named_address_splits_host(lab: Lab, trigger: bool) -> None:
     hosts, log = lab.folder / "hosts", lab.folder / "nodes.log"
     hosts.write_text(

@@ -3,17 +3,15 @@ durable steps are `data_lost` while two flash mounts are late. They return with 
 
 Trigger: the copy was made under 0.4.0, and the hosts reboot into the new release. The control runs
 the new release throughout.
-Cause: FindsItsFlash compares 0 starts with 0, though the record's mount is absent.
 """
 
-from lab import SLUICE, THREE, Lab, eventually, expect, open_bug, release, shell
+from lab import SLUICE, THREE, Lab, eventually, expect, release, shell
 from lab.disks import Devices
 from lab.flash import FLASH, content, put_backlog
 
 DATA_LOST = 6
 
 
-@open_bug("old_flash_copy_passes_after_upgrade")
 def test_old_flash_copy_passes_after_upgrade(lab: Lab, trigger: bool) -> None:
     old = release("0.4.0") / "bin/sluice"
     cluster, devices = (

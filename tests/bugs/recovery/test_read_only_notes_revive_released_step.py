@@ -4,16 +4,12 @@ folders were replaced and the old ones return at a reboot.
 Trigger: the cluster file is in a read-only folder, such as /etc. Two nodes are restarted with spare
 state folders, and a step is released. After a reboot they have their first folders again, and the
 third host has lost its disk. The control differs only in that the notes can be written.
-Cause: src/launch/founding_notes.cpp. NoteLandmark ignores a note that cannot be written, and the
-cluster then counts on the new folders all the same (UnnotedDisks in
-src/core/cluster/disk_copies.cpp).
 """
 
-from lab import THREE, Lab, expect, open_bug, shell
+from lab import THREE, Lab, expect, shell
 from lab.flash import FLASH, content, put_backlog
 
 
-@open_bug("read_only_notes_revive_released_step")
 def test_read_only_notes_revive_released_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
 

@@ -4,9 +4,6 @@ had `keep_newest`.
 Trigger: a job ends in good order, the nodes are stopped with SIGTERM, and the hosts reboot. The
 next job's writer is refused until somebody rewinds, and a consumer gets `data_lost` for a step that
 it has released, and then waits, since the stream is open again.
-Cause: src/core/streams/doubt.cpp (`StepsToDrop`, `SalvageRecord`) counts the step that stays only
-for observers as a loss. It is close to dead_monitors_step_is_lost_for_all, but here no group holds
-anything.
 """
 
 import shutil
@@ -14,10 +11,9 @@ import signal
 import time
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("reboot_loses_finished_kept_stream")
 def test_reboot_loses_finished_kept_stream(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client = cluster.connect()

@@ -3,8 +3,6 @@ those, and reports nothing. The durable steps' stream then reads as not yet decl
 
 Trigger: a bit flips in an idle ledger, its node writes the copy, and all hosts reboot. No tie is
 needed. The test edits the copy as that node would have written it. The control damages node 1's.
-Cause: `Pursue` in src/consensus/salvage.cpp. Of copies that are equally far, the coordinator takes
-its own, and testimonies carry no hash. Every node then takes that state, so later rounds agree.
 """
 
 import ctypes
@@ -12,7 +10,7 @@ import struct
 import time
 from pathlib import Path
 
-from lab import THREE, Lab, expect, open_bug, wait_until
+from lab import THREE, Lab, expect, wait_until
 from lab.flash import FLASH, content
 
 HEAD_BYTES = 24  # Of a record file, and of each record.
@@ -37,7 +35,6 @@ def damage(copy: Path) -> None:
     copy.write_bytes(new)
 
 
-@open_bug("salvage_prefers_one_damaged_copy")
 def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

@@ -4,16 +4,12 @@ let go of the covered files, so durable steps are unavailable, and stay so after
 Trigger: a first mount under running nodes, of devices that are too small or nearly full. No node
 dies. Taking the devices away again does not help: the nodes then wait for those, although their
 whole folders are at their paths.
-Cause: `NodeProcess` in src/launch/node_process.cpp only logs that the copying has failed, and
-starts again. The new record has the device's mount, so LookAtFlash (src/launch/folder_watch.cpp)
-later stops at that, and does not look for the missing folder.
 """
 
-from lab import THREE, Lab, eventually, expect, open_bug, shell
+from lab import THREE, Lab, eventually, expect, shell
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("small_late_device_strands_spill_files")
 def test_small_late_device_strands_spill_files(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     for node in THREE:
