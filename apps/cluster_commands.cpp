@@ -211,6 +211,7 @@ class Down {
     const auto turn =
         launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_, wait_) : io::Descriptor();
     if (!turn) return Fail(turn.error());
+    if (Status right = launch::CheckNothingIsOverlooked(folder_); !right) return right;
     if (std::error_code unknown; !fs::exists(folder_, unknown) && !unknown) {
       fmt::print("{} does not exist, so only what a deleted cluster there has left is removed\n",
                  Quoted(folder_));

@@ -30,6 +30,7 @@ constexpr Duration kLeastStay = 250ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
+constexpr std::size_t kSilencesBeforeReturning = 5;
 constexpr std::uint64_t kUnasked = 0;
 
 }  // namespace
@@ -110,6 +111,10 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
 
 void GatewayLink::OnClosed(const Error& why) {
   Error error = why;  // It may be the channel's.
+  if (!ever_answered_) {
+    if (wire::IsWrongKey(error)) wrong_key_ = error;
+    error = wrong_key_.value_or(error);
+  }
   if (error.code == Code::kUnavailable && !awaited_.empty()) error.message += "; " + awaited_;
   connection_.reset();
   awaiting_pong_ = false;
@@ -187,6 +192,7 @@ Status GatewayLink::Dial() {
     // Once attached to one cluster, a client never strays to its successor.
     if (!ever_answered_ ||
         (cluster && cluster->credentials.cluster_id == credentials().cluster_id)) {
+      if (cluster->credentials.key != credentials().key) wrong_key_.reset();
       cluster_ = std::move(*cluster);
     }
   }
@@ -195,7 +201,7 @@ Status GatewayLink::Dial() {
   const std::span<const Card> cards = node_ ? map_.nodes[*node_].cards : cluster_.CardsAt(address_);
   io::Receiver& user = *this;
   connection_ = std::make_unique<GatewayConnection>(
-      wire::DialAnyCard(loop_, address_, cards, failures_, credentials()), user);
+      wire::DialAnyCard(loop_, address_, cards, turn_++, credentials()), user);
   dialled_at_ = loop_.Now();
   silence_.ForgetChannel();
   SendPing();
@@ -207,6 +213,8 @@ Address GatewayLink::Choose() {
     scouts_.Recall();
     return *answering;
   }
+  // With a slow name server each new name is silent, and the first has been found by now.
+  if (!silent_.empty() && silent_.size() % kSilencesBeforeReturning == 0) return silent_.front();
   std::vector<const Address*> choices;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     const ClusterMap::Node& node = map_.nodes[id];

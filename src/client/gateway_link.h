@@ -124,9 +124,11 @@ class GatewayLink final : private io::Receiver {
   wire::Shunning shunning_;
   core::Landmark seen_;
   bool ever_answered_ = false;
-  std::vector<Address> silent_;  // Until then.
-  std::size_t failures_ = 0;     // In a row.
-  std::size_t silences_ = 0;     // Among those.
+  std::vector<Address> silent_;     // Until then.
+  std::size_t failures_ = 0;        // In a row.
+  std::size_t silences_ = 0;        // Among those.
+  std::size_t turn_ = 0;            // Of the cards. A pong does not prove one, since it is small.
+  std::optional<Error> wrong_key_;  // As a node has said, if none has ever answered.
   Scouts scouts_;
   VoterCalls voter_calls_{loop_, [this] { NoteHeard(); }};
   std::shared_ptr<const WayToVoters> way_to_voters_;

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <optional>
 
+#include "io/launchers.h"
+
 namespace sluice::client {
 namespace {
 
@@ -64,7 +66,7 @@ core::RunName InnermostLaunch() {
     return Launch(fmt::format("flux-{}", job), CountIn("FLUX_JOB_SIZE"));
   }
   if (const std::string_view job = Variable("SLURM_JOB_ID"); !job.empty()) {
-    return SlurmLaunch(job, mpi_size);
+    return SlurmLaunch(job, io::CameWithSlurmTask("PMI_SIZE") ? std::nullopt : mpi_size);
   }
   if (const std::string_view application = Variable("PALS_APID"); !application.empty()) {
     return Launch(fmt::format("pals-{}", application), mpi_size);

@@ -8,9 +8,6 @@
 namespace sluice::io {
 namespace {
 
-// Well within the least time for which a client waits for its gateway.
-constexpr Duration kHeadStart = 40ms;
-
 class RacingChannel final : public Channel {
  public:
   RacingChannel(Loop& loop, std::vector<Way> ways) : loop_(loop), ways_(std::move(ways)) {

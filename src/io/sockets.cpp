@@ -7,8 +7,6 @@
 #include <array>
 #include <cstring>
 
-#include "io/threads.h"
-
 namespace sluice::io {
 namespace {
 
@@ -55,15 +53,14 @@ void WidenFirstWindow(const Descriptor& socket) {
 
 }  // namespace
 
+void Endpoint::SetPort(std::uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in*>(&storage)->sin_port = htons(port);
+}
+
 Endpoints Resolve(const Address& address) { return LookUp(address, 0); }
 
-void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done) {
-  if (Endpoints numeric = LookUp(address, AI_NUMERICHOST)) return done(std::move(numeric));
-
-  const Status started = Thread::StartDetached([address, done] { done(Resolve(address)); });
-  if (started) return;
-  done(Fail(Code::kUnavailable, "cannot resolve the name: {}", started.error().message));
-}
+Endpoints ParseNumeric(const Address& address) { return LookUp(address, AI_NUMERICHOST); }
 
 Address NumericAddress(const Endpoint& endpoint) {
   std::array<char, NI_MAXHOST> host{};

@@ -3,7 +3,6 @@
 
 #include <sys/socket.h>
 
-#include <functional>
 #include <vector>
 
 #include "base/striping.h"
@@ -17,13 +16,14 @@ struct Endpoint {
 
   [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  void SetPort(std::uint16_t port);
 };
 using Endpoints = Result<std::vector<Endpoint>>;  // Never an empty list.
 
 // Blocks.
 [[nodiscard]] Endpoints Resolve(const Address& address);
-// Calls `done` at once for a numeric address, and otherwise from a thread of its own.
-void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done);
+// Fails for a name.
+[[nodiscard]] Endpoints ParseNumeric(const Address& address);
 
 [[nodiscard]] Address NumericAddress(const Endpoint& endpoint);
 // Numeric. Empty if the socket has none.

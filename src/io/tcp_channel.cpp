@@ -8,6 +8,8 @@
 #include <cstring>
 
 #include "io/lending.h"
+#include "io/name_book.h"
+#include "io/ways.h"
 
 namespace sluice::io {
 namespace {
@@ -75,7 +77,10 @@ Instant TcpChannel::LastArrival() const {
 }
 
 void TcpChannel::Serve(std::uint32_t events) {
-  if (state_ == State::kConnecting && events != 0) FinishConnecting();
+  if (state_ == State::kConnecting && events != 0) {
+    if (connecting_.size() > 1) events = EPOLLIN | EPOLLOUT;  // Others may be of another address.
+    FinishConnecting();
+  }
   if (state_ == State::kFailed && receiver_ != nullptr) {
     state_ = State::kReported;
     return receiver_->OnClosed({Code::kUnavailable, FormatAddress(peer_) + ": " + failure_});
@@ -100,46 +105,73 @@ void TcpChannel::Serve(std::uint32_t events) {
 void TcpChannel::OnResolved(Endpoints endpoints) {
   if (!endpoints) return Abandon(endpoints.error().message);
   untried_.assign(endpoints->rbegin(), endpoints->rend());
+  connecting_.reserve(untried_.size());
   state_ = State::kConnecting;
   ConnectToNext(0);
 }
 
+// An address may be silent for longer than any caller waits, so the next joins in after a moment.
 void TcpChannel::ConnectToNext(int last_error) {
   while (!untried_.empty()) {
     const Endpoint endpoint = untried_.back();
     untried_.pop_back();
-    CloseSocket();
-    socket_ = OpenSocket(endpoint);
+    Descriptor socket = OpenSocket(endpoint);
     // The caller speaks first, so TCP's third packet can wait for its words.
-    if (socket_) SetOption(socket_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
-    if (socket_ && BindToOwnHost() &&
-        (connect(socket_.get(), endpoint.get(), endpoint.length) == 0 || errno == EINPROGRESS) &&
-        loop_.Watch(socket_, *this)) {
-      return;
+    if (socket) SetOption(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+    if (socket && BindToOwnHost(socket) &&
+        (connect(socket.get(), endpoint.get(), endpoint.length) == 0 || errno == EINPROGRESS) &&
+        loop_.Watch(socket, *this)) {
+      connecting_.push_back(std::move(socket));
+      break;
     }
     last_error = errno;
   }
-  Abandon("cannot connect: " + ErrnoText(last_error));
+  if (connecting_.empty()) return Abandon("cannot connect: " + ErrnoText(last_error));
+  if (untried_.empty()) return;
+  loop_.After(kHeadStart, [alive = Alive(self_), left = untried_.size()] {
+    const auto self = alive.lock();
+    if (self && (*self)->untried_.size() == left) (*self)->ConnectToNext(0);
+  });
 }
 
-bool TcpChannel::BindToOwnHost() {
+bool TcpChannel::BindToOwnHost(const Descriptor& socket) {
   if (own_host_.empty()) return true;
   // Otherwise each connection would take a port for itself, whoever its peer is.
-  SetOption(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  SetOption(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   const Endpoints own = Resolve({own_host_, 0});
-  return own && bind(socket_.get(), own->front().get(), own->front().length) == 0;
+  return own && bind(socket.get(), own->front().get(), own->front().length) == 0;
 }
 
 void TcpChannel::FinishConnecting() {
-  int error = 0;
-  socklen_t length = sizeof error;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &length);
-  // TCP lets a socket that draws the very port it is calling connect to itself.
-  if (error == 0 && LocalAddress(socket_) == PeerAddress(socket_)) error = ECONNREFUSED;
-  if (error != 0) return ConnectToNext(error);
+  int last_error = 0;
+  for (auto socket = connecting_.begin(); socket != connecting_.end();) {
+    const Address peer = PeerAddress(*socket);
+    int error = 0;
+    socklen_t length = sizeof error;
+    getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &error, &length);
+    // TCP lets a socket that draws the very port it is calling connect to itself.
+    if (error == 0 && LocalAddress(*socket) == peer) error = ECONNREFUSED;
+    if (error != 0) {
+      last_error = error;
+      loop_.Unwatch(*socket);
+      socket = connecting_.erase(socket);
+    } else if (peer.host.empty()) {
+      ++socket;
+    } else {
+      socket_ = std::move(*socket);
+      connecting_.erase(socket);
+      StopConnecting();
+      SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+      state_ = State::kOpen;
+      return;
+    }
+  }
+  if (last_error != 0) ConnectToNext(last_error);
+}
+
+void TcpChannel::StopConnecting() {
+  for (const Descriptor& socket : std::exchange(connecting_, {})) loop_.Unwatch(socket);
   untried_ = std::vector<Endpoint>();
-  SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  state_ = State::kOpen;
 }
 
 void TcpChannel::Send(Frame frame) {
@@ -313,6 +345,7 @@ bool TcpChannel::AdvanceBody(std::size_t length, const Alive& alive) {
 }
 
 void TcpChannel::CloseSocket() {
+  StopConnecting();
   if (!socket_) return;
   if (errand_) unsent_.PutBack(std::exchange(errand_, nullptr)->Run());
   // The peer is owed half a frame. A reset tells it now, not after all that is queued.

@@ -49,8 +49,9 @@ class TcpChannel : public Channel, private Watcher {
 
   void OnResolved(Endpoints endpoints);
   void ConnectToNext(int last_error);
-  [[nodiscard]] bool BindToOwnHost();
+  [[nodiscard]] bool BindToOwnHost(const Descriptor& socket);
   void FinishConnecting();
+  void StopConnecting();
 
   void Receive(const Alive& alive);
   // These return false once nothing more is to be received; the channel may then be gone.
@@ -76,6 +77,7 @@ class TcpChannel : public Channel, private Watcher {
   bool corked_ = false;
   bool peer_done_ = false;  // The end of the stream is queued, and will raise no new edge.
   std::vector<Endpoint> untried_;
+  std::vector<Descriptor> connecting_;  // The first to succeed becomes `socket_`.
   std::string failure_;
 
   std::shared_ptr<Errand> errand_;  // Its bytes come before the queue's.

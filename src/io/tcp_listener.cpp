@@ -1,3 +1,8 @@
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "io/own_cards.h"
 #include "io/tcp_channel.h"
 
 namespace sluice::io {
@@ -183,6 +188,11 @@ Result<Descriptor> ListenAt(const Address& address) {
   Descriptor socket = OpenSocket(endpoint);
   if (!socket) return refused(ErrnoText());
   SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // A card's IPv6 address stays tentative until it has had a link.
+  if (endpoint.storage.ss_family == AF_INET6 &&
+      std::ranges::count(FindOwnCards(), address.host, &OwnCard::host) > 0) {
+    SetOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
+  }
   // The kernel lowers the backlog to the most that it allows.
   if (bind(socket.get(), endpoint.get(), endpoint.length) < 0 ||
       listen(socket.get(), std::numeric_limits<int>::max()) < 0) {

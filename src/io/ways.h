@@ -20,6 +20,9 @@ struct Way {
   bool presumed = true;  // To work, until it fails. Any other is first tried with a ping.
 };
 inline constexpr std::size_t kMaxWays = kMaxCards + 1;
+// Of a way, or of one address of a name, over the next. It is well within the least time for which
+// a client waits for its gateway.
+inline constexpr Duration kHeadStart = 40ms;
 
 // At least one. `listed` is where the node is listed, and comes first if it is presumed to work.
 [[nodiscard]] std::vector<Way> WaysBetween(std::span<const OwnCard> own, const Address& listed,

@@ -150,6 +150,20 @@ bool IsOwnHost(const std::string& host) {
 
 bool IsForeignAddress(const std::string& host) { return IsNumeric(host) && !IsOwnHost(host); }
 
+Status CheckMayBeReached(const std::string& last, std::span<const Address> members) {
+  if (!IsForeignAddress(last) || AddressTowards(members)) return {};
+  const Address name{HostName(), 0};
+  const auto is_here = [&](const Address& member) {
+    return member.host == last || IsOwnHost(member.host);
+  };
+  if (IsOwnHost(name.host) && (AddressTowards({&name, 1}) || std::ranges::all_of(members, is_here)))
+    return {};
+  return Fail(Code::kUnavailable,
+              "this host no longer has the address {}, and has no route to the other nodes: bring "
+              "its network up, or give --interface",
+              last);
+}
+
 std::size_t CountHere(std::span<const Address> nodes, const std::string& own_host) {
   const std::string name = HostName();
   const std::string short_name = name.substr(0, name.find('.'));

@@ -43,6 +43,10 @@ struct Whereabouts {
 // Whether it is a numeric address that this machine does not have, or has no longer.
 [[nodiscard]] bool IsForeignAddress(const std::string& host);
 
+// kUnavailable if this machine has lost the address `last`, and nothing else would lead the
+// `members` to it.
+[[nodiscard]] Status CheckMayBeReached(const std::string& last, std::span<const Address> members);
+
 // How many of `nodes` are on this machine, which is reached as `own_host` and perhaps through other
 // cards. Only names that contain its own, such as alpha-ib1, are looked up, since a thousand nodes
 // must not each resolve a thousand.

@@ -66,14 +66,25 @@ Result<std::vector<Card>> GivenCards(const std::string& list, std::span<const io
   return cards;
 }
 
-std::vector<Card> FoundCards(std::span<const io::OwnCard> own) {
+std::vector<Card> FoundCards(std::span<const io::OwnCard> own, std::span<const Card> before) {
   std::vector<Card> cards;
   for (const io::OwnCard& card : own) {
     if (card.running && card.IsIpv4() && card.mbit != 0) cards.push_back({card.host, card.mbit});
+    const auto known = std::ranges::find(before, card.host, &Card::host);
+    if (!card.running && known != before.end() && !known->given()) cards.push_back(*known);
   }
   std::ranges::stable_sort(cards, std::greater(), &Card::mbit);
   cards.resize(std::min(cards.size(), kMaxCards));
   return cards;
+}
+
+bool IsAnotherAddressOf(std::span<const Card> cards, const std::string& host,
+                        std::span<const io::OwnCard> own) {
+  const auto named = std::ranges::find(own, host, &io::OwnCard::host);
+  const auto is_among = [&](const io::OwnCard& card) {
+    return card.name == named->name && std::ranges::count(cards, card.host, &Card::host) > 0;
+  };
+  return named != own.end() && !is_among(*named) && std::ranges::any_of(own, is_among);
 }
 
 std::vector<Card> NoSlowerThan(const std::string& host, std::vector<Card> found) {

@@ -15,10 +15,17 @@ namespace sluice::launch {
 [[nodiscard]] Result<std::vector<Card>> GivenCards(const std::string& list,
                                                    std::span<const io::OwnCard> own);
 
-// Without --interface: the IPv4 cards that run and tell their speed, the fastest first.
-[[nodiscard]] std::vector<Card> FoundCards(std::span<const io::OwnCard> own);
+// Without --interface: the IPv4 cards that run and tell their speed, the fastest first. One that
+// has no link now keeps its speed from `before`.
+[[nodiscard]] std::vector<Card> FoundCards(std::span<const io::OwnCard> own,
+                                           std::span<const Card> before = {});
 
-// Those of them that are no slower than the one with that address. None if its speed is unknown.
+// Whether one of the `cards` has that address too, as for IPv6.
+[[nodiscard]] bool IsAnotherAddressOf(std::span<const Card> cards, const std::string& host,
+                                      std::span<const io::OwnCard> own);
+
+// Of the cards that were found, those that are no slower than the one with that address. None if
+// its speed is unknown.
 [[nodiscard]] std::vector<Card> NoSlowerThan(const std::string& host, std::vector<Card> found);
 
 }  // namespace sluice::launch

@@ -42,9 +42,12 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
   for (const int warning : {SIGUSR1, SIGUSR2}) std::signal(warning, SIG_IGN);
   const NodeFolder folder = NodeFolder::In(std::filesystem::absolute(shared_folder), node);
   NodeRecord record{};  // The last that was read, since the folder may be deleted first.
+  std::optional<std::string> run_seen;  // Its own, if that was ever there.
   const auto recall = [&]() -> Status {
     auto read = folder.Read();
-    if (!read || read->run != run) return {};
+    if (!read) return {};
+    if (run_seen != run) run_seen = read->run;
+    if (read->run != run) return {};
     if (!folder.IsHere()) {
       return Fail(Code::kConflict, "node {} runs on {}: start this command there", node,
                   Quoted(read->machine));
@@ -61,7 +64,16 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
     if (!held) return Fail(held.error());
     holding = std::move(*held);
   }
-  if (Status here = recall(); !here || record.memory_folder.empty()) return here;
+  if (Status here = recall(); !here) return here;
+  if (run_seen != run) {
+    return Fail(
+        Code::kConflict,
+        "nothing was discarded, since {} has held {}: give this command the --dir, --id "
+        "and --run of its node",
+        Quoted(folder.path().native()),
+        run_seen ? fmt::format("run {}, and not {}", Quoted(*run_seen), Quoted(run)) : "no node");
+  }
+  if (record.memory_folder.empty()) return {};
   const auto end_node = [&] {
     const auto pid = NodeFolder(record.memory_folder).Pid();
     return pid ? EndProcesses({&*pid, 1}, SIGTERM) : Status();

@@ -27,6 +27,7 @@
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
+#include "launch/readiness.h"
 #include "launch/rest.h"
 #include "launch/succession.h"
 #include "launch/take_down.h"
@@ -71,6 +72,7 @@ class NodeProcess {
     const auto ending =
         ReadCluster()
             .and_then([&] { return Recall(); })
+            .and_then([&] { return AwaitNetwork(); })
             .and_then([&] { return Bind(); })
             .and_then([&] { return Meet(); })
             .map([&] { ChooseHost(); })
@@ -169,10 +171,25 @@ class NodeProcess {
            note->folder_id != record_.folder_id;
   }
 
+  // It would otherwise list itself under a name that leads nowhere.
+  [[nodiscard]] Status AwaitNetwork() const {
+    const wire::NodeAddresses listed = cluster_.Contacts();
+    if (!FindsOwnAddress() || (IsFounder() && !Meets()) || !founded_) return {};
+    const Address last = listed.contains(options_.id) ? listed.at(options_.id) : record_.control;
+    const auto members = std::views::values(listed);
+    bool has_warned = false;
+    return Retry(options_.meeting_timeout, [&] {
+      Status reached = CheckMayBeReached(last.host, std::vector(members.begin(), members.end()));
+      if (!reached && !std::exchange(has_warned, true)) spdlog::warn("{}", reached.error().message);
+      return reached;
+    });
+  }
+
   Status Bind() {
     Address control{.host = HostName(), .port = record_.control.port};
     const std::vector<io::OwnCard> own = io::FindOwnCards();
-    auto cards = options_.interface.empty() ? FoundCards(own) : GivenCards(options_.interface, own);
+    auto cards = options_.interface.empty() ? FoundCards(own, record_.cards)
+                                            : GivenCards(options_.interface, own);
     if (!cards) return Fail(cards.error());
     cards_ = std::move(*cards);
     record_.cards = cards_.size() > 1 ? cards_ : std::vector<Card>();
@@ -183,16 +200,20 @@ class NodeProcess {
     }
     if (!options_.advertise.empty()) control.host = options_.advertise;
     if (options_.control_port != 0) control.port = options_.control_port;
-    if (IsFounder() && !Meets()) control = cluster_.founders[options_.id];
+    const bool is_fixed = IsFounder() && !Meets();
+    if (is_fixed) control = cluster_.founders[options_.id];
+    if (!options_.interface.empty() && IsAnotherAddressOf(cards_, control.host, own))
+      other_hosts.push_back(control.host);
     const bool is_ipv6 = control.host.find(':') != std::string::npos;
     if (bind_host_.empty()) bind_host_ = is_ipv6 ? "::" : "0.0.0.0";
-    // One that has lost its record is still sought where the file lists it. On another machine that
-    // port may be taken, and then any will do.
+    // One that has lost its record is still sought where the file lists it.
     const wire::NodeAddresses listed = cluster_.Contacts();
-    const bool sought = control.port == 0 && listed.contains(options_.id);
-    auto daemon = Daemon::Bind({bind_host_, sought ? listed.at(options_.id).port : control.port},
-                               other_hosts);
-    if (!daemon && sought) daemon = Daemon::Bind({bind_host_, 0}, other_hosts);
+    if (control.port == 0 && listed.contains(options_.id))
+      control.port = listed.at(options_.id).port;
+    auto daemon = Daemon::Bind({bind_host_, control.port}, other_hosts);
+    // Another program may have drawn a port that nobody has given it, and then any will do.
+    if (!daemon && options_.control_port == 0 && !is_fixed)
+      daemon = Daemon::Bind({bind_host_, 0}, other_hosts);
     if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
     daemon_.emplace(std::move(*daemon));
     record_.control = {control.host, daemon_->control_port()};

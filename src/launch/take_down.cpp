@@ -42,6 +42,8 @@ class Victims {
     }
   }
 
+  [[nodiscard]] bool empty() const { return stakes_.empty(); }
+
   [[nodiscard]] std::vector<pid_t> Pids() const {
     std::set<pid_t> pids;
     for (const auto& [id, stake] : stakes_) {
@@ -178,6 +180,29 @@ Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder, Unrele
                                cluster ? cluster->credentials.cluster_id : "", Unreleased::kRefuse);
         return RemoveClusterFilesIfLast(cluster_folder);
       });
+}
+
+Status CheckNothingIsOverlooked(const fs::path& cluster_folder) {
+  if (!Victims(cluster_folder).empty() || IsLocalCluster(cluster_folder)) return {};
+  std::error_code error;
+  const fs::directory_iterator listed(cluster_folder, error);
+  if (error == std::errc::no_such_file_or_directory) return {};
+  if (error) return Fail(wire::FileError("list", cluster_folder, error.value()));
+  const auto is_hidden = [](const auto& read) { return !read && !IsRetryable(read.error().code); };
+  const auto cluster = wire::ReadText(cluster_folder / kClusterFileName, wire::Trust::kOwn);
+  if (is_hidden(cluster)) return Fail(cluster.error());
+  const auto record = NodeFolder(cluster_folder).Read();
+  if (is_hidden(record) && record.error().code != Code::kInvalidArgument)
+    return Fail(record.error());
+  for (const fs::path& inner : EntriesStartingWith(cluster_folder, "")) {
+    const std::vector<NodeFolder> nodes = NodeFolder::FindAll(inner);
+    if (std::ranges::none_of(nodes,
+                             [](const NodeFolder& node) { return node.Read() && node.IsHere(); }))
+      continue;
+    return Fail(Code::kConflict, "{} holds no cluster, but {} does: give that as --dir",
+                Quoted(cluster_folder.native()), Quoted(inner.native()));
+  }
+  return {};
 }
 
 void ReclaimEarlierClusters(const fs::path& cluster_folder, const fs::path& place,

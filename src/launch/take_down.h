@@ -17,6 +17,10 @@ namespace sluice::launch {
 [[nodiscard]] Result<std::vector<std::string>> TakeDown(const std::filesystem::path& cluster_folder,
                                                         Unreleased unreleased);
 
+// Fails if TakeDown would find nothing, and that may be a mistake: the folder cannot be read, its
+// cluster is another user's, or one is just below it.
+[[nodiscard]] Status CheckNothingIsOverlooked(const std::filesystem::path& cluster_folder);
+
 // Removes the memory in `place` of the dead clusters that `cluster_folder` held before `present`.
 // Memory with unreleased steps may belong to a folder that was moved aside.
 void ReclaimEarlierClusters(const std::filesystem::path& cluster_folder,

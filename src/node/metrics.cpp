@@ -297,7 +297,12 @@ Result<std::shared_ptr<void>> ServeMetrics(const Address& address, const Node& n
   try {
     return std::make_shared<Endpoint>(text, node, control);
   } catch (const std::runtime_error&) {
-    return Fail(Code::kSystem, "cannot serve metrics on {}: is the port in use?", text);
+    return Fail(Code::kSystem, "cannot serve metrics on {}: {}", text,
+                address.host.find(':') == std::string::npos
+                    ? "is the port in use?"
+                    : "the port is in use, or this system's libcivetweb was built without IPv6, as "
+                      "Debian's is; then leave --metrics-port out, or put an IPv4 address first in "
+                      "--interface");
   }
 }
 

@@ -82,12 +82,13 @@ void Bond::Ask(Call& call) {
 }
 
 void Bond::Tell(Request request) {
-  if (!std::holds_alternative<wire::DataPing>(request)) {
+  if (!std::holds_alternative<wire::DataPing>(request) &&
+      !std::holds_alternative<wire::PaddedPing>(request)) {
     return Choose(loads_.out, 0).link.Tell(std::move(request));
   }
   ProbeFailed();
   for (const auto& strand : strands()) {
-    if (!strand->failed) strand->link.Tell(wire::DataPing{});
+    if (!strand->failed) strand->link.Tell(request);
   }
 }
 

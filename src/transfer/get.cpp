@@ -24,11 +24,17 @@ Status CheckJob(const GetJob& job) {
   return {};
 }
 
+// A get from many puts loads its host's link by its packets, and must queue however small it is.
+std::uint64_t BytesToFetch(const GetJob& job) {
+  constexpr std::uint64_t kLeastBytesPerPut = 8 * kKiB;
+  return std::max(job.bytes(), job.puts.size() * kLeastBytesPerPut);
+}
+
 class GetTransfer final : public Job {
  public:
   GetTransfer(Context& context, GetJob job, DataPath::Done<void> done)
       : Job(context.flow, job.on_flash ? Traffic::kFlashGets : Traffic::kGets, job.generation,
-            job.bytes(), job.errand),
+            BytesToFetch(job), job.errand),
         context_(context),
         job_(std::move(job)),
         done_(std::move(done)),
@@ -43,6 +49,7 @@ class GetTransfer final : public Job {
     Instant asked_at;
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
+    bool asked_again = false;
     Scratch scratch;
     std::unique_ptr<Rebuild> rebuild;
   };
@@ -61,7 +68,7 @@ class GetTransfer final : public Job {
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
-      StartRebuild(reads_.begin());
+      MayAskAgain(reads_.front()) ? AskAgain(reads_.begin()) : StartRebuild(reads_.begin());
     } else if (!unjoined_.empty()) {
       StartRead(reads_.emplace(reads_.begin(), std::move(unjoined_.front())));
       unjoined_.pop_front();
@@ -191,6 +198,18 @@ class GetTransfer final : public Job {
     read->in_flight = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();
+  }
+
+  // A node seems silent while this host's link is overloaded, and rebuilding would add to that.
+  [[nodiscard]] bool MayAskAgain(const Read& read) const {
+    const bool was_refused = read.failure && read.failure->has_value();
+    return !was_refused && !read.asked_again && ChooseCopy(read.wanted);
+  }
+
+  void AskAgain(Reads::iterator read) {
+    read->asked_again = true;
+    read->failure.reset();
+    StartRead(read);
   }
 
   void StartRebuild(Reads::iterator read) {

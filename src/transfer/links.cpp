@@ -245,7 +245,8 @@ void Links::ProbeLater(NodeId node, Duration delay) {
       peer.silence = {};
       return;
     }
-    if (!peer.link.busy()) Tell(node, wire::DataPing{});
+    // Padded, since some paths pass only small packets.
+    if (!peer.link.busy()) Tell(node, wire::PaddedPing{Bytes(wire::kPingPaddingBytes)});
     ProbeLater(node, std::min(2 * delay, kMaxProbeDelay));
   }));
 }

@@ -93,7 +93,9 @@ Status ReadCards(const json& document, ClusterFile& file) {
     for (const auto& [card, mbit] : cards.get<json::object_t>()) {
       if (!IsWord(card, kMaxHostBytes, ":.") || !mbit.is_number_unsigned()) {
         return Fail(Code::kInvalidArgument,
-                    "each of a host's cards is an address with its speed, or with 0");
+                    "each of a host's cards is an address that other hosts can use, with its speed "
+                    "or with 0, and {} is not",
+                    Quoted(card.substr(0, kMaxHostBytes)));
       }
       file.cards[host].push_back({card, mbit.get<std::uint32_t>()});
     }
@@ -111,6 +113,15 @@ std::string DurationText(Timeout time) {
                                   : fmt::format("{}ms", time.count());
 }
 
+// Nodes believe only their own user's file, or root's.
+bool MayReplace(const std::filesystem::path& path, const struct stat& file) {
+  const uid_t user = ::geteuid();
+  struct stat folder {};
+  return user == 0 || user == file.st_uid ||
+         (file.st_uid == 0 && ::stat(path.parent_path().c_str(), &folder) == 0 &&
+          folder.st_uid == user);
+}
+
 // Atomically, and keeping its permissions.
 Status EditClusterFile(const std::filesystem::path& file_or_folder, const auto& edit) {
   std::error_code error;
@@ -119,7 +130,18 @@ Status EditClusterFile(const std::filesystem::path& file_or_folder, const auto& 
   return ReadJson(path, [&](json document) -> Status {
     struct stat before {};
     if (::stat(path.c_str(), &before) != 0) return Fail(FileError("read", path, errno));
+    if (!MayReplace(path, before)) {
+      return Fail(Code::kDenied,
+                  "{} must be rewritten, but belongs to another user, whose nodes could then not "
+                  "restart: run this as that user or as root",
+                  Quoted(path.native()));
+    }
     edit(document);
+    ClusterFile edited;
+    Status readable = NodesFrom(document.value("nodes", json::array())).and_then([&](const auto&) {
+      return ReadCards(document, edited);
+    });
+    if (!readable) return readable;
     if (Status written = WriteJson(path, document); !written) return written;
     // Only root may keep the owner, and only a member the group.
     std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);

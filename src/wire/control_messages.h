@@ -26,6 +26,7 @@ struct Introduce {
   NodeId to = kNoNode;
   Address address;
   Origin origin{};
+  std::vector<Card> cards{};
 };
 // Answered on the same connection, with a LinkAnswer.
 struct LinkCheck {};

@@ -23,6 +23,8 @@ constexpr Duration kListenerPatience = 20s;
 // The peer hangs up once it has read a refusal. One that doesn't is not waited for.
 constexpr Duration kRefusalPatience = 500ms;
 
+constexpr const char* kWrongKey = "the caller and the node hold different cluster keys";
+
 using Nonce = std::array<std::uint64_t, 2>;
 using Mac = std::array<std::byte, crypto_auth_hmacsha256_BYTES>;
 
@@ -232,7 +234,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   bool Verify(const Mac& mac, Role prover) {
     const bool proved = sodium_memcmp(mac.data(), MacOf(prover).data(), mac.size()) == 0;
-    if (!proved) Refuse("the caller and the node hold different cluster keys");
+    if (!proved) Refuse(kWrongKey);
     return proved;
   }
 
@@ -320,6 +322,10 @@ std::unique_ptr<io::Channel> Admit(io::Loop& loop, std::unique_ptr<io::Channel> 
                                    const Credentials& credentials, const Versions& spoken) {
   return std::make_unique<GuardedChannel>(loop, std::move(accepted), Role::kListener, credentials,
                                           spoken, "a caller");
+}
+
+bool IsWrongKey(const Error& error) {
+  return error.code == Code::kDenied && error.message.ends_with(kWrongKey);
 }
 
 }  // namespace sluice::wire

@@ -46,4 +46,7 @@ enum class Protocol : std::uint8_t { kClients, kPeers };
                                                  const Credentials& credentials,
                                                  const Versions& spoken = SpokenVersions());
 
+// Whether a channel has ended so, though both sides name the same cluster.
+[[nodiscard]] bool IsWrongKey(const Error& error);
+
 }  // namespace sluice::wire

@@ -136,7 +136,7 @@ class ControlPort::Connection final : public io::Receiver {
     if (introduction.from >= kMaxNodes) return false;
     origin_ = introduction.origin;
     const bool kin = parts_.peers.Vet(introduction.from, origin_);
-    if (kin) parts_.peers.Learn(introduction.from, introduction.address);
+    if (kin) parts_.peers.Learn(introduction.from, introduction.address, introduction.cards);
     if (introduction.to != parts_.self.id()) {
       // The cluster file may list this node in a founder's place. The caller is told who leads.
       if (kin) parts_.deliver(introduction.from, wire::Seek{});

@@ -90,6 +90,7 @@ class Peers::Link {
   std::optional<wire::Origin> introduced_as;  // On that channel.
   Address dialled;                            // Last.
   std::optional<Address> learned;
+  std::vector<Card> learned_cards;
   std::optional<Address> overheard;
   std::optional<Instant> failed_at;
   std::size_t failures = 0;
@@ -195,7 +196,8 @@ Peers::Link* Peers::Use(NodeId to) {
     link.Dial(*address);
   }
   if (std::exchange(link.introduced_as, origin()) != origin()) {
-    const wire::Introduce introduction{self_.id(), to, self_.info.control, origin()};
+    const wire::Introduce introduction{self_.id(), to, self_.info.control, origin(),
+                                       self_.info.cards};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
   link.idle_checks = 0;
@@ -215,10 +217,13 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
   }
 }
 
-void Peers::Learn(NodeId node, const Address& address) {
+void Peers::Learn(NodeId node, const Address& address, std::span<const Card> cards) {
   if (node >= kMaxNodes) return;
   Link& link = LinkTo(node);
-  link.learned = address;
+  if (std::exchange(link.learned, address) != address || !cards.empty()) {
+    cards = cards.first(std::min(cards.size(), kMaxCards));
+    link.learned_cards.assign(cards.begin(), cards.end());
+  }
   link.failures = 0;
 }
 
@@ -319,6 +324,11 @@ Peers::Link& Peers::LinkTo(NodeId node) {
 }
 
 std::span<const Card> Peers::CardsAt(NodeId node, const Address& address) const {
+  if (const auto link = links_.find(node); link != links_.end() &&
+                                           link->second->learned == address &&
+                                           !link->second->learned_cards.empty()) {
+    return link->second->learned_cards;
+  }
   const bool is_current = node < state_.nodes.size() && state_.nodes[node].info.control == address;
   return is_current ? state_.nodes[node].info.cards : self_.cluster.CardsAt(address);
 }

@@ -29,7 +29,7 @@ class Peers {
   void SendPrepared(NodeId to, Bytes head);
 
   // A node says where it is. That outranks the ledger and the cluster file, which may be older.
-  void Learn(NodeId node, const Address& address);
+  void Learn(NodeId node, const Address& address, std::span<const Card> cards = {});
   [[nodiscard]] std::optional<Address> Learned(NodeId node) const;
   // All that have said so.
   [[nodiscard]] std::set<NodeId> Acquaintances() const;

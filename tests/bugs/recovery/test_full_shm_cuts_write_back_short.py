@@ -1,7 +1,7 @@
 """Running nodes keep their steps if another program fills /dev/shm while they write them back.
 
-Trigger: /dev/shm is cleared at a logout. Once the nodes have begun to move their arenas, a neighbour
-takes all room as it comes free, and keeps it for 35 s. The control has no neighbour.
+Trigger: /dev/shm is cleared at a logout. Once the nodes have begun to move their arenas, a
+neighbour takes all room as it comes free, and keeps it for 35 s. The control has no neighbour.
 """
 
 import contextlib

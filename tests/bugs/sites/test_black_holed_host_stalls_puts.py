@@ -5,19 +5,13 @@ Trigger: three hosts with two or more nodes each, and a switch port without jumb
 model and one of them. With the default timeout each put ends as `unavailable` after 60 s, for as
 long as the fault lasts. If the other nodes lose their large packets to that host too, it is
 declared dead, and the puts that were under way take 13 s, against 0.4 s with one node to a host.
-Cause: `PutTransfer` in src/transfer/put.cpp (`Place`) keeps the stripe's width, and so needs a node
-of that host. `OnReply` in src/transfer/links.cpp clears a suspect as soon as it answers a small
-ping, so while one node is tried its neighbour becomes fit again. The fragment goes back and forth
-between them up to 32 times, with a patience that doubles to 4 s, and the put never falls back to a
-narrower stripe.
 """
 
-from lab import Lab, Network, expect, open_bug
+from lab import Lab, Network, expect
 
 NODES, HOSTS, RANKS, RANK_HOST = 6, 3, 6, 40
 
 
-@open_bug("black_holed_host_stalls_puts")
 def test_black_holed_host_stalls_puts(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(NODES, network=network)

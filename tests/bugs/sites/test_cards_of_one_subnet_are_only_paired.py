@@ -4,11 +4,9 @@ nodes, although each of the three has a working card on the same switch.
 Trigger: two cards a host in one subnet, with the routing rules that docs/networks.md asks for. Two
 faults are enough for harm: if node 0 loses its first card and node 1 its second, one of them is
 declared dead, and a cluster of three stays unprotected.
-Cause: `WaysBetween` in src/io/ways.cpp joins card i only to card i, and no other pair is ever
-tried.
 """
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, run, shell, wait_until
+from lab import MIB, SLUICE, Lab, expect, noise, run, shell, wait_until
 from lab.site import Host, await_cluster, plug_hosts
 
 
@@ -29,7 +27,6 @@ def add_second_card(host: Host) -> None:
     wait_until(lambda: "state UP" in host.shell("ip link show eth2"), "a card")
 
 
-@open_bug("cards_of_one_subnet_are_only_paired")
 def test_cards_of_one_subnet_are_only_paired(lab: Lab, trigger: bool) -> None:
     *hosts, reader = plug_hosts(lab, {1: 1000}, count=4)
     for host in (*hosts, reader):

@@ -5,9 +5,6 @@ Trigger: the second of two networks has a smaller MTU than its cards, which the 
 around. Then the client's gateway restarts, is shunned or has no leader for a moment. From then on,
 any call with a short request and a reply of over one packet fails with `unavailable`. Its message
 names the sound address.
-Cause: src/client/gateway_link.cpp, `Dial`, starts the race of cards at number `failures_`, and
-`OnHead` sets that to 0 at any reply, even a pong. So each new connection has exactly one failure
-behind it and takes card 1. Its pong gets through, and the real reply does not.
 """
 
 from functools import partial
@@ -15,14 +12,13 @@ from functools import partial
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.site import await_cluster, drop_large_packets, plug_hosts
 
 ARRAYS = [sluice.Array(f"tracer_{number}", "float32", (8,)) for number in range(400)]
 VALUES = {array.name: np.ones(8, "float32") for array in ARRAYS}
 
 
-@open_bug("client_sticks_to_card_with_small_mtu")
 def test_client_sticks_to_card_with_small_mtu(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000, 2: 1000})
     if trigger:

@@ -5,19 +5,15 @@ Trigger: a project's group shares a cluster, through a group-writable folder and
 key (docs/cluster.md, Security). A second member runs `sluice drain 9`, and is told "there is no
 node 9". From then on every start of a node fails with "cluster.json belongs to another user: choose
 a folder of your own", which shows only at the next crash or reboot.
-Cause: `Dismiss` in src/client/dismissal.cpp rewrites the file before it asks, whether or not the
-list has changed, and src/wire/cluster_file.cpp (EditClusterFile) replaces it by a rename, though
-only root can keep its owner.
 """
 
 import shutil
 
-from lab import SLUICE, Lab, LocalCluster, Outcome, expect, open_bug, run, shell
+from lab import SLUICE, Lab, LocalCluster, Outcome, expect, run, shell
 
 OWNER, COLLEAGUE, GROUP = 1001, 1002, 2000
 
 
-@open_bug("colleagues_drain_stops_every_restart")
 def test_colleagues_drain_stops_every_restart(lab: Lab, trigger: bool) -> None:
     lab.folder.chmod(0o755)
     program = shutil.copy(SLUICE, lab.folder / "sluice")

@@ -4,16 +4,13 @@ exits with 0.
 Trigger: a PBS script gives `--run` to the nodes and forgets it here, or mistypes it or `--dir`.
 Every job then leaves its arenas, and the next is short of memory. The same slip with the host gives
 exit code 1 and a message.
-Cause: `DiscardOnExit` in src/launch/discard_on_exit.cpp returns success if it has never read a
-record of its run.
 """
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 
 
-@open_bug("discard_on_exit_of_other_run_succeeds")
 def test_discard_on_exit_of_other_run_succeeds(lab: Lab, trigger: bool) -> None:
     folder, job = ("--dir", lab.folder / "cluster"), ("--run", "job")
     options = ("--nodes", 3, "--memory", "64MiB", "--interface", "127.0.0.1")

@@ -4,8 +4,6 @@ nodes go on running, with their memory.
 Trigger: a colleague's or a service's account runs `down`, as in a job's epilogue. Nothing is
 harmed, but the caller is told that the memory is free. `status` and `add` do say "Permission
 denied".
-Cause: `Victims` in src/launch/take_down.cpp takes a cluster file and node folders that it cannot
-read for absent.
 """
 
 import os
@@ -13,10 +11,9 @@ import shutil
 
 import pytest
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 
 
-@open_bug("down_of_another_account_says_nothing")
 def test_down_of_another_account_says_nothing(lab: Lab, trigger: bool) -> None:
     def as_user(user: int) -> list[object]:
         return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups", "./sluice"]

@@ -3,13 +3,11 @@ running.
 
 Trigger: `--dir "$run"` for `--dir "$run/staging"`. The script goes on, and the nodes keep their
 memory.
-Cause: src/launch/take_down.cpp takes a folder with no node for a cluster that is already down.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("down_on_wrong_folder_succeeds")
 def test_down_on_wrong_folder_succeeds(lab: Lab, trigger: bool) -> None:
     cluster = lab.up(name="run/staging")
     down = cluster.sluice("down", "--dir", "run" if trigger else "run/staging")

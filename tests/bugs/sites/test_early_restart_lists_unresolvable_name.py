@@ -4,16 +4,12 @@ does not resolve. It stays out for good, even if it is restarted again once the 
 Trigger: a shared folder, no `--interface`, and hosts whose names do not resolve, so that the
 founding listed addresses. A node starts before its network, as a service can after a reboot. The
 same happens to every node if all hosts move to another subnet and have no default route.
-Cause: src/launch/node_process.cpp, `ChooseHost`, finds the listed address foreign and no route to
-any member, and falls back to the bare host name, which `ListAddress` writes into `cluster.json`.
-Later starts keep any listed name, since `IsForeignAddress` is false for names.
 """
 
-from lab import MIB, Lab, eventually, expect, noise, open_bug
+from lab import MIB, Lab, eventually, expect, noise
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("early_restart_lists_unresolvable_name")
 def test_early_restart_lists_unresolvable_name(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000})
     nodes = [host.start_node() for host in hosts]

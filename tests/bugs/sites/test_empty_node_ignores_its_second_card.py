@@ -4,20 +4,16 @@ joins, although the others reach it on its second card. The cluster stays unprot
 Trigger: `--interface eth1,eth2`, one dead card, and a node with no copy of the ledger: a replaced
 or diskless host, or one that is added. At a first start, the same keeps the cluster from being
 founded. The logs and `status` blame the two healthy nodes, and advise `--advertise` for them.
-Cause: src/node/replication/peers.cpp, `CardsAt`, knows a peer's cards only from the ledger or the
-cluster file, and `init` lists none. The peers call this node and introduce themselves, but
-`wire::Introduce` has only the listed address, and a node answers only on links that it dialled.
 """
 
 import shutil
 
-from lab import Lab, expect, open_bug, shell
+from lab import Lab, expect, shell
 from lab.site import init, plug_hosts, start_listed
 
 CARDS = ("--interface", "eth1,eth2")
 
 
-@open_bug("empty_node_ignores_its_second_card")
 def test_empty_node_ignores_its_second_card(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000, 2: 1000})
     cluster = init(lab, [host.address(1) for host in hosts])

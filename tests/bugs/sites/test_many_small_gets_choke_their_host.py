@@ -5,24 +5,17 @@ Trigger: 256 readers on one host each get columns of 100 KiB from 64 producers' 
 Mbit/s. After 50 s the host has received 600 MiB, and the step of 25 MiB is still unread. With 200
 KiB each, all is well. A mesh does the same. At 1 Gbit/s, 500 readers of 120 KiB finish, but receive
 15 times their bytes. It needs no more than 512 ranks.
-Cause: `Sit` in src/transfer/flow/flow.cpp gives a transfer under 128 KiB no seat, so all readers
-ask at once and overflow the queue. Retransmissions then make healthy nodes seem silent (`Tick` in
-src/transfer/links.cpp), and `GetTransfer` in src/transfer/get.cpp replaces each thin read with a
-rebuild of the fragment's whole hull from eight others. That is hundreds of times the bytes, still
-with no seat, so it keeps every node silent. The threshold and the bytes were measured, and the
-steps between them were read from the code.
 """
 
 import json
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, Network, expect, open_bug, run
+from lab import MIB, SLUICE, Lab, Network, expect, run
 from lab.links import limit_link_to, received_by
 
 HOST, READERS = 30, 256
 
 
-@open_bug("many_small_gets_choke_their_host")
 def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(10, network=network)

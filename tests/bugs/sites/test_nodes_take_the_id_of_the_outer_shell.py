@@ -7,21 +7,15 @@ down. With MpiDefault=cray_shasta it hands down PALS_RANKID=0, even if it is the
 that was submitted from such a shell inherits them too:
 https://slurm.schedmd.com/sbatch.html#OPT_export. Two nodes exit, saying that a node is already
 running in node-0, and nothing names the variable.
-Cause: `TaskNumberVariable` in src/launch/task_number.cpp prefers any other launcher's rank to
-SLURM_PROCID. The fix for nested launchers excuses only a PMI_SIZE or OMPI_COMM_WORLD_SIZE of 1, and
-never PALS_RANKID or FLUX_TASK_RANK. Elsewhere, by reading: `discard-on-exit` then guards node 0 on
-every host, so the other nodes' memory outlives the job. A writer believes the same PMI_SIZE
-(`SlurmLaunch` in src/client/run_names.cpp), and its run loses its name or its step's number.
 """
 
 import os
 
-from lab import SLUICE, Cluster, Lab, expect, open_bug
+from lab import SLUICE, Cluster, Lab, expect
 
 NODES = 3
 
 
-@open_bug("nodes_take_the_id_of_the_outer_shell")
 def test_nodes_take_the_id_of_the_outer_shell(lab: Lab, trigger: bool) -> None:
     cluster = Cluster(lab.folder / "shared")
     inherited = {"PMI_RANK": "0", "PMI_SIZE": str(NODES)} if trigger else {}

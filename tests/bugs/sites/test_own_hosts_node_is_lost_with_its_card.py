@@ -4,15 +4,12 @@ beside them, though all other hosts do. With one more node down they cannot read
 Trigger: nodes share the model's hosts and have two cards, with or without `--interface`. One card
 fails, and its address goes, as a network manager or an unloaded driver has it. `status` says
 protected. That host's gets rebuild from parity from then on, and fail once any one node stops.
-Cause: `WaysBetween` in src/io/ways.cpp leaves out every card whose address the caller has too, so a
-node on the caller's host has one way, the listed address.
 """
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, run
+from lab import MIB, SLUICE, Lab, expect, noise, run
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("own_hosts_node_is_lost_with_its_card")
 def test_own_hosts_node_is_lost_with_its_card(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000, 2: 1000})
     nodes = [host.start_node("--interface", "eth1,eth2") for host in hosts]

@@ -4,16 +4,12 @@ it then offers no card at all, and is declared dead although it runs and the fas
 Trigger: no `--interface`, a slow listed network and a fast one, one dead cable, and a restart. If
 the link then returns, the node still offers no card, so its data takes the slow network from then
 on.
-Cause: src/launch/card_choice.cpp: `FoundCards` leaves out a card with no link, and `NoSlowerThan`
-gives nothing if the listed card is not among the rest. `Bind` in src/launch/node_process.cpp also
-empties the record's cards, so `ListCards` takes them out of `cluster.json`.
 """
 
-from lab import MIB, Lab, expect, noise, open_bug, shell
+from lab import MIB, Lab, expect, noise, shell
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("restart_without_link_offers_no_card")
 def test_restart_without_link_offers_no_card(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000, 2: 100_000})
     nodes = [host.start_node() for host in hosts]

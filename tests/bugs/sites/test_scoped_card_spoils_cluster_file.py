@@ -3,16 +3,12 @@ can read. No new client can then use the running cluster, and no node can restar
 
 Trigger: a shared folder, and one node with `--interface eth1,fe80::1%eth1`. Restarting it without
 that card does not help; the file must be edited by hand.
-Cause: `HostsNamedBy` in src/launch/card_choice.cpp takes any numeric address, scope included.
-`ReadCards` in src/wire/cluster_file.cpp refuses a `%`, and `EditClusterFile` does not check what it
-writes.
 """
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("scoped_card_spoils_cluster_file")
 def test_scoped_card_spoils_cluster_file(lab: Lab, trigger: bool) -> None:
     hosts = plug_hosts(lab, {1: 1000})
     second = "fe80::1" if trigger else "fd00::1"

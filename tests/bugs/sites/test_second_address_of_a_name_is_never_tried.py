@@ -5,19 +5,14 @@ Trigger: default options on a site whose names have IPv6 and IPv4 addresses, and
 drops IPv6 to unknown ports. If it does so from the start, the cluster never forms. A name with an
 address for each card does the same when one card dies, if the cards report no speed, as in virtual
 machines.
-Cause: src/io/tcp_channel.cpp, `ConnectToNext`, goes on only when the kernel fails a connect, which
-takes 30 s. Every caller hangs up within 4 s, and the next channel begins at the first address
-again. src/launch/addresses.cpp, `ResolvesInto`, lists the name if any one of its addresses is
-right.
 """
 
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, run, shell
+from lab import MIB, SLUICE, Lab, expect, noise, run, shell
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("second_address_of_a_name_is_never_tried")
 def test_second_address_of_a_name_is_never_tried(lab: Lab, trigger: bool) -> None:
     lines = [
         f"fd00::{number + 1} h{number}\n10.1.0.{number + 1} h{number}\n" for number in range(3)

@@ -5,17 +5,13 @@ Trigger: default options, so `cluster.json` lists the hosts by name, and one nam
 down. A running job is hit as soon as it needs a new connection: after the leader's crash, its put
 failed at 30 s, where it otherwise takes 0.3 s. With lookups of only 1.5 s, clients get through, but
 a restarted node is declared dead as silent. The messages blame firewalls.
-Cause: `TcpChannel` in src/io/tcp_channel.cpp looks the name up anew for each connection, and the
-answer dies with the channel. Every user counts that time as silence and hangs up first: a client
-after at most 4 s (`kMostGatewayPatience`, `kLastResortPatience`), `Peers` after 3 s, and `Lookout`
-after 1 s.
 """
 
 import socket
 import threading
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, run, shell
+from lab import MIB, SLUICE, Lab, expect, noise, run, shell
 from lab.site import await_cluster, plug_hosts
 
 
@@ -43,7 +39,6 @@ class NameServer:
                 self._socket.sendto(head + query[12 : end + 5] + record, caller)
 
 
-@open_bug("slow_name_server_stops_every_connection")
 def test_slow_name_server_stops_every_connection(lab: Lab, trigger: bool) -> None:
     Path("resolv.conf").write_text("nameserver 10.1.0.250\nnameserver 10.1.0.251\n")
     shell("mount --bind resolv.conf /etc/resolv.conf")

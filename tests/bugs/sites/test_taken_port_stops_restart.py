@@ -5,17 +5,13 @@ Trigger: a shared folder and default ports. The port is an ephemeral one, so whi
 any listener or connection on its host may be given it, such as one of a restarted model's MPI
 ranks. A hundred of those make that about 1 in 140 for each host. The message does not name
 `--control-port`.
-Cause: src/launch/node_process.cpp, `Bind`, falls back to a free port only if the node has no record
-(`sought`). With one, it insists on the recorded port, although `ListAddress` would publish a new
-one.
 """
 
 import socket
 
-from lab import SLUICE, Cluster, Lab, eventually, expect, open_bug
+from lab import SLUICE, Cluster, Lab, eventually, expect
 
 
-@open_bug("taken_port_stops_restart")
 def test_taken_port_stops_restart(lab: Lab, trigger: bool) -> None:
     cluster = lab.use(Cluster(lab.folder / "shared"))
     command = [SLUICE, "node", "--dir", cluster.folder, "--nodes", 3, "--memory", "64MiB"]

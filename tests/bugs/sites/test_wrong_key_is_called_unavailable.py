@@ -3,18 +3,15 @@ place of `denied`, though every running node has refused it. A script that retri
 
 Trigger: a stale `cluster.key`, and one listed node that is down. One call in four, with three
 nodes.
-Cause: src/client/tries.cpp, `Retry`, repeats `denied` until the timeout, and the call then ends
-with the error of whichever node was tried last.
 """
 
 import json
 from pathlib import Path
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("wrong_key_is_called_unavailable")
 def test_wrong_key_is_called_unavailable(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     key = json.loads((cluster.folder / "cluster.key").read_text())

@@ -42,15 +42,16 @@ TEST(Ways, LeadToAGivenCardThroughARouterOnceItAnswers) {
 TEST(Ways, PairTheCardsOfOneSubnet) {
   const std::vector<OwnCard> own{{"hsn0", "10.1.0.9", 16}, {"hsn1", "10.1.1.9", 16}};
   EXPECT_THAT(WaysInWords(own, "10.1.0.1", {{"10.1.0.1"}, {"10.1.1.1"}}),
-              ElementsAre("10.1.0.9>10.1.0.1", "10.1.1.9>10.1.1.1"));
+              ElementsAre("10.1.0.9>10.1.0.1", "10.1.1.9>10.1.1.1", "10.1.1.9>10.1.0.1 0?",
+                          "10.1.0.9>10.1.1.1 0?"));
   EXPECT_THAT(WaysInWords(own, "10.1.0.1", {{"10.1.0.1"}}),
               ElementsAre("10.1.0.9>10.1.0.1", "10.1.1.9>10.1.0.1"));
 }
 
-TEST(Ways, AreOneToANodeOnThisHostOrWithOneCard) {
+TEST(Ways, PresumeOnlyOneToANodeOnThisHostOrWithOneCard) {
   const std::vector<OwnCard> own{{"eth0", "10.1.0.9", 16}, {"eth1", "10.2.0.9", 16}};
   EXPECT_THAT(WaysInWords(own, "10.1.0.9", {{"10.1.0.9"}, {"10.2.0.9"}}),
-              ElementsAre(">10.1.0.9 0"));
+              ElementsAre(">10.1.0.9 0", ">10.2.0.9 0?"));
   EXPECT_THAT(WaysInWords(own, "alpha", {{"10.1.0.1", 1000}}), ElementsAre(">alpha 0"));
 }
 
