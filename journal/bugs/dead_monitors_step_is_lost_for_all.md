@@ -5,12 +5,11 @@
 **How it showed.** After a reboot, a group that had released every step got `data_lost` from an old step that only a dead monitor held, and the model
 was sent back to there.
 
-**Cause.** Every step that a salvage dropped counted as lost, whoever held it.
+**Cause.** A stream had one first step in doubt, whoever held that.
 
-**Fix.** A group with `max_lag` skips the complete steps that only such groups hold, and is told so as usual. The stream's newest step still counts as
-lost, since a monitor is owed that one. A first step in doubt for each group was rejected: the model and `status` need one number, and it would have
-stayed wrong.
+**Fix.** Steps that only groups with a `max_lag` hold do not count for the stream. Each of those groups has a first lost step of its own. Our first
+try had them skip such steps. The simulator refused that in 8 of 1,000 seeds, since a step that a group has opened is never skipped.
 
 **Test.** `test_dead_monitors_step_is_lost_for_all`.
 
-**Cost.** A monitor's rank may be told that it skipped a step which it had read, if another rank had not.
+**Cost.** None.

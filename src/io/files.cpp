@@ -413,7 +413,8 @@ bool IsInMemory(const fs::path& path) {
   return device.starts_with("ram") || device.starts_with("zram");
 }
 
-Status MoveDeletedFile(Descriptor& file, const fs::path& path, const std::function<void()>& on_full) {
+Status MoveDeletedFile(Descriptor& file, const fs::path& path,
+                       const std::function<void()>& on_full) {
   Descriptor created = OpenFile(path, O_RDWR | O_CREAT | O_EXCL);
   if (!created || ftruncate(created.get(), lseek(file.get(), 0, SEEK_END)) < 0)
     return Cannot("create", path);
@@ -430,7 +431,7 @@ Status MoveDeletedFile(Descriptor& file, const fs::path& path, const std::functi
       // Another program may take the room that has just come free.
       while (lseek(file.get(), at, SEEK_SET) < 0 || !WriteAll(file, piece)) {
         if (errno != ENOSPC) return Cannot("write", path);
- on_full();
+        on_full();
         std::this_thread::sleep_for(10ms);
       }
     }

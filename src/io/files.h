@@ -24,7 +24,8 @@ enum class Caching { kBuffered, kDirect };
 // piece at a time, so that they never take their room twice. `file` becomes the new one as soon as
 // that exists, and a later failure leaves it what has been moved. On a full file system it calls
 // `on_full` and tries again, without end.
-[[nodiscard]] Status MoveDeletedFile(Descriptor& file, const std::filesystem::path& path, const std::function<void()>& on_full);
+[[nodiscard]] Status MoveDeletedFile(Descriptor& file, const std::filesystem::path& path,
+                                     const std::function<void()>& on_full);
 
 // Creates the folder, for its owner only, if it is missing. Another user's is refused, then or
 // later. A buffered one is followed when it moves. A direct one can be read and written only while

@@ -320,7 +320,8 @@ void Daemon::WriteArenaBack(const std::function<bool()>& keeps) {
   // To give up would lose the rest, on all of a host's nodes at once.
   const auto on_full = [this, warnings = Pace()]() mutable {
     if (warnings.Due(std::chrono::steady_clock::now(), kWarningPeriod)) {
-      spdlog::error("it serves nothing until there is room to write its memory back to {}", Quoted(memory_folder_.native()));
+      spdlog::error("it serves nothing until there is room to write its memory back to {}",
+                    Quoted(memory_folder_.native()));
     }
   };
   for (int tries = 0;

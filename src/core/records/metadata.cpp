@@ -220,7 +220,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += clash->ranks.notes() * kNote + NameCost(clash->first_run) + NameCost(clash->evidence);
   }
   bytes += stream.readers.withdrawn.last.size() * kNote;
-  if (stream.loss) bytes += stream.loss->dropped.notes() * kNote;
+  if (stream.loss)
+    bytes += stream.loss->dropped.notes() * kNote + stream.loss->earlier_for.size() * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   for (const auto* groups : {&stream.news.groups, &stream.news.leavers}) {

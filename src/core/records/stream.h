@@ -31,11 +31,16 @@ struct Loss {
   std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
   StepSet dropped{};  // The newest that are known to have had puts, and that nobody has rewound.
   bool was_closed = false;  // So no later step can have been put.
+  // The groups with a max_lag that have lost an earlier step, which nobody else was owed.
+  std::map<std::string, Step> earlier_for{};
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+  [[nodiscard]] Step FirstFor(const std::string& group) const {
+    return earlier_for.contains(group) ? std::min(first, earlier_for.at(group)) : first;
+  }
   // An old handle, or another salvage, may show that more is lost than a consumer has been told.
-  [[nodiscard]] bool ToldBy(std::optional<Step> lost_from) const {
-    return lost_from && *lost_from <= first;
+  [[nodiscard]] bool ToldBy(std::optional<Step> lost_from, const std::string& group) const {
+    return lost_from && *lost_from <= FirstFor(group);
   }
 };
 

@@ -7,9 +7,7 @@
 #include "core/cluster/disk_copies.h"
 #include "core/recovery/lineage.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/skips.h"
 #include "core/streams/doubt.h"
-#include "core/streams/holders.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -21,18 +19,13 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
     ForgetRemembered(state, stream.steps.remembered.begin()->second);
 }
 
-// Nobody need put these again: a step that all its groups have released, and any but the newest
-// that only groups with a max_lag hold. Those are told that they have skipped it.
-void FreeWhatNobodyIsOwed(State& state, Stream& stream) {
+// Nobody need put a step again that all its groups have released.
+void FreeWhatOnlyObserversLose(State& state, Stream& stream) {
   for (const Step step : StepsToDrop(state, stream)) {
     StagedStep& staged = *state.FindLive(stream, step);
-    if (OnlyLags(staged) && step + 1 < stream.End()) {
-      SkipForAll(state, stream, staged);
-      Discard(state, staged);
-    } else if (staged.complete() && !staged.holders.groups.empty() && AllReleased(staged)) {
-      stream.history.lost_to_observers = {step, staged.epoch};
-      Discard(state, staged);
-    }
+    if (!staged.complete() || staged.holders.groups.empty() || !AllReleased(staged)) continue;
+    stream.history.lost_to_observers = {step, staged.epoch};
+    Discard(state, staged);
   }
 }
 
@@ -59,7 +52,7 @@ void Salvage(State& state, const NewEra& next) {
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
-    if (next.vouched) FreeWhatNobodyIsOwed(state, stream);
+    if (next.vouched) FreeWhatOnlyObserversLose(state, stream);
     const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);

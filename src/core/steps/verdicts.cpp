@@ -52,8 +52,10 @@ bool MayOnlyBeNew(const Stream& stream) {
 
 // About one `step`, or all that are in doubt. A caller's `epoch` may show that a rewind was lost.
 tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
-                           std::optional<Step> step = std::nullopt, Epoch epoch = 0) {
-  const Step first = stream.loss && epoch <= stream.loss->last_epoch ? stream.loss->first : 0;
+                           std::optional<Step> step = std::nullopt, Epoch epoch = 0,
+                           const std::string& group = {}) {
+  const Step first =
+      stream.loss && epoch <= stream.loss->last_epoch ? stream.loss->FirstFor(group) : 0;
   const std::string what =
       step ? NameOf(name, *step)
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
@@ -197,6 +199,8 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
 
 Status CheckHeard(const std::string& name, const Stream& stream, Epoch epoch,
                   const Consumer& consumer) {
+  if (EraOf(epoch) != stream.epochs.era)
+    return Lost(name, stream, std::nullopt, epoch, consumer.group);
   Status current = CheckEpoch(name, stream, epoch);
   if (current || current.error().code != Code::kRewound) return current;
   return Fail(Rewound(name, FirstToDiscard(stream, AttemptOf(epoch), consumer)));
@@ -214,8 +218,9 @@ bool WasLost(const Stream& stream, Step step) {
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
   const std::optional<Loss>& loss = stream.loss;
-  if (!loss || !loss->Covers(loss->first) || KnowsOfLoss(*loss, consumer)) return {};
-  return Lost(name, stream);
+  if (!loss || !loss->Covers(loss->FirstFor(consumer.group)) || KnowsOfLoss(*loss, consumer))
+    return {};
+  return Lost(name, stream, std::nullopt, 0, consumer.group);
 }
 
 Result<const StagedStep*> StepToWrite(const State& state, const std::string& name,

@@ -4,6 +4,7 @@
 
 #include "core/cluster/disk_copies.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/holders.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -19,11 +20,13 @@ bool Keeps(const State& state, const Stream& stream, Step step) {
   return staged != nullptr && staged->lasting() && Vouched(state, stream);
 }
 
-// The lowest step that may have been acknowledged, and is neither freed nor kept.
+// The lowest step that may have been acknowledged, and is neither freed, kept nor only lagging.
 Step FirstMissing(const State& state, const Stream& stream) {
   if (Vouched(state, stream) && stream.disk.out_of_order_at == 0) {
-    const std::vector<Step> dropped = StepsToDrop(state, stream);
-    return dropped.empty() ? stream.End() : dropped.front();
+    for (const Step step : StepsToDrop(state, stream)) {
+      if (!OnlyLags(*state.FindLive(stream, step))) return step;
+    }
+    return stream.End();
   }
   Step step = 0;
   while (Keeps(state, stream, step) || stream.history.freed.Has(step)) {
@@ -37,6 +40,24 @@ Step FirstInDoubt(const State& state, const Stream& stream) {
   const std::optional<Loss>& earlier = stream.loss;
   const bool news = earlier && earlier->Covers(earlier->first) && !AllKnowOfLoss(stream, *earlier);
   return news ? std::min(first, earlier->first) : first;
+}
+
+std::map<std::string, Step> FirstLostToLaggards(const State& state, const Stream& stream) {
+  std::map<std::string, Step> firsts;
+  if (const std::optional<Loss>& earlier = stream.loss) {
+    for (const auto& [group, first] : earlier->earlier_for) {
+      if (earlier->Covers(first) && !GroupKnowsOfLoss(stream, *earlier, group))
+        firsts[group] = first;
+    }
+  }
+  for (const Step step : StepsToDrop(state, stream)) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    if (!OnlyLags(staged)) break;
+    for (const GroupProgress& group : staged.holders.groups) {
+      if (StillHolds(group)) firsts.try_emplace(group.subscriber, step);
+    }
+  }
+  return firsts;
 }
 
 StepSet DroppedWithPuts(const State& state, const Stream& stream) {
@@ -67,7 +88,8 @@ void SalvageRecord(const State& state, Stream& stream) {
   const Loss loss{.first = FirstInDoubt(state, stream),
                   .last_epoch = stream.epoch(),
                   .dropped = DroppedWithPuts(state, stream),
-                  .was_closed = closed && Vouched(state, stream)};
+                  .was_closed = closed && Vouched(state, stream),
+                  .earlier_for = FirstLostToLaggards(state, stream)};
   if (!Vouched(state, stream)) NoteUnknownGroups(stream);
   stream.epochs.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);

@@ -281,7 +281,7 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
       heard = std::max(heard, AttemptOf(epoch));
     }
   }
-  if (stream.loss && stream.loss->ToldBy(confirm.lost_from))
+  if (stream.loss && stream.loss->ToldBy(confirm.lost_from, confirm.consumer.group))
     NoteTold(*stream.loss, confirm.consumer);
 }
 
@@ -323,12 +323,17 @@ bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
          told->second.Has(consumer.rank);
 }
 
+bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss, const std::string& name) {
+  const auto group = stream.news.groups.find(name);
+  const auto told = loss.told.find(name);
+  return group == stream.news.groups.end() || (told != loss.told.end() && told->second.full() &&
+                                               told->second.count >= group->second.ranks);
+}
+
 bool AllKnowOfLoss(const Stream& stream, const Loss& loss) {
   return !stream.news.groups.empty() &&
-         std::ranges::all_of(stream.news.groups, [&](const auto& group) {
-           const auto told = loss.told.find(group.first);
-           return told != loss.told.end() && told->second.full() &&
-                  told->second.count >= group.second.ranks;
+         std::ranges::all_of(std::views::keys(stream.news.groups), [&](const std::string& name) {
+           return GroupKnowsOfLoss(stream, loss, name);
          });
 }
 

@@ -42,6 +42,8 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
 [[nodiscard]] std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer);
 [[nodiscard]] Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume);
 [[nodiscard]] bool KnowsOfLoss(const Loss& loss, const Consumer& consumer);
+[[nodiscard]] bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss,
+                                    const std::string& name);
 [[nodiscard]] bool AllKnowOfLoss(const Stream& stream, const Loss& loss);
 
 }  // namespace sluice::core

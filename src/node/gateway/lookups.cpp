@@ -104,7 +104,7 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     if (core::PredatesImport(stream, open.epoch, consumer)) {
       told = Fail(Code::kDataLost, "the stream was imported");
     }
-    const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from);
+    const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from, consumer.group);
     // A loss is told before the rewinds that followed it.
     if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });

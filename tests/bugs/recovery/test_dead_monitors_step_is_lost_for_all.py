@@ -30,3 +30,8 @@ def test_dead_monitors_step_is_lost_for_all(lab: Lab, trigger: bool) -> None:
         told.code == 75 or int(told.text) >= 18,
         f"a group that had released steps 0 to 19 got {told}",
     )
+
+    cluster.sluice("rewind", "s", 20).must()
+    cluster.reboot()
+    told = cluster.sluice("next", "s", "--group", "monitor", "--consumer", 0, "--wait", 10)
+    expect((told.code, int(told.text)) == (6, 2 if trigger else 19), f"the monitor got {told}")
