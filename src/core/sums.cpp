@@ -110,6 +110,7 @@ class Recount {
     std::uint64_t live = 0;
     std::uint64_t remembered = 0;
     std::uint64_t finished = 0;
+    std::uint64_t unknown_sizes = 0;
     Load windows;
     std::set<Generation> line;
     for (const auto& [name, stream] : state_.streams) {
@@ -118,6 +119,7 @@ class Recount {
       remembered += stream.steps.remembered.size();
       windows.bytes += stream.room.counted->bytes;
       windows.puts += stream.room.counted->puts;
+      if (stream.room.counted_as_unknown.value) ++unknown_sizes;
       if (stream.room.in_line.value) line.insert(*stream.room.in_line.value);
       if (stream.dormancy.finished_at == 0) continue;
       ++finished;
@@ -128,6 +130,7 @@ class Recount {
     Compare("The number of live steps", state_.steps.size(), live);
     Compare("The number of remembered steps", state_.remembered.size(), remembered);
     Compare("The number of finished streams", state_.finished_streams.size(), finished);
+    Compare("unknown_sizes", state_.unknown_sizes.value, unknown_sizes);
     Expect(state_.windows.value == windows, "windows");
     Expect(state_.line.value == line, "line");
   }

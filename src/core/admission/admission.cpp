@@ -255,9 +255,10 @@ class Admission {
 
   // Then every window has its room, and no deal is needed.
   [[nodiscard]] bool HasPlenty(const StagedStep& staged, std::int64_t need) const {
-    const std::int64_t steps = WindowSteps(state_.streams.at(staged.stream));
+    const std::int64_t steps = WindowSteps(state_.streams.at(staged.stream)) +
+                               std::max<std::int64_t>(MostOfUnknownSize(state_), 1);
     return !due_waits_ && !MemoryCapOf(state_, staged.stream) && !LoanIsUncovered() &&
-           FreeRoom(state_).safe - MostKeptForWindows(state_) >= steps * need + need;
+           FreeRoom(state_).safe - MostKeptForWindows(state_) >= steps * need;
   }
 
   // The rule.

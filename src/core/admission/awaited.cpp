@@ -10,8 +10,8 @@
 namespace sluice::core {
 namespace {
 
-// They share one claim, so more would add nothing.
-constexpr std::size_t kMostAwaited = 16;
+// They are not counted against the ledger's memory.
+constexpr std::size_t kMostAwaited = 1024;
 
 }  // namespace
 

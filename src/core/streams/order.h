@@ -23,6 +23,11 @@ namespace sluice::core {
 // due, or follows only open steps, or lies in a declared window. Steps that have room of their own
 // do not count as coming before it.
 [[nodiscard]] bool IsNeeded(const State& state, const Stream& stream, Step step);
+// A stream with no step may be a script's, between two commands, or its producers may be paused. So
+// it keeps its window until the leader says that it has lapsed.
+[[nodiscard]] inline bool MayGoOn(const Stream& stream) {
+  return !stream.closed() && !stream.dormancy.claim_lapsed;
+}
 // None of its steps has had room yet.
 [[nodiscard]] bool IsNewcomer(const State& state, const Stream& stream);
 // The steps for which it keeps room, whatever other streams need.

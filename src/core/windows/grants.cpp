@@ -26,14 +26,6 @@ bool IsFloor(const Stream& stream, const Window::Part& part) {
   return part.precedence <= Precedence::kFirst || part.precedence == Precedence::kDeclared;
 }
 
-std::int64_t HeldBefore(const State& state, const Stream& stream, Step step) {
-  std::int64_t held = 0;
-  for (auto live = stream.steps.live.begin(); live->first < step; ++live) {
-    held += HeldBy(state, state.steps.at(live->second));
-  }
-  return held;
-}
-
 // To the steps that come after a window's worth of unfinished ones.
 std::int64_t PromisedFarAhead(const State& state, const Stream& stream) {
   std::uint64_t promised = 0;
@@ -49,8 +41,7 @@ Grants::Grants(const State& state)
     : state_(state),
       empty_{.safe = TotalRoom(state), .all = EmptyLiveRoom(state).all},
       free_(FreeRoom(state)),
-      for_repair_(BytesToBringOver(state)),
-      some_unknown_(SomeSizeIsUnknown(state)) {
+      for_repair_(BytesToBringOver(state)) {
   holders_.reserve(state.streams.size());
   for (const auto& [name, stream] : state.streams) holders_.push_back({name, &stream, {}});
   FindCaps();
@@ -59,6 +50,7 @@ Grants::Grants(const State& state)
     std::int64_t lowest = kNoCap;
     for (const std::size_t cap : holder.caps) lowest = std::min(lowest, caps_[cap].bytes);
     holder.window = windows.Of(*holder.stream, lowest);
+    Add(holder, &Sums::headroom, holder.window.headroom);
   }
   std::vector<Request> requests = RequestsInOrder();
   Allow(requests);
@@ -68,10 +60,14 @@ Grants::Grants(const State& state)
 }
 
 void Grants::FindCaps() {
+  const std::vector<std::string_view> unknown = StreamsOfUnknownSize(state_);
+  all_.unknown = std::ssize(unknown);
   for (const auto& [pattern, quota] : state_.quotas) {
     if (!quota.memory_bytes) continue;
     Cap& cap = caps_.emplace_back(Cap{&pattern, static_cast<std::int64_t>(*quota.memory_bytes)});
     cap.borrowed = static_cast<std::int64_t>(BorrowedForRecords(state_, pattern));
+    cap.sums.unknown = std::ranges::count_if(
+        unknown, [&](std::string_view name) { return Matches(*cap.pattern, name); });
     for (Holder& holder : std::views::drop(holders_, PlaceOf(StemOf(pattern)))) {
       if (!Matches(pattern, holder.name)) break;
       holder.caps.push_back(caps_.size() - 1);
@@ -82,6 +78,8 @@ void Grants::FindCaps() {
 
 // Among equals the stream with the oldest step comes first, and those with no step last. So streams
 // take turns if memory does not hold a step of each. Beyond that step, what is granted stays so.
+// What ended streams have left is no reason for turns, and so comes after the first steps of
+// others.
 std::vector<Grants::Request> Grants::RequestsInOrder() {
   std::vector<Request> requests;
   for (Holder& holder : holders_) {
@@ -96,8 +94,8 @@ std::vector<Grants::Request> Grants::RequestsInOrder() {
     const Window& window = request.holder->window;
     const Precedence precedence = request.part.precedence;
     return std::tuple(precedence, precedence == Precedence::kRemembered ? request.place : 0,
-                      precedence != Precedence::kFirst && !request.granted, !window.first_step,
-                      window.abandoned, window.first_step);
+                      window.ended, precedence != Precedence::kFirst && !request.granted,
+                      !window.first_step, window.first_step);
   });
   return requests;
 }
@@ -123,13 +121,14 @@ void Grants::Allow(std::vector<Request>& requests) {
     // Others' first steps may have the reserve when they come.
     if (part.needed || FirstsNeedReserve()) most += firsts_.empty() - own.empty();
     // A stream of unknown size is taken to be like this one, and its first step comes before.
-    if (some_unknown_ && !part.needed) most -= holder.window.step_bytes;
+    if (all_.unknown > 0 && !part.needed) most -= holder.window.step_bytes;
     return std::min(all, most);
   };
 
   // While only a backlog's releases could let a step in, it is no use to shrink windows for it.
   std::int64_t beside_backlogs = free_.all;
   for (const Holder& holder : holders_) {
+    if (holder.window.ended) continue;
     beside_backlogs += holder.window.filled + PromisedFarAhead(state_, *holder.stream);
   }
   const auto awaits_backlog = [&](const Request& request) {
@@ -149,6 +148,7 @@ void Grants::Allow(std::vector<Request>& requests) {
                        awaits_backlog(request) || std::ranges::any_of(holder.caps, over);
     if (holder.cut_short) continue;
 
+    if (holder.window.ended) beside_backlogs += part.filled;
     Add(holder, &Sums::allowed, part.bytes);
     Add(holder, &Sums::owed, part.empty());
     if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
@@ -252,13 +252,13 @@ std::int64_t Grants::KeptFromStep(const StagedStep& staged) const {
   return HasGapBefore(*holder.stream, staged.step) ? holder.sums.owed_to_gaps : 0;
 }
 
-std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged) const {
+std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged, std::int64_t need) const {
   const Sums& own = HolderOf(staged).sums;
   const std::int64_t left = cap.bytes - cap.held - KeptFromStep(staged);
   const std::int64_t beside_grants = left - (cap.sums.kept - own.kept);
   if (IsDue(state_, staged)) return beside_grants;
   return std::max(std::min(beside_grants, own.kept - KeptFromStep(staged)),
-                  left - (cap.sums.owed - own.owed));
+                  left - cap.sums.LeftBy(own, need));
 }
 
 std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const {
@@ -281,7 +281,7 @@ std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const 
 std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
                                   const Room& free) const {
   const Holder& holder = HolderOf(staged);
-  const std::int64_t others = all_.owed - holder.sums.owed + (some_unknown_ ? need : 0);
+  const std::int64_t others = all_.LeftBy(holder.sums, need);
   const std::int64_t gap = KeptFromStep(staged);
   const std::int64_t beside_reserve =
       others + std::max<std::int64_t>(gap - GapInReserve(holder), 0);
@@ -309,13 +309,14 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
 }
 
 std::int64_t Grants::BeyondWindows(const Room& free) const {
-  return std::min(free.safe - (FirstsNeedReserve() ? 0 : all_.owed), free.all - all_.owed);
+  const std::int64_t left = all_.LeftBy({}, 0);
+  return std::min(free.safe - (FirstsNeedReserve() ? 0 : left), free.all - left);
 }
 
 const std::string* Grants::QuotaThatHolds(const StagedStep& staged, std::int64_t need) const {
   for (const std::size_t cap : HolderOf(staged).caps) {
     const std::int64_t borrowed = ExtendsBacklog(state_, staged) ? caps_[cap].borrowed : 0;
-    if (need + borrowed > LeftUnder(caps_[cap], staged)) return caps_[cap].pattern;
+    if (need + borrowed > LeftUnder(caps_[cap], staged, need)) return caps_[cap].pattern;
   }
   return nullptr;
 }

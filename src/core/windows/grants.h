@@ -56,6 +56,13 @@ class Grants {
     std::int64_t firm = 0;          // and the part of that which is no guess.
     std::int64_t owed_to_floors = 0;
     std::int64_t kept_for_floors = 0;
+    std::int64_t headroom = 0;  // See Window.
+    std::int64_t unknown = 0;   // How many streams have steps of unknown size.
+
+    // What a backlog of such steps leaves, beside its own stream's part of these sums.
+    [[nodiscard]] std::int64_t LeftBy(const Sums& own, std::int64_t step_bytes) const {
+      return owed - own.owed + headroom - own.headroom + unknown * step_bytes;
+    }
   };
   struct Cap {
     const std::string* pattern = nullptr;
@@ -92,7 +99,8 @@ class Grants {
   [[nodiscard]] std::int64_t SlackBeside(std::int64_t others) const;
   [[nodiscard]] std::int64_t GapInReserve(const Holder& holder) const;
   [[nodiscard]] std::int64_t KeptFromStep(const StagedStep& staged) const;
-  [[nodiscard]] std::int64_t LeftUnder(const Cap& cap, const StagedStep& staged) const;
+  [[nodiscard]] std::int64_t LeftUnder(const Cap& cap, const StagedStep& staged,
+                                       std::int64_t need) const;
 
   const State& state_;
   std::vector<Holder> holders_;  // Every stream, by name.
@@ -102,7 +110,6 @@ class Grants {
   Room empty_;           // Of the cluster with no step.
   Room free_;
   std::int64_t for_repair_;
-  bool some_unknown_;
 };
 
 // How much the node may be taking over at once of what was evicted, if it has no flash for that. No

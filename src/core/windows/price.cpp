@@ -60,6 +60,11 @@ std::int64_t Prices::OfNextStep(const Stream& stream, std::int64_t cap) const {
   return std::max(next.wanted, in_line ? OfWhole(state_.steps.at(*in_line), cap).wanted : 0);
 }
 
+std::int64_t Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const {
+  const Price price = Of(stream, stream.room.largest, stream.room.largest, 0, cap);
+  return price.FitsIn(empty_) && price.least <= cap ? price.wanted : 0;
+}
+
 Load NextStepOf(const Stream& stream) {
   const StepSize to_come = stream.room.largest_to_come.value_or(StepSize{});
   const std::uint64_t bytes = std::max(stream.newest.expected_bytes, to_come.bytes);

@@ -30,6 +30,8 @@ class Prices {
   [[nodiscard]] Price Of(const StagedStep& staged) const;
   // What each step of the stream's window wants, under this cap on memory.
   [[nodiscard]] std::int64_t OfNextStep(const Stream& stream, std::int64_t cap) const;
+  // The same for the largest that it has had, or 0 if that could no longer fit.
+  [[nodiscard]] std::int64_t OfLargestStep(const Stream& stream, std::int64_t cap) const;
 
  private:
   // `likely` is `sure` with a guess at its index lists, and a step like it has `taken` so much.

@@ -127,6 +127,13 @@ void NoteCut(const State& state, Stream& stream, const StagedStep& staged) {
       std::cmp_greater(staged.contents.stored_bytes, ReservationFor(state, staged))) {
     stream.room.fine_cut = {staged.expected_bytes, staged.contents.stored_bytes};
   }
+  Load load = LoadOf(staged);
+  if (stream.room.fine_cut) load.puts = staged.contents.puts.size();
+  const StripePolicy& policy = state.policy;
+  if (ReservationFor(policy, state.nodes.size(), load) >
+      ReservationFor(policy, state.nodes.size(), stream.room.largest)) {
+    stream.room.largest = load;
+  }
 }
 
 std::int64_t TookBefore(const Stream& stream, std::uint64_t expected_bytes) {

@@ -25,17 +25,10 @@ bool HasPinOf(const StagedStep& staged, const Consumer& consumer) {
   return pin != staged.opens.pins.end() && pin->first.first == consumer;
 }
 
-// A stream with no step may be a script's, between two commands, or its producers may be paused. So
-// it keeps its window until the leader says that it has lapsed.
-bool MayGoOn(const Stream& stream) { return !stream.closed() && !stream.dormancy.claim_lapsed; }
-
-// One that has steps cannot lapse. But if it does go on, those pass their room on when released.
+// One that has steps cannot lapse, and a crash does not end it.
 bool HasEnded(const State& state, const Stream& stream) {
   if (!MayGoOn(stream)) return true;
   if (stream.steps.live.empty() || stream.HasLiveWriter()) return false;
-  if (stream.phase() == Phase::kProducerLost) {
-    return stream.room.open_steps == 0 && !FollowsOpenSteps(state, stream, stream.End());
-  }
   // An import declares each step before it completes the one before, so it has no more to bring.
   const StagedStep& last = state.steps.at(stream.steps.live.rbegin()->second);
   return stream.steps.unfinished.empty() && last.origin &&
@@ -51,7 +44,8 @@ Window WhatIsLeftOf(const State& state, const Stream& stream) {
   return {.step_bytes = held,
           .filled = held,
           .parts = {{.bytes = held, .filled = held}},
-          .first_step = oldest.generation};
+          .first_step = oldest.generation,
+          .ended = true};
 }
 
 // What a stream's lowest steps show.
@@ -143,6 +137,7 @@ class PartList {
 
  private:
   void Add(Window::Part part) {
+    if (window_.abandoned) part.precedence = std::max(part.precedence, Precedence::kAbandoned);
     if (!window_.parts.empty()) {
       part.precedence = std::max(part.precedence, window_.parts.back().precedence);
     }
@@ -168,6 +163,11 @@ void Estimate(const State& state, const Stream& stream, const Lowest& lowest, Wi
   const bool runs_ahead = lowest.in_writing != nullptr && lowest.in_writing->sealed.count > 0;
   PartList parts(window, lowest);
   parts.UpTo(step, kFirst, true);
+  // Its producers may never return, and its steps keep it from lapsing.
+  if (stream.phase() == Phase::kProducerLost && !stream.HasLiveWriter() &&
+      !stream.steps.live.empty() && !FollowsOpenSteps(state, stream, stream.End())) {
+    return;
+  }
   if (lowest.before_gap) {
     parts.ForGap();
   } else {
@@ -183,10 +183,8 @@ void Estimate(const State& state, const Stream& stream, const Lowest& lowest, Wi
   }
 }
 
-// See admission/awaited.h.
-bool UnknownStreamIsAwaited(const State& state) {
-  return std::ranges::any_of(std::views::keys(state.awaited_streams),
-                             [&](const std::string& name) { return HasUnknownSize(state, name); });
+bool HasEarlyWriter(const Stream& stream) {
+  return stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
 }
 
 }  // namespace
@@ -195,6 +193,9 @@ Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   if (HasEnded(state_, stream)) return WhatIsLeftOf(state_, stream);
   Window window;
   window.step_bytes = prices_.OfNextStep(stream, cap);
+  window.headroom =
+      FloorSteps(stream) *
+      std::max<std::int64_t>(prices_.OfLargestStep(stream, cap) - window.step_bytes, 0);
   if (window.step_bytes == 0) return window;
   if (const StagedStep* oldest = OldestInWindow(state_, stream)) {
     window.oldest_waits = !oldest->room.reservation && IsDue(state_, *oldest);
@@ -220,12 +221,19 @@ Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   return window;
 }
 
-bool SomeSizeIsUnknown(const State& state) {
-  const auto unknown = [](const Stream& stream) {
-    return stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
-  };
-  return UnknownStreamIsAwaited(state) ||
-         std::ranges::any_of(std::views::values(state.streams), unknown);
+std::vector<std::string_view> StreamsOfUnknownSize(const State& state) {
+  std::vector<std::string_view> names;
+  for (const auto& [name, stream] : state.streams) {
+    if (HasEarlyWriter(stream)) names.push_back(name);
+  }
+  // See admission/awaited.h.
+  for (const std::string& name : std::views::keys(state.awaited_streams)) {
+    const Stream* stream = state.FindStream(name);
+    if (HasUnknownSize(state, name) && (stream == nullptr || !HasEarlyWriter(*stream))) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 std::uint32_t WindowSteps(const Stream& stream) {
@@ -264,7 +272,10 @@ void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer,
 }
 
 void ReckonWindow(State& state, Stream& stream) {
-  if (!MayGoOn(stream)) stream.room.granted_bytes = 0;
+  if (!MayGoOn(stream)) {
+    stream.room.granted_bytes = 0;
+    stream.room.largest = {};
+  }
   CountWindow(state, stream);
 }
 
@@ -273,10 +284,15 @@ void CountWindow(State& state, Stream& stream) {
   const std::uint64_t steps = MayGoOn(stream) ? WindowSteps(stream) + 1 : 0;
   const Load step = NextStepOf(stream);
   const std::uint64_t took = TookBefore(stream, stream.newest.expected_bytes);
-  const Load window{steps * std::max(step.bytes, took), steps * step.puts};
+  const Load window{steps * std::max({step.bytes, took, stream.room.largest.bytes}),
+                    steps * std::max(step.puts, stream.room.largest.puts)};
   const Load before = std::exchange(stream.room.counted.value, window);
   state.windows->bytes += window.bytes - before.bytes;
   state.windows->puts += window.puts - before.puts;
+  const bool unknown = HasEarlyWriter(stream);
+  if (std::exchange(stream.room.counted_as_unknown.value, unknown) != unknown) {
+    state.unknown_sizes.value += unknown ? 1 : -1;
+  }
 }
 
 // Steps need no less together than apart.

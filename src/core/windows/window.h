@@ -18,6 +18,7 @@ enum class Precedence : std::uint8_t {
   kFirst,       // One step.
   kNeeded,      // A second step, where the stream may not go on without it.
   kDeclared,    // A declared window, before its stream starts.
+  kAbandoned,   // The window of a stream whose oldest step has expired with no put.
   kSmallPuts,   // In case the stream's very first step is cut finely.
   kSecond,      // A step to fill while the first is read.
   kThird,       // A step after those, for the same reasons as a second.
@@ -43,6 +44,9 @@ struct Window {
   std::optional<Generation> first_step{};           // That has room in memory, or waits for it.
   bool oldest_waits = false;                        // For room, and readers need it next.
   bool abandoned = false;                           // Its oldest step has expired with no put.
+  bool ended = false;                               // It is only what the stream has left behind.
+  // How much more it would need if its steps were as large as any before. That binds only backlogs.
+  std::int64_t headroom = 0;
 };
 
 // Works out windows for one state.
@@ -56,8 +60,12 @@ class Windows {
   Prices prices_;
 };
 
-// Whether a writer or a reader has come to a stream whose steps are of unknown size.
-[[nodiscard]] bool SomeSizeIsUnknown(const State& state);
+// The streams that a writer or a reader has come to, and whose steps are of unknown size.
+[[nodiscard]] std::vector<std::string_view> StreamsOfUnknownSize(const State& state);
+// There are no more of those. It takes no walk.
+[[nodiscard]] inline std::int64_t MostOfUnknownSize(const State& state) {
+  return state.unknown_sizes.value + std::ssize(state.awaited_streams);
+}
 // The steps of its window, as declared or as far as its past shows them, and one for each
 // subscriber that may skip.
 [[nodiscard]] std::uint32_t WindowSteps(const Stream& stream);

@@ -13,12 +13,11 @@ all of those, and after each newcomer, so its granted window is the first to go.
 from functools import partial
 from itertools import count
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 SIZE, OTHER = 8 * MIB, 4 * MIB
 
 
-@open_bug("closed_streams_take_running_window")
 def test_closed_streams_take_running_window(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8).connect()
     ice, reader = client.writer("ice"), client.reader("ice", "g")

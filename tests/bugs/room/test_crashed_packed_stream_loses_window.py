@@ -13,12 +13,11 @@ is admitted at its raw size.
 from functools import partial
 from itertools import count
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 SIZE, OTHER = 60 * MIB, 4 * MIB
 
 
-@open_bug("crashed_packed_stream_loses_window")
 def test_crashed_packed_stream_loses_window(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 8)
     program = f"""

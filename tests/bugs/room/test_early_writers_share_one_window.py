@@ -13,12 +13,11 @@ notes at most 16 awaited streams for the same reason.
 from functools import partial
 from itertools import count
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 
 MEMBERS, SIZE = 16, 4 * MIB
 
 
-@open_bug("early_writers_share_one_window")
 def test_early_writers_share_one_window(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8).connect()  # It has room for 38 steps beside the reserve.
     names = [f"member-{member}" for member in range(MEMBERS)]

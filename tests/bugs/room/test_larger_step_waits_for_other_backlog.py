@@ -12,13 +12,12 @@ back. A declared window counts steps of that size too.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice.errors import BackpressureError
 
 LARGE, SMALL = 80 * MIB, 1 * MIB
 
 
-@open_bug("larger_step_waits_for_other_backlog")
 def test_larger_step_waits_for_other_backlog(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 8, "--flash", 0).connect()
     ocean, reader = client.writer("ocean"), client.reader("ocean", "g")
