@@ -50,6 +50,7 @@ Grants::Grants(const State& state)
     std::int64_t lowest = kNoCap;
     for (const std::size_t cap : holder.caps) lowest = std::min(lowest, caps_[cap].bytes);
     holder.window = windows.Of(*holder.stream, lowest);
+    holder.is_new = IsNewcomer(state, *holder.stream);
     Add(holder, &Sums::headroom, holder.window.headroom);
   }
   std::vector<Request> requests = RequestsInOrder();
@@ -106,7 +107,7 @@ void Grants::Allow(std::vector<Request>& requests) {
   std::int64_t without_remembered = 0;
   const auto most_with = [&](const Holder& holder, const Window::Part& part) {
     const std::int64_t all = empty_.all - SlackBeside(all_.allowed - holder.sums.allowed);
-    if (part.precedence <= Precedence::kFirst || part.for_gap) return all;
+    if (IsFloor(*holder.stream, part) || part.for_gap) return all;
     // One look at a whole backlog, as xarray takes, must not shut all others out for good.
     if (part.precedence == Precedence::kRemembered) return (without_remembered + total) / 2;
     const Window::Part& first = holder.window.parts.front();
@@ -152,9 +153,6 @@ void Grants::Allow(std::vector<Request>& requests) {
     Add(holder, &Sums::allowed, part.bytes);
     Add(holder, &Sums::owed, part.empty());
     if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
-    if (IsFloor(*holder.stream, part) && !holder.window.abandoned) {
-      Add(holder, &Sums::owed_to_floors, part.empty());
-    }
     if (part.precedence <= Precedence::kFirst) {
       firsts_.bytes += part.bytes;
       firsts_.filled += part.filled;
@@ -168,13 +166,19 @@ void Grants::Allow(std::vector<Request>& requests) {
 
 // First what each stream had been granted, as far as that is still free, and then whole new parts.
 void Grants::Grant(std::vector<Request>& requests) {
+  auto backlogs = static_cast<std::int64_t>(state_.promised_bytes);
+  for (const Node& node : state_.nodes) backlogs += static_cast<std::int64_t>(node.resident_bytes);
+  for (const Holder& holder : holders_) backlogs -= holder.window.filled;
   const auto left_for = [&](const Request& request, bool is_new) {
     const Holder& holder = *request.holder;
     std::int64_t left =
         free_.all - (request.part.precedence <= Precedence::kFirst ? 0 : for_repair_);
     if (is_new) left -= SlackBeside(all_.kept - holder.sums.kept);
-    if (is_new && !request.part.needed)
-      left = std::min(left, free_.for_windows + GapInReserve(holder));
+    if (is_new && !request.part.needed) {
+      // What backlogs have left for streams of unknown size is not for second steps.
+      const std::int64_t for_unknown = std::min(all_.unknown * holder.window.step_bytes, backlogs);
+      left = std::min(left, free_.for_windows + GapInReserve(holder) - for_unknown);
+    }
     left -= all_.kept;
     for (const std::size_t place : request.holder->caps) {
       const Cap& cap = caps_[place];
@@ -202,16 +206,22 @@ void Grants::Grant(std::vector<Request>& requests) {
     }
   }
   for (Holder& holder : holders_) holder.cut_short = false;
+  std::ranges::stable_partition(requests, IsForRunningFloor);
   for (Request& request : requests) {
     const std::int64_t lacking = request.part.empty() - request.kept;
     bool& cut_short = request.holder->cut_short;
     cut_short = cut_short || (lacking > 0 && lacking > left_for(request, true));
     if (!cut_short) keep(request, lacking);
+    if (cut_short && IsForRunningFloor(request)) Add(*request.holder, &Sums::floors_lack, lacking);
   }
   for (Holder& holder : holders_) {
     const std::int64_t firm = holder.window.firm_bytes - holder.window.filled;
     Add(holder, &Sums::firm, std::clamp<std::int64_t>(firm, 0, holder.sums.kept));
   }
+}
+
+bool Grants::IsForRunningFloor(const Request& request) {
+  return !request.holder->is_new && IsFloor(*request.holder->stream, request.part);
 }
 
 void Grants::Add(Holder& holder, std::int64_t Sums::*sum, std::int64_t bytes) {
@@ -273,8 +283,9 @@ std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const 
   }
   // The oldest step may also have all that no other stream has been granted. If its stream's later
   // steps wait for it, it goes before guesses too.
-  const std::int64_t others =
-      holder.window.filled > 0 ? all_.firm - own.firm : all_.kept - own.kept;
+  const std::int64_t others = holder.window.filled > 0
+                                  ? all_.firm - own.firm
+                                  : all_.kept - own.kept + (holder.is_new ? all_.floors_lack : 0);
   return std::max(std::min(own.kept, free.all), free.all - others - SlackBeside(others));
 }
 
@@ -292,18 +303,19 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
   const Holder& holder = HolderOf(staged);
   const Stream& stream = *holder.stream;
   const bool due = IsDue(state_, staged);
-  // A second step leaves even the floors that wait for their grants, so that streams take turns.
-  const auto left_alone = IsNewcomer(state_, stream) ? &Sums::kept
-                          : due                      ? &Sums::kept_for_floors
-                                                     : &Sums::owed_to_floors;
+  const auto left_alone = [&](const Sums& sums) {
+    if (holder.is_new) return sums.kept + sums.floors_lack;
+    return sums.kept_for_floors + (due ? 0 : sums.floors_lack);
+  };
   const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
   const std::int64_t gap = declared ? 0 : KeptFromStep(staged);
-  const std::int64_t others = all_.*left_alone - holder.sums.*left_alone;
-  std::int64_t most = free.all - others - SlackBeside(others) - gap - (due ? 0 : for_repair_);
+  const std::int64_t own = left_alone(holder.sums);
+  const std::int64_t others = left_alone(all_) - own;
+  std::int64_t most =
+      free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {
     const Cap& cap = caps_[place];
-    most =
-        std::min(most, cap.bytes - cap.held - gap - cap.sums.*left_alone + holder.sums.*left_alone);
+    most = std::min(most, cap.bytes - cap.held - gap - (left_alone(cap.sums) - own));
   }
   return most;
 }
@@ -361,7 +373,9 @@ void Grants::Take(const StagedStep& staged, std::int64_t bytes) {
     Add(holder, sum, -std::clamp<std::int64_t>(holder.sums.*sum - for_gap, 0, bytes));
   };
   spend(&Sums::firm);
-  spend(&Sums::owed_to_floors);
+  const std::int64_t beyond_grant = bytes - holder.sums.kept_for_floors;
+  Add(holder, &Sums::floors_lack,
+      -std::clamp<std::int64_t>(beyond_grant, 0, holder.sums.floors_lack));
   spend(&Sums::kept_for_floors);
   spend(&Sums::kept);
   spend(&Sums::owed);

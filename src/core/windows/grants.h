@@ -54,8 +54,9 @@ class Grants {
     std::int64_t owed_to_gaps = 0;  // some of it for gaps,
     std::int64_t kept = 0;          // the part of that which is granted,
     std::int64_t firm = 0;          // and the part of that which is no guess.
-    std::int64_t owed_to_floors = 0;
     std::int64_t kept_for_floors = 0;
+    std::int64_t floors_lack =
+        0;  // What is owed to the floors of streams that have begun, and not kept.
     std::int64_t headroom = 0;  // See Window.
     std::int64_t unknown = 0;   // How many streams have steps of unknown size.
 
@@ -77,6 +78,7 @@ class Grants {
     Window window;
     Sums sums{};
     boost::container::small_vector<std::size_t, 1> caps{};
+    bool is_new = false;
     bool cut_short = false;  // During a pass: one part was left out, and so are the later ones.
   };
   struct Request {
@@ -92,6 +94,7 @@ class Grants {
   void Allow(std::vector<Request>& requests);
   void Grant(std::vector<Request>& requests);
   void Add(Holder& holder, std::int64_t Sums::*sum, std::int64_t bytes);
+  [[nodiscard]] static bool IsForRunningFloor(const Request& request);
   [[nodiscard]] std::size_t PlaceOf(std::string_view stream) const;
   [[nodiscard]] const Holder& HolderOf(const StagedStep& staged) const;
   // Memory holds a step of every stream only with the reserve for a lost host.
