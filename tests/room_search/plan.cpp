@@ -103,7 +103,7 @@ class Draw {
     flow.packs_by = rng_.OneOf({1, 1, 4});
     flow.fill_timeout = rng_.OneOf<Timeout>({1s, 1h});
     // Sluice must guess how many steps to keep room for, and is right only if it has two of each.
-    const bool guessed_right = two_of_each_ ? flow.keeps <= 2 : flow.keeps == 1;
+    const bool guessed_right = two_of_each_ && !HasOnlyFloors() ? flow.keeps <= 2 : flow.keeps == 1;
     flow.declares_window = rng_.Percent(25) || (plan_.sizes_come_first && !guessed_right);
     if (plan_.sizes_come_first && !two_of_each_) flow.monitors = 0;
     std::uint32_t window = flow.keeps;

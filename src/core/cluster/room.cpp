@@ -15,9 +15,8 @@ namespace {
 // One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
 // that hear of a free a moment after the next step's producers do.
 constexpr std::uint64_t kSlack = 80;
-// Stripes are too wide if the survivors of a loss could hold less than one part in this many of
-// what they could in mirrors. Otherwise a tiny node that joined would put an end to backlogs.
-constexpr std::int64_t kTooSmallToSpare = 4;
+// Narrower stripes cost more of the network and of flash, so they must gain one part in this many.
+constexpr std::int64_t kGainWorthNarrowing = 16;
 
 // What is left of a node when it refuses a fragment is of no use either.
 std::uint64_t SlackOf(const Overview& state, const Node& node) {
@@ -102,10 +101,12 @@ StripePolicy PolicyFor(StripePolicy policy, std::vector<Domain> staying) {
   for (Domain& domain : staying) domain.free = domain.size;  // Only that is fixed for a map.
   std::ranges::sort(staying, std::greater(), &Domain::free);
   const auto after_a_loss = [&](std::uint32_t data) {
-    return Usable(std::span(staying).subspan(1), data + policy.parity);
+    const std::int64_t width = data + policy.parity;
+    return Usable(std::span(staying).subspan(1), width) / width * data;
   };
-  const std::int64_t too_little = after_a_loss(1) / kTooSmallToSpare;
-  for (std::uint32_t data = widest; data > 1 && after_a_loss(data) <= too_little;) {
+  std::int64_t most = 0;
+  for (std::uint32_t data = 1; data <= widest; ++data) most = std::max(most, after_a_loss(data));
+  for (std::uint32_t data = widest; after_a_loss(data) < most - most / kGainWorthNarrowing;) {
     policy.data = --data;
   }
   return policy;
@@ -137,6 +138,15 @@ std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
     return std::numeric_limits<std::int64_t>::max();
   }
   std::int64_t room = Usable(empty.subspan(1), width);
+  if (policy != state.policy && empty[width].free < empty[1].free) {
+    // A stripe may lie on all the large domains, and then only the smallest can take its fragment.
+    std::int64_t all = 0;
+    std::int64_t smallest = 0;
+    for (const Domain& domain : empty) all += domain.free;
+    for (const Domain& domain : empty.subspan(width)) smallest += domain.free;
+    const __int128_t filled = __int128_t{all} * smallest / (smallest + empty.front().free);
+    room = std::min(room, static_cast<std::int64_t>(filled));
+  }
   for (const Node& node : state.nodes) {
     if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
   }
@@ -204,6 +214,19 @@ std::int64_t BytesToBringOver(const State& state) {
   std::uint64_t bytes = 0;
   for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
   return static_cast<std::int64_t>(bytes);
+}
+
+std::int64_t LackingToBringOver(const State& state) {
+  std::uint64_t to_move = 0;
+  std::uint64_t room = 0;
+  for (const Node& node : state.nodes) {
+    if (node.draining) to_move += node.resident_bytes;
+    if (!Staying(node)) continue;
+    const std::uint64_t evicted = node.stored_bytes - node.resident_bytes;
+    room += Excess(node.info.memory_bytes - SlackOf(state, node), node.memory_used()) +
+            Excess(UsableFlash(node), evicted);
+  }
+  return static_cast<std::int64_t>(Excess(to_move, room));
 }
 
 Room FreeRoom(const State& state) {

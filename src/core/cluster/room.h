@@ -18,12 +18,15 @@ struct Room {
   std::int64_t wide = 0;
 };
 
-// The cluster's own, with narrower stripes if repair could not do without a host that is far
-// smaller than the others. It changes only with the map.
+// The cluster's own, with narrower stripes if hosts are so uneven that those hold more data after a
+// loss. It changes only with the map.
 [[nodiscard]] StripePolicy PolicyInUse(const Overview& state);
 
 // What repair is about to bring over from nodes that are down or leaving.
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
+// How much of what leaving nodes have in memory would find no place on the nodes that stay, even if
+// those spilled all that their flash has room for.
+[[nodiscard]] std::int64_t LackingToBringOver(const State& state);
 // What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
 // What is not in use if puts avoid the domain that has most of it.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/coverage.h"
+#include "base/text.h"
 #include "core/budget/loan.h"
 #include "core/budget/reckoning.h"
 #include "core/cluster/disk_copies.h"
@@ -12,6 +13,7 @@
 #include "core/records/metadata.h"
 #include "core/steps/losses.h"
 #include "core/steps/moves.h"
+#include "core/windows/price.h"
 
 namespace sluice::core {
 namespace {
@@ -70,7 +72,29 @@ Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_ve
   return &state.nodes[id];
 }
 
-Status CheckCanDrain(const State& state, NodeId leaving) {
+// Whether the nodes that stay have memory for the steps that exist, and for the streams' next ones.
+Status CheckMemoryWithout(State& state, Node& leaving) {
+  const std::vector<std::string_view> too_large_anyway = StreamsTooLargeToGoOn(state);
+  const bool was_draining = std::exchange(leaving.draining, true);
+  const std::vector<std::string_view> too_large = StreamsTooLargeToGoOn(state);
+  const std::int64_t lacking = LackingToBringOver(state);
+  leaving.draining = was_draining;
+
+  for (const std::string_view stream : too_large) {
+    if (std::ranges::binary_search(too_large_anyway, stream)) continue;
+    return Fail(Code::kBackpressure,
+                "draining node {} would leave too little memory for the steps of stream {}; add a "
+                "node first, or close that stream",
+                leaving.info.id, Quoted(stream));
+  }
+  if (lacking <= 0 || leaving.resident_bytes == 0) return {};
+  return Fail(Code::kBackpressure,
+              "draining node {} means moving {} more than the nodes that stay have memory or flash "
+              "for; add a node first, or release steps",
+              leaving.info.id, FormatSize(lacking));
+}
+
+Status CheckCanDrain(State& state, NodeId leaving) {
   std::size_t staying = 0;
   std::set<NodeId> domains;
   for (const Node& node : state.nodes) {
@@ -84,7 +108,9 @@ Status CheckCanDrain(const State& state, NodeId leaving) {
                 "needs {}; add a node first",
                 leaving, staying, domains.size(), kMinNodes);
   }
-  return CheckCanEmpty(state, leaving);
+  return CheckCanEmpty(state, leaving).and_then([&] {
+    return CheckMemoryWithout(state, state.nodes[leaving]);
+  });
 }
 
 }  // namespace

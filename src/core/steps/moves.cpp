@@ -67,13 +67,17 @@ std::size_t WidestStripeOn(const State& state, const StagedStep& staged, NodeId 
   return widest;
 }
 
-// Adds up, by domain, the node's fragments that only one of the `domains` could take. It looks at
-// no more than `stripes_left`, and at no catalog that is away, so a long backlog's sum is too low.
+// Adds up, by domain, the node's fragments that only one of the `domains` has flash for, and in
+// `nowhere` those that none has. It looks at no more than `stripes_left`, and at no catalog that is
+// away, so a long backlog's sums are too low.
 void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
-                      std::map<NodeId, FlashNeed>& domains, std::uint64_t& stripes_left) {
+                      std::map<NodeId, FlashNeed>& domains, FlashNeed& nowhere,
+                      std::uint64_t& stripes_left) {
+  const auto has_room = [](const FlashNeed& need) { return need.room > 0; };
+  const auto with_room = std::ranges::count_if(std::views::values(domains), has_room);
   for (const PlacementView placement : staged.contents.placements) {
     const Striping& striping = placement.striping;
-    if (striping.width() < domains.size() || !placement.MayUse(node)) continue;
+    if (striping.width() < with_room || !placement.MayUse(node)) continue;
     for (std::uint64_t index = 0; index < striping.stripes(); ++index, --stripes_left) {
       if (stripes_left == 0) return;
       const Stripe stripe = placement.StripeAt(index);
@@ -84,10 +88,11 @@ void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
         const auto in_it = [&, &wanted = domain](NodeId other) {
           return other != node && other != kNoNode && state.nodes[other].domain == wanted;
         };
-        if (std::ranges::none_of(stripe, in_it)) open.push_back(&need);
+        if (has_room(need) && std::ranges::none_of(stripe, in_it)) open.push_back(&need);
       }
-      if (open.size() != 1) continue;
-      open.front()->bytes += StoredBytes(placement.Length(index * striping.width() + column));
+      if (open.size() > 1) continue;
+      (open.empty() ? nowhere : *open.front()).bytes +=
+          StoredBytes(placement.Length(index * striping.width() + column));
     }
   }
 }
@@ -246,6 +251,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
   std::map<NodeId, FlashNeed> domains;
   std::uint64_t stripes_left = kMostStripesCounted;
   FlashNeed anywhere;
+  FlashNeed nowhere;
   FlashNeed at_home;  // A stripe that spans every domain leaves the fragment no other.
   for (const Node& other : state.nodes) {
     // One that is dead may return, and the drain can wait for that.
@@ -280,12 +286,12 @@ Status CheckCanEmpty(const State& state, NodeId node) {
       const bool has_flash = state.nodes[holder].info.flash_bytes > 0;
       if (!leaves || !has_flash || !KeptOnFlash(staged, holder)) continue;
       anywhere.bytes += share.bytes;
-      if (holder != node || width != domains.size()) continue;
-      if (domains.contains(own_domain)) at_home.bytes += share.bytes;
-      CountForcedMoves(state, staged, node, domains, stripes_left);
+      if (holder != node) continue;
+      if (width == domains.size() && domains.contains(own_domain)) at_home.bytes += share.bytes;
+      CountForcedMoves(state, staged, node, domains, nowhere, stripes_left);
     }
   }
-  std::vector<FlashNeed> needs{anywhere, at_home};
+  std::vector<FlashNeed> needs{anywhere, at_home, nowhere};
   std::ranges::copy(std::views::values(domains), std::back_inserter(needs));
   for (const FlashNeed& need : needs) {
     if (need.bytes <= need.room) continue;

@@ -9,6 +9,23 @@
 #include "protocol/declaration.h"
 
 namespace sluice::core {
+namespace {
+
+// A verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
+Price PriceForGood(const State& state, const Load& load) {
+  const StripePolicy policy = PolicyInUse(state);
+  const std::size_t domains = StayingDomains(state);
+  const std::int64_t narrow = ReservationFor(policy, domains, load);
+  return {narrow, narrow, LeastRoomFor(policy, domains, load)};
+}
+
+// It has completed a step, or has had one as large accepted. A refusal would end a running model.
+bool IsUnderWay(const Stream* stream, const Load& load, std::int64_t steps) {
+  return stream != nullptr && steps <= FloorSteps(*stream) &&
+         (stream->room.largest.bytes > 0 || load.bytes <= stream->newest.expected_bytes);
+}
+
+}  // namespace
 
 Prices::Prices(const State& state)
     : state_(state),
@@ -19,9 +36,10 @@ Prices::Prices(const State& state)
 
 Price Prices::Of(const Stream& stream, const Load& sure, const Load& likely, std::int64_t taken,
                  std::int64_t cap) const {
-  // A declared window was accepted with the margin for one loss, so it asks for no second one.
+  // A declared window or a cap was judged with the margin for one loss, so it holds no second one.
+  const bool judged = stream.room.open_steps > 0 || cap != kNoCap;
   const std::size_t domains =
-      stream.room.open_steps > 0 ? std::min(live_domains_ + 1, staying_domains_) : live_domains_;
+      judged ? std::min(live_domains_ + 1, staying_domains_) : live_domains_;
   Price price{std::max(ReservationFor(policy_, domains, likely), taken),
               ReservationFor(policy_, live_domains_, sure),
               LeastRoomFor(policy_, live_domains_, sure)};
@@ -73,17 +91,34 @@ Load NextStepOf(const Stream& stream) {
               std::max(stream.room.puts_per_rank, 1U)};
 }
 
+std::vector<std::string_view> StreamsTooLargeToGoOn(const State& state) {
+  const Room empty = EmptyRoom(state);
+  std::vector<std::string_view> names;
+  for (const auto& [name, stream] : state.streams) {
+    const Load newest{stream.newest.expected_bytes, NextStepOf(stream).puts};
+    if (MayGoOn(stream) && !(PriceForGood(state, newest).FitsIn(empty, FloorSteps(stream)) &&
+                             PriceForGood(state, stream.room.largest).FitsIn(empty))) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 Status CheckWindowFits(const State& state, const std::string& stream, Step step,
                        const Declaration& declaration) {
-  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
   const Load load = LoadOf(declaration);
-  const std::int64_t each = ReservationFor(PolicyInUse(state), StayingDomains(state), load);
+  const Price price = PriceForGood(state, load);
+  const std::int64_t each = price.wanted;
   const std::int64_t steps = std::max(declaration.open_steps, 1U);
   const std::int64_t total = TotalRoom(state);
   const auto cap = MemoryCapOf(state, stream);
   const bool capped = cap && cap->second < total;
   const std::int64_t most = capped ? cap->second : total;
   if (each <= most / steps) return {};
+  if (IsUnderWay(state.FindStream(stream), load, steps) && price.FitsIn(EmptyRoom(state), steps) &&
+      (!cap || price.least <= cap->second / steps)) {
+    return {};
+  }
 
   std::string needs = fmt::format("its {} need {} ({} bytes) with parity", FormatSize(load.bytes),
                                   FormatSize(each), each);

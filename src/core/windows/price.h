@@ -53,7 +53,10 @@ class Prices {
 // It is taken to be like the one that was declared last.
 [[nodiscard]] Load NextStepOf(const Stream& stream);
 
-// Refuses a step whose window the cluster, or a quota, could never hold.
+// Those that are in use, and have had steps that the nodes which stay could not hold. In order.
+[[nodiscard]] std::vector<std::string_view> StreamsTooLargeToGoOn(const State& state);
+// Refuses a step whose window the cluster, or a quota, could never hold. A stream's first must fit
+// beside the reserve for a lost host. Once it is under way, it may count on that.
 [[nodiscard]] Status CheckWindowFits(const State& state, const std::string& stream, Step step,
                                      const Declaration& declaration);
 

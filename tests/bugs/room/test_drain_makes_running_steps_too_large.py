@@ -11,12 +11,11 @@ and not at the next step of a stream that is being written.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE = 44 * MIB
 
 
-@open_bug("drain_makes_running_steps_too_large")
 def test_drain_makes_running_steps_too_large(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5)
     client = cluster.connect()

@@ -9,10 +9,9 @@ one could take it. Otherwise CheckCanEmpty counts the flash of every node, inclu
 already hold the rest of each stripe.
 """
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("drain_onto_nodes_without_flash_never_ends")
 def test_drain_onto_nodes_without_flash_never_ends(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--flash", "300MiB")
     cluster.start_all()

@@ -8,10 +8,9 @@ are released or a node is added. No step was lost.
 Cause: src/core/steps/moves.cpp (CheckCanEmpty) checks failure domains and flash, and never memory.
 """
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("drain_without_memory_never_ends")
 def test_drain_without_memory_never_ends(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5, "--data-fragments", 2)
     for step in range(64 if trigger else 30):

@@ -11,12 +11,11 @@ small ones.
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE = 200 * MIB
 
 
-@open_bug("joining_nodes_make_steps_too_large")
 def test_joining_nodes_make_steps_too_large(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(6, "--memory", "128MiB")
     cluster.start_all()

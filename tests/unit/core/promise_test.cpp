@@ -526,7 +526,7 @@ TEST(Pins, BorrowMemoryAndThenWaitForReleases) {
 TEST(Promise, RoomIsWhatClientsCanFill) {
   Rig rig({.nodes = 16});
   const std::int64_t even = core::EmptyRoom(rig.state()).all;
-  for (NodeId node = 0; node < 6; ++node) {  // Too few for a stripe.
+  for (NodeId node = 0; node < 2; ++node) {  // Too few for any stripe, after a loss.
     core::Join larger = rig.Restart(node);
     larger.node.memory_bytes *= 4;
     rig.Apply(larger);

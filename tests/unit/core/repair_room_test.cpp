@@ -179,7 +179,7 @@ TEST(RepairRoom, LeavesAStepThatWaitsItsRoomBesideASmallHost) {
 
 TEST(RepairRoom, IsWhatTheSmallestHostsAllowWhereEveryStripeMayNeedThem) {
   EXPECT_EQ(BacklogRoom({80, 80, 80, 80, 80, 80}), 5 * 79);
-  EXPECT_EQ(BacklogRoom({160, 160, 160, 160, 80, 80}), 5 * 79);
+  EXPECT_EQ(BacklogRoom({160, 160, 80, 80, 80, 80}), 5 * 79);
 }
 
 TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
@@ -187,10 +187,10 @@ TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
   core::Join small{rig.state().nodes[0].info};
   small.node.id = 4;
   small.node.host = "small";
-  small.node.memory_bytes = 96 * kMiB;
+  small.node.memory_bytes = 208 * kMiB;
   ASSERT_FALSE(rig.Apply(small).error);
   // The window has its room, and only a backlog yields to what the small host allows.
-  Declaration declaration = StepOf(120 * kMiB, 1);
+  Declaration declaration = StepOf(200 * kMiB, 1);
   for (Step step = 0; step < 3; ++step) {
     rig.Apply("s", DeclareOf(step, declaration));
     EXPECT_EQ(rig.Find("s", step)->has_room(), step < 2) << step;
@@ -214,7 +214,8 @@ TEST(RepairRoom, IsKeptByStripesThatCanDoWithoutSuchAHost) {
   EXPECT_EQ(data_fragments({800, 800, 800, 800, 800}), 3);
   EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 16}), 3);
   EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 16, 16}), 3);
-  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 400}), 4);
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 400}), 3);
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 750}), 4);
   EXPECT_EQ(data_fragments({800, 800, 800, 16}), 1);
 }
 
