@@ -30,6 +30,7 @@ struct StepImage {
   std::vector<core::GroupReleases> releases{};
   bool is_imported = false;
   bool awaits_subscriber = false;
+  bool is_of_origin = false;  // As core::ComesByImport says.
 };
 
 struct ClaimImage {
@@ -61,6 +62,8 @@ struct StreamImage {
   LogIndex index = 0;
   core::Attempt attempt_at_salvage = 0;
   bool awaits_writer = false;  // None has gone on since a salvage put the stream in doubt.
+  std::optional<core::Epoch> earlier_origin{};  // As `origin_epoch`, from before the last salvage.
+  std::optional<Step> read_to{};  // If known: no group has opened or released a step from here on.
 };
 
 }  // namespace sluice::wire

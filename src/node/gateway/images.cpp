@@ -12,7 +12,7 @@
 namespace sluice::node {
 namespace {
 
-wire::StepImage ImageOf(const core::StagedStep& staged) {
+wire::StepImage ImageOf(const core::Stream& stream, const core::StagedStep& staged) {
   return {.step = staged.step,
           .put_in = staged.epoch,
           .generation = staged.generation,
@@ -22,7 +22,8 @@ wire::StepImage ImageOf(const core::StagedStep& staged) {
           .complete = staged.complete(),
           .written_bytes = staged.contents.written_bytes,
           .is_imported = staged.origin.has_value(),
-          .awaits_subscriber = staged.holders.awaits_subscriber};
+          .awaits_subscriber = staged.holders.awaits_subscriber,
+          .is_of_origin = staged.origin && core::ComesByImport(stream, staged.step)};
 }
 
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
@@ -41,12 +42,17 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   if (core::TookRecordInThisEra(stream)) {
     image.origin_epoch = stream.origin.value().epoch;
     image.origin_source = stream.origin.value().source;
+  } else if (stream.origin) {
+    image.earlier_origin = stream.origin->epoch;
   }
+  Step read_to = stream.news.dropped_groups_reached;
+  for (const auto& [name, group] : stream.news.groups) read_to = std::max(read_to, group.reached);
+  if (read_to <= kMaxStep) image.read_to = read_to;
   image.written_from = stream.beginning.written_from;
   if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
     const core::StagedStep* staged = state.FindLive(stream, *request.only);
-    if (staged != nullptr) image.steps.push_back(ImageOf(*staged));
+    if (staged != nullptr) image.steps.push_back(ImageOf(stream, *staged));
     if (staged == nullptr) staged = state.FindRemembered(stream, *request.only);
     if (staged != nullptr) {
       image.declared = staged->declared;
@@ -62,7 +68,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);
-    wire::StepImage& step = image.steps.emplace_back(ImageOf(staged));
+    wire::StepImage& step = image.steps.emplace_back(ImageOf(stream, staged));
     for (const core::GroupProgress& group : staged.holders.groups) {
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
       step.releases.back().deliveries =
