@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "archive/series/joining.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
 #include "core/streams/portable.h"
@@ -30,6 +31,7 @@ constexpr Timeout kYieldPause = 1s;
 Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
   const auto& groups = view.record.subscriptions.groups;
+  may_meet_backlog_ = !catalog.has_begun && !groups.contains(group_);
   const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
   return Subscribe(is_thinned || probation.IsOver() ? recipe_.every : 1).and_then([&] {
     return Restart();
@@ -62,8 +64,8 @@ Status Feed::Confirm() {
 Status Feed::Release(const Steps& steps) {
   for (const LiveStep& step : steps) probation_.value().Hold(step.step);
   return ReleaseAll(probation_.value().TakeCleared()).and_then([&] {
-    return asked_every_ == recipe_.every || !probation_.value().IsOver() ? Status()
-                                                                         : Subscribe(recipe_.every);
+    const bool may_thin = probation_.value().IsOver() && !may_meet_backlog_;
+    return asked_every_ != recipe_.every && may_thin ? Subscribe(recipe_.every) : Status();
   });
 }
 
@@ -76,11 +78,15 @@ Status Feed::ReleaseAll(const std::vector<Step>& steps) const {
 Status Feed::YieldToModel() {
   if (!probation_.value().MayYield()) return {};
   return client_.GetStatus(options_.patience).and_then([&](const ClusterStatus& status) {
-    const auto waiting = std::ranges::find_if(status.buffers, [&](const BufferStatus& buffer) {
-      return buffer.stream == recipe_.stream && buffer.wait_cause != WaitCause::kNothing;
-    });
-    return waiting == status.buffers.end() ? Status()
-                                           : ReleaseAll(probation_.value().YieldTo(waiting->step));
+    // The model may wait in another stream, which says nothing of this one's next step.
+    std::optional<Step> waiting;
+    for (const BufferStatus& buffer : status.buffers) {
+      if (buffer.wait_cause == WaitCause::kNothing) continue;
+      if (buffer.stream == recipe_.stream)
+        return ReleaseAll(probation_.value().YieldTo(buffer.step));
+      if (buffer.wait_cause != WaitCause::kQueueLimit) waiting = 0;
+    }
+    return waiting ? ReleaseAll(probation_.value().YieldTo(*waiting)) : Status();
   });
 }
 
@@ -133,6 +139,7 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
   for (;;) {
     Status status = RetireOtherRanks(step.declaration());
     const std::uint64_t weight = WeightOf(step);
+    if (status) status = CheckForBacklog(step, weight > 0);
     if (weight > 0) steps.push_back({recipe_.stream, step.step(), step.fingerprint()});
     came_.Add(step.step());
     probation_.value().Meet(step.step(), step.declaration());
@@ -157,6 +164,18 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     std::ranges::sort(steps);
     return News(std::move(steps));
   });
+}
+
+// An import may bring a backlog after the archive has subscribed. See CheckTakesBacklog.
+Status Feed::CheckForBacklog(const OpenStep& step, bool is_taken) {
+  may_meet_backlog_ = may_meet_backlog_ && step.declaration().consumers.empty();
+  if (!may_meet_backlog_) return {};
+  const auto image =
+      client::ArchiveCalls(client_).Read({recipe_.stream, step.step()}, options_.patience);
+  if (!image || image->steps.empty()) return image.map([](const auto&) {});
+  may_meet_backlog_ = image->steps.front().is_imported;
+  if (is_taken || !may_meet_backlog_ || image->steps.front().releases.size() > 1) return {};
+  return Fail(FreesBacklog(recipe_, group_, step.step()));
 }
 
 // 0 if the recipe does not take it.

@@ -54,6 +54,7 @@ class Feed {
   [[nodiscard]] Result<News> Interpret(const Error& error);
   [[nodiscard]] Result<News> MeetUnfinished(const Error& error);
   [[nodiscard]] Status RetireOtherRanks(const Declaration& declaration);
+  [[nodiscard]] Status CheckForBacklog(const OpenStep& step, bool is_taken);
   [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step) const;
   void TellOnce(const std::string& line);
 
@@ -66,6 +67,7 @@ class Feed {
   std::optional<Reader> reader_;
   Rank ranks_ = 1;  // Of the group, as far as they have been dealt with.
   std::optional<Probation> probation_;
+  bool may_meet_backlog_ = false;
   std::uint64_t asked_every_ = 1;
   std::optional<Step> subscribed_from_;  // None if only the model's declarations name the group.
   core::StepSet came_;                   // Since the last account of those that did not,

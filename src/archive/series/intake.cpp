@@ -26,6 +26,13 @@ bool IsMarkedAtOnce(const ArraySpec& array, bool misses_some, bool has_only_mean
   return has_only_means || (misses_some && SizeOf(array.dtype) < sizeof(std::uint64_t));
 }
 
+// Each tile takes memory and, at every step, time.
+bool IsTooSparse(const Series& series, std::uint64_t filled_bytes) {
+  const std::uint64_t tiles =
+      geometry::Elements(series.declared.shape) / geometry::Elements(series.tile);
+  return tiles > std::max(kMiB, filled_bytes / kKiB);
+}
+
 // What an earlier release has made of the array, if more such rows would be wrong too.
 std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
   const ArraySpec& array = series.declared;
@@ -119,6 +126,13 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     series.form = ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans()),
                                 catalog.mark);
     series.tile = TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);
+    if (IsTooSparse(series, manifest.FilledBytes(array))) {
+      return Fail(
+          Code::kConflict,
+          "array {} has {} of values in a shape of {}, and an archive's work goes by the shape",
+          Quoted(spec.name), FormatSize(manifest.FilledBytes(array)),
+          FormatSize(core::ArrayBytes(spec)));
+    }
     series.spans = bounds.contains(spec.name) && !spec.shape.empty() && spec.shape.back() == 2 &&
                    series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);

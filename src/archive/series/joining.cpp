@@ -88,13 +88,18 @@ Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices, con
     }
     if (!takes && takes.error().code != Code::kRewound) return Fail(takes.error());
     if (takes.value_or(true)) continue;
-    return Fail(Code::kConflict,
-                "{} waits for its first reader, and an archive of {} would free it unread. If the "
-                "options are right, first subscribe the groups that want it, or else run `sluice "
-                "subscribe --from-oldest` for group {}",
-                core::NameOf(recipe.stream, step.step), recipe.Describe(), Quoted(group));
+    return Fail(FreesBacklog(recipe, group, step.step));
   }
   return {};
+}
+
+Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step) {
+  return {Code::kConflict,
+          fmt::format(
+              "{} waits for its first reader, and an archive of {} would free it unread. If the "
+              "options are right, first subscribe the groups that want it, or else run `sluice "
+              "subscribe --from-oldest` for group {}",
+              core::NameOf(recipe.stream, step), recipe.Describe(), Quoted(group))};
 }
 
 }  // namespace sluice::archive

@@ -16,5 +16,6 @@ namespace sluice::archive {
 [[nodiscard]] Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices,
                                        const StreamView& view, const Client& client,
                                        Timeout patience);
+[[nodiscard]] Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step);
 
 }  // namespace sluice::archive

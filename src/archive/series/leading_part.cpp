@@ -52,10 +52,7 @@ class LeadingPart {
                  .map([](const Ruling&) {});
     while (status && !has_ended_) status = Advance();
     const Status dismissed = DismissParts(status);
-    // These failures advise another folder.
-    const bool is_at_odds = !status && (status.error().code == Code::kConflict ||
-                                        status.error().code == Code::kNoSuchArray);
-    tenure_.Leave(/*binds=*/!is_at_odds && store_.catalog().has_begun);
+    tenure_.Leave(/*binds=*/!is_spent_ && store_.catalog().has_begun);
     return status ? dismissed : status;
   }
 
@@ -127,7 +124,11 @@ class LeadingPart {
           return store_.Finish();
         })
         .and_then([&] { return ended.verdict; })
-        .and_then([&] { return CheckFiltersMatched(view); });
+        .and_then([&] {
+          Status matched = CheckFiltersMatched(view);
+          is_spent_ = !matched;
+          return matched;
+        });
   }
 
   [[nodiscard]] Status CheckFiltersMatched(const StreamView& view) const {
@@ -154,7 +155,8 @@ class LeadingPart {
     const Result<Ruling> ruling = Settle(view, steps);
     if (!ruling) return Fail(ruling.error());
     if (steps.empty()) return {};
-    if (!ruling->in_order) return store_.Finish().and_then([&] { return ruling->in_order; });
+    is_spent_ = !ruling->in_order;
+    if (is_spent_) return store_.Finish().and_then([&] { return ruling->in_order; });
     if (single_steps_ > 0) --single_steps_;
     feed_.TellOfMissed(view, store_.log(), steps.back().step);
     const Status saved = Save(*ruling, view);
@@ -165,6 +167,7 @@ class LeadingPart {
     if (!SaysStepIsGone(error.code)) {
       // The step does not fit, so the folder has had its last.
       if (steps == 1 && error.code == Code::kConflict) {
+        is_spent_ = true;
         const Status finished = store_.Recover().and_then([&] { return store_.Finish(); });
         return Fail(finished ? error : finished.error());
       }
@@ -213,6 +216,7 @@ class LeadingPart {
   // After a round has failed, its steps go one by one, so that all before the bad one are saved.
   std::size_t single_steps_ = 0;
   bool has_ended_ = false;
+  bool is_spent_ = false;  // The stream can only go on in another folder.
 };
 
 }  // namespace

@@ -56,17 +56,21 @@ class Court {
 
   core::Attempt EnterStream() {
     source_.unproven = standing_;
-    source_.is_export_older = false;
     source_.export_void_from = kNoStep;
-    const std::optional<core::Epoch>& origin = view_.image.origin_epoch;
+    // A log that has been in this cluster may have followed the rewinds before its salvage.
+    const bool is_new_cluster = source_.stream.cluster != view_.identity.cluster;
+    std::optional<core::Epoch> origin = view_.image.origin_epoch;
+    if (!origin && is_new_cluster) origin = view_.image.earlier_origin;
     if (!origin) {
       source_.inherited = standing_;
       return view_.record.epochs.attempt;
     }
     const core::Attempt exported = core::AttemptOf(*origin);
-    source_.is_export_older = exported < source_.attempt;
     if (const std::uint64_t name = view_.image.origin_source; name != 0) {
-      source_.export_void_from = source_.exports.try_emplace(name, kNoStep).first->second;
+      Step& void_from = source_.exports.try_emplace(name, kNoStep).first->second;
+      // A rewind after which nothing was archived may have been a mistake.
+      if (log_.CountBelow(void_from) == standing_) void_from = kNoStep;
+      source_.export_void_from = void_from;
     }
     return std::min(exported, std::max(source_.attempt, Heard()));
   }
@@ -94,12 +98,15 @@ class Court {
 
   Status Follow(const core::PastRewind& rewind, bool is_brought) {
     // What an import brings from there on, someone has asked for again.
-    if (!is_brought && rewind.first <= source_.export_void_from) source_.export_void_from = kNoStep;
+    const bool is_restore = rewind.kind == core::RewindKind::kRestore;
+    if (!is_brought && (is_restore || rewind.first <= source_.export_void_from)) {
+      source_.export_void_from = kNoStep;
+    }
     if (rewind.kind == core::RewindKind::kRequested) {
       return Rewind(rewind.first, hearing_.group_was_elsewhere ? standing_ : source_.unproven);
     }
     if (log_.CountBelow(rewind.first) >= standing_) return {};
-    if (rewind.kind == core::RewindKind::kRestore) {
+    if (is_restore) {
       source_.restored = standing_;
     } else {
       source_.inherited = source_.unproven = standing_;
@@ -121,7 +128,7 @@ class Court {
       return Fail(Code::kConflict,
                   "a rewind of stream {} would remove steps {} to {} from {}, which may be another "
                   "run's archive. Nothing was removed. If it is this run's, as after an import, "
-                  "give --replace. Otherwise choose another folder",
+                  "give --replace. Otherwise choose another folder, with --take-over",
                   Quoted(hearing_.stream), log_.steps()[kept].step, LastStanding(),
                   Quoted(hearing_.folder.native()));
     }
@@ -132,7 +139,7 @@ class Court {
   // The model has made its steps anew from there on, whether or not the archive gets them all.
   Status MeetWriters() {
     const std::size_t earlier = std::min(std::max(source_.unproven, source_.restored), standing_);
-    const std::optional<Step>& first = view_.image.written_from;
+    const std::optional<Step> first = view_.FirstWritten();
     return first && log_.CountBelow(*first) < earlier ? Replace(*first) : Status();
   }
 
@@ -148,7 +155,7 @@ class Court {
           Code::kConflict,
           "a model has put {}, but {} has another run's or job's steps up to {}. Nothing "
           "was removed. If the model was meant to restart there, give --replace. {}Otherwise "
-          "choose another folder",
+          "choose another folder, with --take-over",
           core::NameOf(hearing_.stream, first), Quoted(hearing_.folder.native()), LastStanding(),
           undoing);
     }
@@ -169,22 +176,23 @@ class Court {
     const bool is_next = log_.CountBelow(step.step) >= standing_;
     const LoggedStep* const logged = is_next ? nullptr : log_.Find(step.step);
     if (logged != nullptr && logged->fingerprint == step.fingerprint) return {};
-    const bool is_imported = view_.FindLive(step.step)->is_imported;
-    const bool is_behind =
-        !is_next && (source_.is_export_older || (logged == nullptr && source_.restored > 0 &&
-                                                 step.step < log_.steps().front().step));
-    if (is_imported && (is_behind || step.step >= source_.export_void_from)) {
+    const wire::StepImage& live = *view_.FindLive(step.step);
+    const bool is_imported = live.is_imported;
+    const bool precedes_folder =
+        !is_next && source_.restored > 0 && step.step < log_.steps().front().step;
+    if ((is_imported && precedes_folder) ||
+        (live.is_of_origin && step.step >= source_.export_void_from)) {
       ruling_.outdated.push_back(step.step);
       return {};
     }
     const std::string name = core::NameOf(hearing_.stream, step.step);
     if (is_imported && logged != nullptr) {
-      return Fail(
-          Code::kConflict,
-          "an import has brought {}, and {} has another step of that number. Nothing was "
-          "removed. To keep that one, release the step. To replace it, rewind the stream "
-          "to it, import with --restore, and give --replace. Otherwise choose another folder",
-          name, Quoted(hearing_.folder.native()));
+      return Fail(Code::kConflict,
+                  "an import has brought {}, and {} has another step of that number. Nothing was "
+                  "removed. To keep that one, release the step. To replace it, rewind the stream "
+                  "to it, import with --restore, and give --replace. Otherwise choose another "
+                  "folder, with --take-over",
+                  name, Quoted(hearing_.folder.native()));
     }
     if (!is_next && logged == nullptr) {
       if (!ruling_.in_order) return {};

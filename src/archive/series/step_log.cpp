@@ -37,8 +37,7 @@ Status StepLog::Load() {
         json.value("knows_every_rewind", false),
         json.value("aborted", std::set<Step>()),
         json.value("exports", decltype(Source::exports){}),
-        json.value("export_void_from", kNoStep),
-        json.value("is_export_older", false)};
+        json.value("export_void_from", kNoStep)};
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -147,8 +146,7 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"knows_every_rewind", source_.knows_every_rewind},
                                {"aborted", source_.aborted},
                                {"exports", source_.exports},
-                               {"export_void_from", source_.export_void_from},
-                               {"is_export_older", source_.is_export_older}});
+                               {"export_void_from", source_.export_void_from}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {

@@ -63,9 +63,8 @@ class StepLog {
 
     // By export that it has met: the first of its steps that has been discarded since.
     std::map<std::uint64_t, Step> exports{};
-    // Of the export that began this stream, as they were when the log came to it.
+    // Of the export that began this stream, as it was when the log came to it.
     Step export_void_from = kNoStep;
-    bool is_export_older = false;
 
     bool operator==(const Source&) const = default;
   };

@@ -43,6 +43,19 @@ std::optional<Step> StreamView::FirstOfferedFrom(Step step) const {
   return used;
 }
 
+std::optional<Step> StreamView::FirstWritten() const {
+  const auto is_void = [&](Step step) {
+    const wire::StepImage* const live = FindLive(step);
+    if (live == nullptr) return FirstOfferedFrom(step) != FirstUsedFrom(step);
+    const bool was_left =
+        !live->complete && core::AttemptOf(live->put_in) != core::AttemptOf(image.epoch);
+    return was_left || live->is_imported;
+  };
+  std::optional<Step> first = image.written_from;
+  while (first && is_void(*first)) first = FirstUsedFrom(*first + 1);
+  return first;
+}
+
 // Neither a loss nor a new cluster leaves a trace of the numbers that were used.
 bool StreamView::MayHaveUsedBetween(Step earlier, Step later) const {
   if (later == earlier + 1) return false;

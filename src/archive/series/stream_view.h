@@ -21,6 +21,8 @@ struct StreamView {
   [[nodiscard]] std::optional<Step> FirstUsedFrom(Step step) const;
   // The same, but for those that were aborted or given up.
   [[nodiscard]] std::optional<Step> FirstOfferedFrom(Step step) const;
+  // Where a model began to put steps, leaving out false starts that came to nothing.
+  [[nodiscard]] std::optional<Step> FirstWritten() const;
   // Whether a step may have been put between two that an archive has.
   [[nodiscard]] bool MayHaveUsedBetween(Step earlier, Step later) const;
   // Its beat is 0 if no archive has claimed the group.

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "archive/files.h"
+#include "archive/series/catalog.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
 #include "launch/data_folder.h"
@@ -36,6 +38,15 @@ std::string NameOfFolder(const fs::path& folder) {
   return path.substr(path.size() - std::min(path.size(), core::GroupClaim::kMaxPathBytes));
 }
 
+// Two mounts of one file system need not show the same device.
+bool AreOneFolder(const fs::path& own, const fs::path& other) {
+  const std::string probe = fmt::format("probe-{:016x}", launch::RandomId());
+  const bool is_shared =
+      !Save(OwnFolder(own) / probe, {}) || LastTouched(OwnFolder(other) / probe) != 0;
+  std::ignore = Remove(OwnFolder(own) / probe);
+  return is_shared;
+}
+
 }  // namespace
 
 Tenure::Tenure(const fs::path& folder, std::uint64_t folder_id, std::string stream,
@@ -52,13 +63,16 @@ Tenure::Tenure(const fs::path& folder, std::uint64_t folder_id, std::string stre
              .pid = static_cast<std::uint32_t>(::getpid())} {}
 
 // A folder may have been moved, or deleted and begun again.
-bool Tenure::WasElsewhere(const StreamView& view) const {
-  const core::GroupClaim other = view.ClaimOn(group_);
+bool Tenure::IsOfOtherFolder(const core::GroupClaim& other) const {
   return other.beat != 0 && other.folder != claim_.folder && other.path != claim_.path;
 }
 
-bool Tenure::IsBoundElsewhere(const StreamView& view) const {
-  return WasElsewhere(view) && view.ClaimOn(group_).binds;
+// A copy has its original's id.
+bool Tenure::WasElsewhere(const StreamView& view) const {
+  const core::GroupClaim other = view.ClaimOn(group_);
+  if (other.folder != claim_.folder || other.path == claim_.path) return IsOfOtherFolder(other);
+  return Catalog::Read(other.path).value_or(Catalog{}).id == claim_.folder &&
+         !AreOneFolder(claim_.path, other.path);
 }
 
 Result<StreamView> Tenure::AwaitVacancy(bool may_move) const {
@@ -77,7 +91,8 @@ Result<StreamView> Tenure::AwaitVacancy(bool may_move) const {
     const bool is_gone =
         other.pid == 0 || (other.process_table == claim_.process_table &&
                            ::kill(static_cast<pid_t>(other.pid), 0) != 0 && errno == ESRCH);
-    if (is_gone || silence > kLease || (IsBoundElsewhere(*view) && !may_move)) return {};
+    if (is_gone || silence > kLease || (other.binds && IsOfOtherFolder(other) && !may_move))
+      return {};
     return Fail(Code::kUnavailable,
                 "another archive is at work in {} as group {}. If that has been killed, the group "
                 "is free after {} s, so give a longer --wait",
@@ -87,7 +102,7 @@ Result<StreamView> Tenure::AwaitVacancy(bool may_move) const {
 }
 
 Status Tenure::Begin(const StreamView& view, bool may_move) {
-  if (IsBoundElsewhere(view) && !may_move) {
+  if (!may_move && view.ClaimOn(group_).binds && WasElsewhere(view)) {
     return Fail(Code::kConflict,
                 "group {} of stream {} belongs to the archive in {}, which would miss the steps "
                 "that this one released. For a second archive, give another --group. To go on "

@@ -33,7 +33,7 @@ class Tenure {
  private:
   using Clock = std::chrono::steady_clock;
 
-  [[nodiscard]] bool IsBoundElsewhere(const StreamView& view) const;
+  [[nodiscard]] bool IsOfOtherFolder(const core::GroupClaim& other) const;
   [[nodiscard]] Status Renew(const Client& client, Timeout timeout);
   void KeepRenewing(const std::stop_token& stop);
 

@@ -1,21 +1,11 @@
-"""`sluice archive` takes memory and time by an array's declared shape, and not by what was put. For
-a step of 8 bytes in a vast sparse array, it grows until the system kills it.
-
-Trigger: an array that is nearly all holes, such as one indexed by a particle's or a cell's key,
-within the limit of 2^62 bytes. Gets, statistics, `export` and `import` handle it in 0.1 s. With 64
-GiB of holes the archive takes 9 s for two steps, and `--mean` fills a disk of 300 MiB with sums of
-nothing.
-Cause: `BundlesOf` in src/archive/series/tiles.cpp lists every tile of the shape, whatever the step
-covers.
-"""
+"""`sluice archive` does not grow without bound for a vast array that is nearly all holes."""
 
 import numpy as np
 
 import sluice
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 
 
-@open_bug("sparse_array_exhausts_the_archive")
 def test_sparse_array_exhausts_the_archive(lab: Lab, trigger: bool) -> None:
     array = sluice.Array("a", "float32", (2**56 if trigger else 2**16,), fill=1e20)
     layout = sluice.Declaration([array], consumers={"archive": 1}, expected_bytes=8)
