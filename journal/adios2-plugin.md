@@ -72,3 +72,13 @@ The tests compare all that a reader sees with what it sees through BP5. These we
 
 Computing `Min` and `Max` cost less than the noise: 67 ms a step of 128 MiB against 65 without. Small steps are slower than SST's, which
 makes one hop to Sluice's two. How much of that is the reader's extra get, for the step's header, was not measured.
+
+## Drawn programs, compared with BP5
+
+`tests/bugs/adios/drawn.cpp` draws variables of four kinds and six types, tiles with land and halos, both orders of
+axes, both modes, and boxes and blocks to read. Every rank lists what it got, and the lists of the two engines must be
+equal. CI runs 30 seeds on one rank and on three.
+
+It showed two differences, and in both the plugin gives what was put, so the test no longer draws them. In a put from
+C++, BP5 takes a memory selection for row-major even in a column-major IO, since it goes by the host language. And BP5
+read some global values as 0 when rank 0 had not put them.

@@ -23,6 +23,12 @@ that a kill still reaches readers as a lost writer. They are closed from an attr
 `MPI_Finalize` deletes first. `atexit` alone would be too late where writer and reader share one MPI job.
 
 Only the gap after the first `Close` stays in doubt. The `Append` that follows it opens its writers, and then looks
-whether some group has released every step. In that order, no reader can reach the end unnoticed. If one may have, the
+whether some group has come to the last step. In that order, no reader can reach the end unnoticed. If one may have, the
 `Append` throws and names the parameter `EndOfStream`. That can happen only at a run's second output, when a failure is
 still cheap. The reader itself has had a clean end by then, and nothing can take that back.
+
+## Why that first end stays
+
+Take two models whose calls are the same up to their first `Close`. One then computes and appends. The other waits for
+its reader to end. The reader's `BeginStep` has seen the same in both, so an answer fails the first and a wait hangs the
+second. BP5 answers `EndOfStream` there too. `test_adios2_first_close_ends_reader` shows that, and that the model is told.

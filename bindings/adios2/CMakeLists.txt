@@ -17,9 +17,10 @@ set(SLUICE_CLIENT_ONLY ON CACHE BOOL "" FORCE)
 add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
 
-add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp held_streams.cpp internals.cpp
-                                 job.cpp precision.cpp runs.cpp settings.cpp stack_search.cpp
-                                 step_finder.cpp step_reader.cpp step_writer.cpp)
+add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp foreign_steps.cpp
+                                 held_streams.cpp internals.cpp job.cpp precision.cpp runs.cpp
+                                 settings.cpp stack_search.cpp step_finder.cpp step_reader.cpp
+                                 step_writer.cpp)
 sluice_unity(sluice_adios2)
 target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
 # ADIOS2 unloads its plugins, but this one has threads and streams that last until the program ends.
@@ -30,7 +31,8 @@ if(ADIOS2_HAVE_MPI)
 
   add_executable(adios2_program EXCLUDE_FROM_ALL ${root}/tests/adios2/program.cpp)
   add_executable(adios2_calls EXCLUDE_FROM_ALL ${root}/tests/bugs/adios/calls.cpp)
-  foreach(program adios2_program adios2_calls)
+  add_executable(adios2_drawn EXCLUDE_FROM_ALL ${root}/tests/bugs/adios/drawn.cpp)
+  foreach(program adios2_program adios2_calls adios2_drawn)
     target_link_libraries(${program} PRIVATE adios2::cxx_mpi)
     # ADIOS2 may have been built with a later C++ library, which it brings along.
     target_link_options(${program} PRIVATE LINKER:--allow-shlib-undefined)

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/checksum.h"
+
 namespace sluice::adios {
 
 DType DTypeFor(const std::string& type) {
@@ -18,6 +20,20 @@ DType DTypeFor(const std::string& type) {
       return DTypeOf<T>();
     }
   });
+}
+
+bool IsInBytes(DType dtype, const ArraySpec& array) {
+  return dtype == DType::kComplex128 && array.dtype == DType::kUint8 && !array.shape.empty() &&
+         array.shape.back() == sizeof(long double);
+}
+
+Dims ShapeInElements(DType dtype, const ArraySpec& array) {
+  return {array.shape.begin(), array.shape.end() - (IsInBytes(dtype, array) ? 1 : 0)};
+}
+
+sluice::Attribute OriginOf(const std::string& stream) {
+  return sluice::Attribute::Of(std::string(kOriginAttribute),
+                               ChecksumOf(std::as_bytes(std::span(stream))));
 }
 
 std::uint64_t ElementsIn(const Dims& count) {

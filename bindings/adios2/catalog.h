@@ -20,6 +20,10 @@ inline constexpr std::string_view kHeaderArray = "adios2:header:1";
 // For each rank in turn, a length of 8 bytes and then that much of an encoded vector of Blocks.
 inline constexpr std::string_view kBlocksArray = "adios2:blocks:1";
 
+// Of the header. It tells the stream for which that was made.
+inline constexpr std::string_view kOriginAttribute = "origin";
+[[nodiscard]] sluice::Attribute OriginOf(const std::string& stream);
+
 // The numbers never change.
 enum class Kind : std::uint8_t { kGlobalArray, kGlobalValue, kLocalArray, kLocalValue };
 
@@ -31,6 +35,7 @@ struct Variable {
 
   bool operator==(const Variable&) const = default;
   [[nodiscard]] bool IsString() const { return type == adios2::GetType<std::string>(); }
+  [[nodiscard]] bool IsLongDouble() const { return type == adios2::GetType<long double>(); }
   [[nodiscard]] bool IsArray() const {
     return kind == Kind::kGlobalArray || kind == Kind::kLocalArray;
   }
@@ -87,7 +92,22 @@ T ElementOf(ByteView bytes) {
   return element;
 }
 
+// For long double, which Sluice lacks, it is only a type of the same size.
 [[nodiscard]] DType DTypeFor(const std::string& type);
+// Such an array is stored as bytes, with one more axis. Releases up to 0.4.0 did not do that.
+[[nodiscard]] bool IsInBytes(DType dtype, const ArraySpec& array);
+[[nodiscard]] Dims ShapeInElements(DType dtype, const ArraySpec& array);
+// For a Source or a Target.
+template <class Piece>
+Piece FittedTo(const ArraySpec& array, Piece piece) {
+  if (!IsInBytes(piece.dtype, array)) return piece;
+  piece.dtype = array.dtype;
+  piece.box.start.push_back(0);
+  piece.box.count.push_back(array.shape.back());
+  if (!piece.strides.empty()) piece.strides.push_back(1);
+  return piece;
+}
+
 [[nodiscard]] std::uint64_t ElementsIn(const Dims& count);
 // So that equal elements have equal bytes.
 void ClearPadding(const std::string& type, Bytes& elements);

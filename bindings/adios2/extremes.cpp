@@ -1,8 +1,11 @@
 #include "extremes.h"
 
+#include <map>
 #include <tuple>
 
+#include "packing/conversion.h"
 #include "packing/plain_arithmetic.h"
+#include "packing/real_types.h"
 
 namespace sluice::adios {
 namespace {
@@ -34,14 +37,42 @@ Range RangeOfRun(const std::byte* run, std::size_t count) {
   return {std::ranges::min(least), -static_cast<long double>(std::ranges::max(most))};
 }
 
-Range RangeOfStatistics(DType dtype, const Statistics& found) {
+// A get that widens a mark gives the number that was declared.
+template <class T>
+long double AsGot(const ArraySpec& array, double stored) {
+  T got{};
+  packing::WithRealType(array.dtype, [&]<class Held> {
+    packing::Conversion::ToRead(array, DTypeOf<T>())
+        .Apply(FillValue(static_cast<Held>(stored)), std::as_writable_bytes(std::span(&got, 1)));
+  });
+  return got;
+}
+
+Range RangeOfStatistics(const ArraySpec& array, DType dtype, const Statistics& found) {
   if (found.count == 0) return {kInfinity, kInfinity};
+  if (array.convertible && dtype != array.dtype) {
+    const PlainArithmetic arithmetic;
+    const auto as_got = dtype == DType::kFloat32 ? AsGot<float> : AsGot<double>;
+    return {as_got(array, found.minimum), -as_got(array, found.maximum)};
+  }
   if (!IsInteger(dtype)) return {found.minimum, -found.maximum};
   const auto exact = [&](std::int64_t integer) -> long double {
     if (dtype == DType::kUint64) return static_cast<std::uint64_t>(integer);
     return integer;
   };
   return {exact(found.integer_minimum), -exact(found.integer_maximum)};
+}
+
+// The nodes do not know that type.
+Range RangeOfLongDoubles(const OpenStep& step, const ArraySpec& array,
+                         const std::optional<Box>& part, const Patience& patience) {
+  const std::string type = adios2::GetType<long double>();
+  const Dims shape = ShapeInElements(DTypeFor(type), array);
+  const Box box = part.value_or(Box{Dims(shape.size()), shape});
+  Bytes values(ElementsIn(box.count) * sizeof(long double));
+  const std::array all{FittedTo(array, Target{array.name, box, DTypeFor(type), values.data()})};
+  Must(Patiently(patience, [&](Timeout each) { return step.Get(all, each); }));
+  return RangeOf(type, values.data(), {.run_bytes = values.size()});
 }
 
 }  // namespace
@@ -89,6 +120,27 @@ Extremes ExtremesOfValue(const std::string& type, const std::string& value) {
   return extremes;
 }
 
+std::vector<Range> ReadRanges(const OpenStep& step, std::span<const Region> regions,
+                              const std::vector<Variable>& variables, const Patience& patience) {
+  std::map<std::string_view, std::pair<const ArraySpec*, DType>> known;
+  for (const ArraySpec& array : step.declaration().arrays) known[array.name].first = &array;
+  for (const Variable& variable : variables) known[variable.name].second = DTypeFor(variable.type);
+  std::vector<Region> plain;
+  const auto is_plain = [&](const Region& region) {
+    return !IsComplex(known[region.array].second);
+  };
+  std::ranges::copy_if(regions, std::back_inserter(plain), is_plain);
+  const std::vector<Statistics> found =
+      Must(Patiently(patience, [&](Timeout each) { return step.GetStatistics(plain, each); }));
+  std::vector<Range> ranges;
+  for (auto next = found.begin(); const Region& region : regions) {
+    const auto [array, dtype] = known[region.array];
+    ranges.push_back(is_plain(region) ? RangeOfStatistics(*array, dtype, *next++)
+                                      : RangeOfLongDoubles(step, *array, region.box, patience));
+  }
+  return ranges;
+}
+
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
                                    const Ranks& ranks, const Patience& patience) {
   std::vector<long double> least(2 * variables.size(), kInfinity);
@@ -100,11 +152,9 @@ std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Varia
       own.push_back(index);
       regions.push_back({.array = variables[index].name, .skips_marks = false});
     }
-    const std::vector<Statistics> found =
-        Must(Patiently(patience, [&](Timeout each) { return step.GetStatistics(regions, each); }));
+    const std::vector<Range> found = ReadRanges(step, regions, variables, patience);
     for (std::size_t at = 0; const std::size_t index : own) {
-      std::tie(least[2 * index], least[2 * index + 1]) =
-          RangeOfStatistics(DTypeFor(variables[index].type), found[at++]);
+      std::tie(least[2 * index], least[2 * index + 1]) = found[at++];
     }
   });
   least = ranks.Least(std::move(least));

@@ -25,7 +25,12 @@ void Widen(Range& range, const Range& by);
 [[nodiscard]] std::vector<Box> HolesOf(const OpenStep& step, const std::string& array,
                                        const Patience& patience);
 
-// Of what was put of each global variable. It is collective, and each rank asks for a share.
+// Of what was put of each region, as a get of the variable's type gives it.
+[[nodiscard]] std::vector<Range> ReadRanges(const OpenStep& step, std::span<const Region> regions,
+                                            const std::vector<Variable>& variables,
+                                            const Patience& patience);
+
+// Of each variable. It is collective, and each rank asks for a share.
 [[nodiscard]] std::vector<Extremes> ReadExtremes(const OpenStep& step,
                                                  const std::vector<Variable>& variables,
                                                  const Ranks& ranks, const Patience& patience);

@@ -17,7 +17,8 @@ struct Hold {
   Timeout patience;
 };
 
-using Holds = std::map<std::pair<std::string, std::string>, Hold>;  // By cluster and stream.
+// By cluster and stream. On another communicator, a process may have had another rank.
+using Holds = std::map<std::pair<std::string, std::string>, std::map<Rank, Hold>>;
 
 struct Holder {
   std::mutex mutex;
@@ -38,7 +39,9 @@ Holds::node_type TakeHold(const std::string& stream, const Settings& settings) {
 
 // It fails if other ranks have taken the stream over. After any other failure, readers are told
 // that the writer is lost.
-void End(const Hold& hold) { std::ignore = hold.writer.Close(hold.patience); }
+void End(const std::map<Rank, Hold>& holds) {
+  for (const auto& [rank, hold] : holds) std::ignore = hold.writer.Close(hold.patience);
+}
 
 void EndAllHolds() {
   Holder& holder = TheHolder();
@@ -48,17 +51,20 @@ void EndAllHolds() {
   holder.process = 0;
 }
 
+void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
+  if (exit_code == 0) EndAllHolds();
+}
+
 }  // namespace
 
-void HoldStream(const std::string& stream, const Settings& settings, Writer writer) {
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer) {
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
-  holder.holds.insert_or_assign(
-      {settings.cluster_file, stream},
-      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
+  holder.holds[{settings.cluster_file, stream}].insert_or_assign(
+      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
   Ranks::AtFinalize(EndAllHolds);
-  std::ignore = std::atexit(EndAllHolds);
+  std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);
 }
 
 bool HoldsStream(const std::string& stream, const Settings& settings) {
@@ -70,10 +76,14 @@ void EndHeldStream(const std::string& stream, const Settings& settings) {
   if (const auto held = TakeHold(stream, settings)) End(held.mapped());
 }
 
-void HandOverHeldStream(const std::string& stream, const Settings& settings) {
-  if (const auto held = TakeHold(stream, settings)) {
-    std::ignore = held.mapped().writer.Detach(held.mapped().patience);
-  }
+void HandOverHeldStream(const std::string& stream, const Settings& settings, Rank rank) {
+  std::unique_lock lock(TheHolder().mutex);
+  const auto holds = TheHolder().holds.find({settings.cluster_file, stream});
+  if (holds == TheHolder().holds.end()) return;
+  const auto held = holds->second.extract(rank);
+  if (holds->second.empty()) TheHolder().holds.erase(holds);
+  lock.unlock();
+  if (held) std::ignore = held.mapped().writer.Detach(held.mapped().patience);
 }
 
 }  // namespace sluice::adios

@@ -10,12 +10,12 @@
 namespace sluice::adios {
 
 // Closes the writer in MPI_Finalize, or else as the process exits.
-void HoldStream(const std::string& stream, const Settings& settings, Writer writer);
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.
 void EndHeldStream(const std::string& stream, const Settings& settings);
 // For when a new engine has opened it.
-void HandOverHeldStream(const std::string& stream, const Settings& settings);
+void HandOverHeldStream(const std::string& stream, const Settings& settings, Rank rank);
 
 }  // namespace sluice::adios

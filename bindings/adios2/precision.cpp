@@ -70,6 +70,7 @@ std::vector<std::string> ExemptionsOf(const Settings& settings) {
 }
 
 ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Settings& settings) {
+  if (variable.IsLongDouble()) return {variable.name, DType::kUint8, {}, FillBytes(1)};
   ArraySpec array = PrecisionFor(variable, settings);
   if (variable.IsString()) return array;
   for (const char* name : packing::kDecodingAttributes) {
@@ -80,6 +81,7 @@ ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Setti
 }
 
 Range AsStored(const Range& range, const Variable& variable, const ArraySpec& array) {
+  if (variable.IsLongDouble()) return range;
   const DType given = DTypeFor(variable.type);
   const std::optional<packing::Conversion> storing = packing::Conversion::ToStore(array, given);
   if (!storing) return range;

@@ -281,7 +281,9 @@ Status CheckNoReaderHasLeft(const std::string& stream, const Run& run, const Ran
     return std::ranges::all_of(
         step.releases, [](const core::GroupReleases& group) { return group.ranks.empty(); });
   };
-  if (image->end == 0 || std::ranges::any_of(image->steps, is_unread)) return {};
+  const bool has_unread =
+      image->read_to ? image->read_to < image->end : std::ranges::any_of(image->steps, is_unread);
+  if (image->end == 0 || has_unread) return {};
   if (settings.stream_end == StreamEnd::kExit) {
     return Fail(Code::kConflict,
                 "stream {} ended with the ranks that wrote it last, and a reader has come to that "

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "extremes.h"
+#include "foreign_steps.h"
 #include "geometry/box.h"
 #include "geometry/strided.h"
 #include "patience.h"
@@ -18,30 +19,6 @@ struct Choice {
   std::vector<StepRange> skipped{};
 };
 
-// ADIOS2 has no floats of 16 bits, so a get widens them.
-DType TypeToGet(const ArraySpec& array) {
-  return IsShortFloat(array.dtype) ? DType::kFloat32 : array.dtype;
-}
-
-// For a step that was put without ADIOS2.
-Header HeaderFor(const Declaration& declaration) {
-  Header header;
-  for (const ArraySpec& array : declaration.arrays) {
-    const DType shown = array.dtype == DType::kBool ? DType::kUint8 : TypeToGet(array);
-    std::string type;
-#define SLUICE_TRY_TYPE(T)                                                          \
-  if (!std::is_same_v<T, long double> && DTypeFor(adios2::GetType<T>()) == shown) { \
-    type = adios2::GetType<T>();                                                    \
-  }
-    ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(SLUICE_TRY_TYPE)
-#undef SLUICE_TRY_TYPE
-    header.catalog.variables.push_back(
-        {array.name, type, array.shape.empty() ? Kind::kGlobalValue : Kind::kGlobalArray,
-         array.shape});
-  }
-  return header;
-}
-
 void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
   bool within = box.start.size() == shape.size() && box.count.size() == shape.size();
   for (std::size_t axis = 0; within && axis < shape.size(); ++axis) {
@@ -53,7 +30,10 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 }  // namespace
 
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
-    : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {
+    : stream_(stream),
+      ranks_(ranks),
+      finder_(stream, settings),
+      wants_extremes_(settings.extremes) {
   if (!settings.subscription) return;
   Together(ranks_, [this] { finder_.Subscribe(); });
 }
@@ -108,17 +88,28 @@ adios2::StepStatus StepReader::Choose(Timeout timeout, std::uint64_t& fingerprin
 
 void StepReader::ReadHeader(const Result<OpenStep>& step) {
   blocks_.reset();
-  std::optional<Bytes> bytes;
+  holes_.clear();
+  arrays_.clear();
   Together(ranks_, [&] {
     open_ = Must(step);
-    bytes = ReadBytes(kHeaderArray);
-    header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
+    const Declaration& declaration = open_->declaration();
+    std::uint64_t whole_bytes = 0;
+    for (const ArraySpec& array : declaration.arrays) {
+      arrays_[array.name] = &array;
+      whole_bytes += ElementsIn(array.shape) * SizeOf(array.dtype);
+    }
+    may_have_holes_ = declaration.expected_bytes != whole_bytes;
+    const std::optional<Bytes> bytes = ReadBytes(kHeaderArray);
+    header_ = bytes ? Must(Decode<Header>(*bytes)) : Header();
+    carried_ = header_.catalog.variables;
+    is_own_step_ = IsOwnStep(declaration, stream_, header_.catalog);
+    if (!is_own_step_) header_ = {CatalogFor(declaration, header_.catalog), {}};
     ReadValues();
   });
   // ADIOS2 answers Min and Max without asking the engine, so they cannot wait until they are
   // wanted.
   const std::vector<Variable>& variables = header_.catalog.variables;
-  if (!bytes && wants_extremes_) {
+  if (!is_own_step_ && wants_extremes_) {
     header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.PatienceToRead(step_));
   }
   header_.extremes.resize(variables.size());
@@ -141,7 +132,8 @@ void StepReader::ReadValues() {
     for (const ArraySpec& array : open_->declaration().arrays) {
       const auto place = places_.find(array.name);
       if (place == places_.end()) continue;
-      const Dims& shape = shapes_[place->second] = array.shape;
+      const Dims shape = array.shape;
+      shapes_[place->second] = ShapeInElements(DTypeFor(variables[place->second].type), array);
       if (variables[place->second].kind != Kind::kGlobalValue) continue;
       std::string& value = values_[place->second];
       value.resize(ElementsIn(shape) * SizeOf(TypeToGet(array)));
@@ -157,15 +149,18 @@ void StepReader::ReadValues() {
 }
 
 const ArraySpec* StepReader::SpecOf(std::string_view array) const {
-  const std::vector<ArraySpec>& arrays = open_->declaration().arrays;
-  const auto found = std::ranges::find(arrays, array, &ArraySpec::name);
-  return found == arrays.end() ? nullptr : &*found;
+  const auto found = arrays_.find(array);
+  return found == arrays_.end() ? nullptr : found->second;
 }
 
 Status StepReader::Fetch(std::span<const Target> targets) const {
-  if (targets.empty()) return {};
-  return Patiently(finder_.PatienceToRead(step_),
-                   [&](Timeout each) { return open_->Get(targets, each); });
+  Status got;
+  for (std::size_t done = 0; got && done < targets.size(); done += kMaxPieces) {
+    const auto some = targets.subspan(done, std::min(kMaxPieces, targets.size() - done));
+    got = Patiently(finder_.PatienceToRead(step_),
+                    [&](Timeout each) { return open_->Get(some, each); });
+  }
+  return got;
 }
 
 std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
@@ -191,17 +186,49 @@ std::size_t StepReader::FindBlocks(const std::string& name) const {
 
 const std::vector<StepReader::Found>& StepReader::BlocksOf(std::size_t variable) {
   if (blocks_) return blocks_->at(variable);
+  std::vector<std::vector<Found>> blocks = ReadBlocks();
+  for (std::size_t index = 0; !is_own_step_ && index < blocks.size(); ++index) {
+    CorrectBlocks(index, blocks[index]);
+  }
+  return blocks_.emplace(std::move(blocks)).at(variable);
+}
+
+void StepReader::CorrectBlocks(std::size_t variable, std::vector<Found>& blocks) const {
+  const Variable& about = header_.catalog.variables[variable];
+  const Dims& shape = shapes_[variable];
+  if (!about.IsLocal()) {
+    blocks = {{{0, {Dims(shape.size()), shape}, header_.extremes[variable]}}};
+    return;
+  }
+  std::vector<Region> regions;
+  std::uint64_t end = 0;
+  for (const Found& block : blocks) {
+    end = block.first + ElementsIn(block.box.count);
+    regions.push_back({.array = about.name,
+                       .box = Box{{block.first}, {end - block.first}},
+                       .skips_marks = false});
+  }
+  if (about.IsArray() && end != shape[0]) {
+    Refuse("the local array {} has changed its length, so put it on without the array {}",
+           Quoted(about.name), Quoted(kBlocksArray));
+  }
+  const std::vector<Range> ranges =
+      ReadRanges(*open_, regions, {about}, finder_.PatienceToRead(step_));
+  for (auto range = ranges.begin(); Found & block : blocks)
+    block.extremes = ExtremesOf(about.type, *range++);
+}
+
+std::vector<std::vector<StepReader::Found>> StepReader::ReadBlocks() const {
   std::vector<std::vector<Found>> blocks(shapes_.size());
   const std::optional<Bytes> bytes = ReadBytes(kBlocksArray);
-  for (std::uint32_t index = 0; !bytes && index < shapes_.size(); ++index) {
-    blocks[index].push_back(
-        {{index, {Dims(shapes_[index].size()), shapes_[index]}, header_.extremes[index]}});
-  }
   ByteView rest = bytes ? ByteView(*bytes) : ByteView();
   for (std::uint32_t writer = 0; rest.size() >= sizeof(std::uint64_t); ++writer) {
     const ByteView after_length = rest.subspan(sizeof(std::uint64_t));
     const std::size_t length = std::min(ElementOf<std::uint64_t>(rest), after_length.size());
     for (Block& block : Must(Decode<std::vector<Block>>(after_length.first(length)))) {
+      const auto place = places_.find(carried_.at(block.variable).name);
+      if (place == places_.end()) continue;
+      block.variable = place->second;
       std::vector<Found>& earlier = blocks.at(block.variable);
       // In a shorter row, as releases up to 0.4.0 have put, the gaps are closed.
       const bool is_by_rank = header_.catalog.variables[block.variable].kind == Kind::kLocalValue &&
@@ -212,7 +239,7 @@ const std::vector<StepReader::Found>& StepReader::BlocksOf(std::size_t variable)
     }
     rest = after_length.subspan(length);
   }
-  return blocks_.emplace(std::move(blocks)).at(variable);
+  return blocks;
 }
 
 void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
@@ -268,6 +295,7 @@ void StepReader::GetFromLocal(const Variable& variable, const Found& block, cons
   const Memory to = MemoryOf(box.count, larger_memory, SizeOf(dtype));
   Bytes all(ElementsIn(block.box.count) * SizeOf(dtype));
   target.data = all.data();
+  target = FittedTo(*SpecOf(variable.name), target);
   Must(Fetch({&target, 1}));
   Bytes part(ElementsIn(box.count) * SizeOf(dtype));
   geometry::Gather(all.data() + from.offset,
@@ -300,41 +328,52 @@ void StepReader::FetchBlocks(std::size_t variable) {
 }
 
 void StepReader::FetchTargets() {
-  const std::vector<Target> targets = std::exchange(targets_, {});
+  std::vector<Target> targets;
+  for (const Target& wanted : std::exchange(targets_, {})) {
+    const Target target = FittedTo(*SpecOf(wanted.array), wanted);
+    SkipsHolesOf(target.array) ? AddAroundHoles(target, false, targets) : targets.push_back(target);
+  }
   const Status got = Fetch(targets);
-  Must(got || got.error().code != Code::kHole ? got : Fetch(AroundHoles(targets)));
+  if (got || got.error().code != Code::kHole) return Must(got);
+  for (const Target& target : std::exchange(targets, {})) {
+    SpecOf(target.array)->fill.empty() ? AddAroundHoles(target, true, targets)
+                                       : targets.push_back(target);
+  }
+  Must(Fetch(targets));
 }
 
-std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) const {
-  std::vector<Target> filled;
-  for (const Target& target : targets) {
-    if (!SpecOf(target.array)->fill.empty()) {
-      filled.push_back(target);
-      continue;
+bool StepReader::SkipsHolesOf(const std::string& array) const {
+  return is_own_step_ && may_have_holes_ &&
+         header_.catalog.variables[places_.at(array)].kind == Kind::kGlobalArray;
+}
+
+void StepReader::AddAroundHoles(const Target& target, bool zeroes, std::vector<Target>& parts) {
+  const std::vector<std::int64_t> strides =
+      target.strides.empty() ? MemoryOf(target.box.count, {}, SizeOf(target.dtype)).strides
+                             : target.strides;
+  const auto memory_of = [&](const Box& part) {
+    auto* first = static_cast<std::byte*>(target.data);
+    for (std::size_t axis = 0; axis < part.start.size(); ++axis) {
+      first += static_cast<std::int64_t>(part.start[axis] - target.box.start[axis]) * strides[axis];
     }
-    const auto memory_of = [&](const Box& part) {
-      auto* first = static_cast<std::byte*>(target.data);
-      for (std::size_t axis = 0; axis < part.start.size(); ++axis) {
-        first += static_cast<std::int64_t>(part.start[axis] - target.box.start[axis]) *
-                 target.strides[axis];
-      }
-      return first;
-    };
-    std::vector<Box> holes;
-    for (const Box& hole : HolesOf(*open_, target.array, finder_.PatienceToRead(step_))) {
-      const std::optional<Box> part = geometry::Intersect(hole, target.box);
-      if (!part) continue;
-      const auto pattern = geometry::Strided::Of(part->count, target.strides, SizeOf(target.dtype));
-      for (std::uint64_t at = 0; at < pattern.bytes(); at += pattern.run_bytes) {
-        std::memset(memory_of(*part) + pattern.OffsetOf(at), 0, pattern.run_bytes);
-      }
-      holes.push_back(*part);
-    }
-    for (const Box& part : geometry::Uncovered(target.box, holes)) {
-      filled.push_back({target.array, part, target.dtype, memory_of(part), target.strides});
-    }
+    return first;
+  };
+  if (!holes_.contains(target.array)) {
+    holes_.emplace(target.array, HolesOf(*open_, target.array, finder_.PatienceToRead(step_)));
   }
-  return filled;
+  std::vector<Box> holes;
+  for (const Box& hole : holes_[target.array]) {
+    const std::optional<Box> part = geometry::Intersect(hole, target.box);
+    if (!part) continue;
+    const auto pattern = geometry::Strided::Of(part->count, strides, SizeOf(target.dtype));
+    for (std::uint64_t at = 0; zeroes && at < pattern.bytes(); at += pattern.run_bytes) {
+      std::memset(memory_of(*part) + pattern.OffsetOf(at), 0, pattern.run_bytes);
+    }
+    holes.push_back(*part);
+  }
+  for (const Box& part : geometry::Uncovered(target.box, holes)) {
+    parts.push_back({target.array, part, target.dtype, memory_of(part), strides});
+  }
 }
 
 void StepReader::EndStep() {

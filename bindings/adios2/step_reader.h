@@ -65,13 +65,19 @@ class StepReader {
   // Leaves out the global values that nobody put.
   void ReadValues();
   [[nodiscard]] Status Fetch(std::span<const Target> targets) const;
-  // Fills the holes that have no fill value with zeros, and returns the rest of the targets.
-  [[nodiscard]] std::vector<Target> AroundHoles(const std::vector<Target>& targets) const;
+  // As with BP5, the holes of a global array that the plugin put leave the reader's memory alone.
+  [[nodiscard]] bool SkipsHolesOf(const std::string& array) const;
+  // Adds the parts of the target that were put. It may fill the others with zeros.
+  void AddAroundHoles(const Target& target, bool zeroes, std::vector<Target>& parts);
+  [[nodiscard]] std::vector<std::vector<Found>> ReadBlocks() const;
+  // For a step that the plugin did not put.
+  void CorrectBlocks(std::size_t variable, std::vector<Found>& blocks) const;
   [[nodiscard]] const ArraySpec* SpecOf(std::string_view array) const;
   [[nodiscard]] std::optional<Bytes> ReadBytes(std::string_view array) const;
   void GetFromLocal(const Variable& variable, const Found& block, const Box& box,
                     const Box& larger_memory, void* data);
 
+  std::string stream_;
   Ranks ranks_;
   StepFinder finder_;
   Absence absence_;
@@ -84,6 +90,11 @@ class StepReader {
   bool dropped_gets_ = false;
   UnmetReads unmet_;
   Header header_;
+  bool is_own_step_ = false;
+  bool may_have_holes_ = false;
+  std::vector<Variable> carried_;  // Those of the stored header, by which blocks are numbered.
+  std::map<std::string_view, const ArraySpec*> arrays_;  // Of the open step.
+  std::map<std::string, std::vector<Box>> holes_;
   std::map<std::string, std::size_t> places_;
   std::vector<Dims> shapes_;
   std::vector<std::string> values_;

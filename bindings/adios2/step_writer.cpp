@@ -83,7 +83,7 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
       writer_(Open(stream_, run_, ranks_, patience_)) {
-  HandOverHeldStream(stream_, settings_);
+  HandOverHeldStream(stream_, settings_, ranks_.rank());
   try {
     MustAll(ranks_, CheckNoReaderHasLeft(stream_, run_, ranks_, settings_));
   } catch (...) {
@@ -127,7 +127,7 @@ void StepWriter::Keep(const Variable& variable, Held& block) {
   if (!block.copy.empty() || block.packed || ElementsIn(block.box.count) == 0) return;
   const DType dtype = DTypeFor(variable.type);
   const geometry::Strided pattern = PatternOf(variable, block);
-  if (variable.IsArray() && pattern.bytes() >= kLeastPackedBytes &&
+  if (variable.IsArray() && !variable.IsLongDouble() && pattern.bytes() >= kLeastPackedBytes &&
       client::PackedPieces::Suit(writer_)) {
     const void* name = Must(packed_.Add({{}, block.box, dtype, block.data, block.strides}));
     block.packed = settings_.extremes ? RangeOf(variable.type, block.data, pattern) : Range();
@@ -180,18 +180,19 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
 
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
   if (run_.torn) return;
-  is_closing_ = true;
-  may_be_partial_ = may_be_partial_ || began_;
+  may_be_partial_ = true;
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
-  began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
+  const bool has_put = has_sent_ || any[0] > 0;
+  const bool has_only_attributes = any[1] > 0 && any[2] == 0;
+  began_ = any[0] > 0 || (!has_sent_ && (has_only_attributes || (any[1] > 0 && run_.step == 0)));
   if (began_) EndStep(attributes);
-  // A program that only makes an empty stream is about to append to it.
-  const bool may_append = run_.came_back || !has_sent_;
+  // A program that has put none of its variables is about to append them.
+  const bool may_append = run_.came_back || (!has_put && !has_only_attributes);
   if (settings_.stream_end == StreamEnd::kExit ||
       (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
-    return HoldStream(stream_, settings_, writer_);
+    return HoldStream(stream_, settings_, ranks_.rank(), writer_);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
@@ -245,7 +246,8 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
       .expected_bytes = header_bytes.size() + all.back(),
       .queue_limit = settings_.queue_limit,
       .open_steps = settings_.open_steps};
-  declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening)};
+  declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening),
+                                           OriginOf(stream_)};
   // Only a local array has no meaning without its blocks, which an archive must then keep.
   if (std::ranges::count(header.catalog.variables, Kind::kLocalArray, &Variable::kind) == 0) {
     declaration.arrays.back().attributes = {sluice::Attribute::Of("dispensable", 1)};
@@ -260,14 +262,17 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     ArraySpec& array =
         declaration.arrays.emplace_back(ArrayFor(variable, header.catalog, settings_));
     array.shape = StoredShape(variable, all[index], ranks_);
+    if (variable.IsLongDouble()) array.shape.push_back(sizeof(long double));
     if (variable.kind == Kind::kLocalValue) before[index] = ranks_.rank();
-    *declaration.expected_bytes += all[index] * SizeOf(array.dtype);
+    *declaration.expected_bytes +=
+        all[index] * SizeOf(variable.IsLongDouble() ? dtype : array.dtype);
     for (const Held& block : BlocksOf(variable)) {
       const std::uint64_t count = ElementsIn(block.box.count);
       if (count == 0 || !block.sent) continue;
-      pieces.push_back(variable.IsLocal()
-                           ? Source{variable.name, {{before[index]}, {count}}, dtype, block.data}
-                           : Source{variable.name, block.box, dtype, block.data, block.strides});
+      pieces.push_back(FittedTo(
+          array, variable.IsLocal()
+                     ? Source{variable.name, {{before[index]}, {count}}, dtype, block.data}
+                     : Source{variable.name, block.box, dtype, block.data, block.strides}));
       before[index] += count;
     }
     ++index;
@@ -283,10 +288,9 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   }
 }
 
-// Holes read as zeros. Those that the variable had before are the model's own, such as land.
+// Holes may pass for zeros. Those that the variable had before are the model's own, such as land.
 void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements) {
-  const std::vector<std::uint64_t> doubts =
-      ranks_.Sum({may_be_partial_ ? 1U : 0U, is_closing_ ? 1U : 0U});
+  const bool is_in_doubt = ranks_.Sum({may_be_partial_ ? 1U : 0U}).front() > 0;
   HoleCounts& usual = HolesOfRun(run_);
   HoleCounts now;
   const auto check = [&] {
@@ -294,10 +298,7 @@ void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::ui
       const std::uint64_t whole = ElementsIn(StoredShape(variable, *put, ranks_));
       const std::uint64_t holes = now[variable.name] = whole - std::min(whole, *put++);
       const auto before = usual.find(variable.name);
-      // Without BeginStep, Close is the usual end of a step, so a new variable may have holes.
-      if (before == usual.end() ? holes == 0 || doubts[0] == 0
-                                : holes <= before->second || doubts[0] + doubts[1] == 0)
-        continue;
+      if (!is_in_doubt || holes <= (before == usual.end() ? 0 : before->second)) continue;
       Refuse(
           "step {} is not published: {} of the {} elements of variable {} were not put, and a Put "
           "has failed or Close came before EndStep. If the step is meant so, call BeginStep and "
@@ -305,7 +306,7 @@ void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::ui
           run_.step, holes, whole, Quoted(variable.name));
     }
   };
-  doubts[0] + doubts[1] > 0 ? Together(ranks_, check) : check();
+  is_in_doubt ? Together(ranks_, check) : check();
   for (const auto& [name, holes] : now) usual[name] = holes;
 }
 

@@ -35,7 +35,7 @@ class StepWriter {
   // Before a step ends, so that a misspelt name in KeepBits is found before anything is rounded.
   void NoteVariables(const std::function<bool(const std::string&)>& is_defined);
   void EndStep(std::vector<Attribute> attributes);
-  // Ends the step if any rank is in one. A program without variables gets one for its attributes.
+  // Ends the step if any rank is in one. Attributes alone make a first step, as with BP5.
   // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 
@@ -80,7 +80,6 @@ class StepWriter {
   Writer writer_;
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;
-  bool is_closing_ = false;
   bool may_be_partial_ = false;  // This rank has not said that the step has all that it should.
   // The exemptions that no variable is yet known to have, and whether this rank has defined one.
   std::map<std::string, bool> exemptions_;

@@ -7,7 +7,7 @@ if(TARGET sluice_python AND EXISTS ${PROJECT_SOURCE_DIR}/build/deps/adios2/bin/m
                       CMAKE_ARGS -DADIOS2_ROOT=${PROJECT_SOURCE_DIR}/build/deps/adios2
                                  -DCMAKE_CXX_COMPILER_LAUNCHER=${CMAKE_CXX_COMPILER_LAUNCHER}
                       BUILD_COMMAND ${CMAKE_COMMAND} --build . --target sluice_adios2 adios2_program
-                                    adios2_calls
+                                    adios2_calls adios2_drawn
                       BUILD_ALWAYS ON INSTALL_COMMAND "")
   sluice_python_tests(adios2)
   set_tests_properties(adios2.engine PROPERTIES TIMEOUT 1800)

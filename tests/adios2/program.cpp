@@ -89,6 +89,7 @@ void Write(const Program& program) {
     engine.EndStep();
   }
   engine.Close();
+  io.RemoveAllAttributes();  // They would make a step.
   idle.Close();
 }
 

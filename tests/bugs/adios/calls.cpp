@@ -208,6 +208,8 @@ class Program {
       {"get", [this] { Print(Variable()); }},
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"crash", [] { _exit(1); }},
+      {"fail", [] { std::exit(1); }},  // NOLINT(*-mt-unsafe)
+      {"float-max", [this] { Say(io_.InquireVariable<float>(Word()).Max()); }},
       {"trap", [] { feenableexcept(FE_INVALID); }},
       {"try", [this] { Try(); }},
       {"fill", [this] { Fill(0); }},

@@ -42,7 +42,7 @@ def test_adios_blocks_renumbered(lab: Lab) -> None:
     again = "@0 put y 2 0 1; @0 put y 2 0 2; @0 put y 2 1 3; put grid 2 0 4 5"
     reader = "begin; blocks x; block 2 x; get x; blocks none; get y; block 2 y; get y"
     expect_as_with_files(f"begin; {empty}; {again}; end", reader + "; block 1 grid; get grid", 2)
-    assert adios("write t; put y 2 0 1; put y 2 0 2; close") == []
+    assert adios("write t; begin; put y 2 0 1; put y 2 0 2; end; close") == []
     expect(throws(adios("read t; begin; block 0 y; get y"), "was put again"), "no error")
 
 

@@ -32,7 +32,7 @@ def test_close_refuses_new_holes(lab: Lab, calls: str, kept: list[int]) -> None:
 def test_close_keeps_the_holes_that_a_model_always_has(lab: Lab) -> None:
     lab.up()
     assert adios("write s; begin; put t 2 0 1; end; begin; put t 2 0 2; close") == []
-    assert adios(READ) == ["1 0", "2 0", "end"]
+    assert adios(READ) == ["1 -1", "2 -1", "end"]
 
 
 def test_a_local_values_block_is_its_rank(lab: Lab) -> None:

@@ -1,21 +1,12 @@
-"""An ADIOS2 reader can never get an array that has many holes and no fill value, although holes are
-to read as 0.
-
-Trigger: a model puts only its wet cells, with an index list, and they make over 262,144 runs. The
-reader's `Get` of the array throws "pieces in one call", and the step comes again at every run. With
-`fill=0` it works.
-Cause: `FetchTargets` in bindings/adios2/step_reader.cpp turns the get into one piece for each run
-between holes, in one call.
-"""
+"""An ADIOS2 reader gets an array that has more runs between its holes than one get may have."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 
 
-@open_bug("adios2_cannot_read_mesh_with_land")
 def test_adios2_cannot_read_mesh_with_land(lab: Lab, trigger: bool) -> None:
     client = lab.up("--memory", "256MiB").connect()
     cells = sluice.IndexList(np.arange(0, 600_000, 2))

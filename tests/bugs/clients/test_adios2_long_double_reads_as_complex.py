@@ -1,19 +1,11 @@
-"""An ADIOS2 array of `long double` reads as meaningless complex numbers through Sluice's own API,
-with no error.
-
-Trigger: an ADIOS2 model with such an array, and a reader in Python, `sluice get`, an export or an
-archive.
-Cause: bindings/adios2/catalog.cpp (DTypeFor) declares it as complex128, only because that has the
-same size.
-"""
+"""Through Sluice's own API, an ADIOS2 array of `long double` reads as bytes."""
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.adios import ENVIRONMENT, PREFIX
 
 
-@open_bug("adios2_long_double_reads_as_complex")
 def test_adios2_long_double_reads_as_complex(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     source = Path(__file__).with_name("long_double_writer.cpp")

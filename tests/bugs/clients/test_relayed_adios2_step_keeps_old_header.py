@@ -1,19 +1,10 @@
-"""If a Python stage changes an ADIOS2 step and puts it on, an ADIOS2 reader gets the old `Min` and
-`Max`, and misses added arrays.
-
-Trigger: a filter between two ADIOS2 programs does `fields = step.read()`, converts one field, adds
-another, and puts them all with the step's own arrays. That carries along the two `adios2:` arrays.
-Nothing fails.
-Cause: `ReadHeader` in bindings/adios2/step_reader.cpp trusts any step's header, and never compares
-it with the declaration.
-"""
+"""An ADIOS2 reader sees what a Python stage has made of a step, in spite of its old header."""
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios
 
 
-@open_bug("relayed_adios2_step_keeps_old_header")
 def test_relayed_adios2_step_keeps_old_header(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     adios("write kelvin; begin; put t 2 0 280 290; end; close")

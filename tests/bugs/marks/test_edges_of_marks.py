@@ -4,6 +4,7 @@ import numpy as np
 
 import sluice
 from lab import Lab, expect
+from lab.adios import adios
 from lab.archives import put_and_archive
 from lab.models import put_stream
 
@@ -43,3 +44,14 @@ def test_unmarked_extremes_are_averaged_as_numpy_does(lab: Lab) -> None:
     np.testing.assert_array_equal(store["t_max_"][0], rows.max(0))
     methods = [store[name].attrs["cell_methods"] for name in ("t_max", "t_max_")]
     assert methods == ["step: mean", "step: maximum"]
+
+
+def test_adios2_max_is_narrowed_mark(lab: Lab, trigger: bool) -> None:
+    mark = 1e20 if trigger else 999.0
+    array = sluice.Array("t", "float16", 2, convertible=True, attrs={"_FillValue": mark})
+    with lab.up().connect().writer("s") as model:
+        model.put(
+            0, {"t": np.array([1, mark])}, sluice.Declaration([array], consumers={"adios2": 1})
+        )
+    said = adios("read s; begin; float-max t")
+    expect(said == [f"{mark:g}"], f"a get gives {mark}, and Max {said}")

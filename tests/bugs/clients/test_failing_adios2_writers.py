@@ -1,0 +1,42 @@
+"""What the readers of an ADIOS2 model hear when it fails, or only seems to have ended."""
+
+from lab import Lab, eventually, expect, open_bug
+from lab.adios import Paused, adios, throws
+
+
+def test_adios2_close_pads_first_output(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up()
+    wrote = adios(f"write s; put t 4 0 1 2; {'' if trigger else 'put t 4 2 3 4;'} close")
+    if trigger and throws(wrote, "call BeginStep and EndStep"):
+        assert not cluster.steps()
+        return
+    read = cluster.connect().observer("s").open(0)["t"][:].tolist()
+    expect(read == [1, 2, 3, 4], f"half an output reads as {read}")
+
+
+def test_adios2_exit_with_error_ends_stream(lab: Lab, trigger: bool) -> None:
+    lab.up()
+    end = "fail" if trigger else "crash"
+    adios(f"write s; begin; put t 1 0 7; end; close; {end}", EndOfStream="Exit")
+    said = adios("read s; all t")
+    assert said[0] == "7"
+    expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
+@open_bug("adios2_first_close_ends_reader")
+def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:
+    """Until it appends, the model's calls are those of one that has finished the stream."""
+    lab.up()
+    first, second = (f"begin; put t 1 0 {n}; end; close" for n in range(2))
+    assert adios(f"write s; {first}", engine="BP5") == []
+    assert adios("read s; all t; close", engine="BP5") == ["0", "end"]
+
+    said = {} if trigger else {"EndOfStream": "Exit"}
+    model = Paused(f"write s; {first}; pause; append s; {second}", 1, **said)
+    reader = Paused("read s; pause; all t; close")
+    reader.resume()
+    reader.await_line("0")
+    has_ended = eventually(lambda: reader.has_said("end"), 3)
+    wrote = model.finish()
+    assert not has_ended or throws(wrote, "EndOfStream")
+    expect(not has_ended, "the reader ended before the model's second output")
