@@ -159,42 +159,73 @@ def incomplete_names_the_missing(record: Record) -> Iterator[str]:
             yield f"{call}, when at least ranks {least} were missing, and at most {most}"
 
 
-def _may_have_closed(record: Record, call: Call, number: int) -> bool:
+def _was_reopened(record: Record, close: Call, first_put: Call) -> bool:
+    """Whether all ranks had closed, that one by `close`, and one then opened before the put."""
+    stream = record.streams[close.rank.stream]
+    calls = [c for c in record.calls if c.rank.stream == stream.name and c.op in {"attach", "close"}]
+    for reopening in calls:
+        if reopening.op != "attach" or not record.done_before(reopening, first_put):
+            continue
+        earlier = (c for c in calls if not record.order.before(reopening.returned, c.invoked))
+        last = {c.rank: c for c in earlier if c is not reopening}.values()
+        closed = [c for c in last if c.op == "close" and record.done_before(c, reopening)]
+        if len(closed) == stream.participants and record.order.before(close.invoked, reopening.invoked):
+            return True
+    return False
+
+
+def _may_have_closed(record: Record, call: Call, number: int, first_put: Call) -> bool:
     own = [each for each in record.calls if each.rank == (call.rank.stream, "", number)]
     opens = [each for each in own if each.op == "attach" and record.done_before(each, call)]
     return any(
         close.op == "close"
         and record.may_explain(close, call)
         and not any(record.done_before(close, later) for later in opens)
+        and not _was_reopened(record, close, first_put)
         for close in own
     )
+
+
+def _overdue_from(record: Record, call: Call) -> float:
+    """The earliest that a clock of the call's step can have run out, with no rank lost."""
+    stream = record.streams[call.rank.stream]
+    timeout = stream.fill_timeout_ms / 1000
+    parts = parts_of(record.beside(call, "put"))
+    if not parts:
+        return inf
+
+    def start(put: Call) -> float:
+        return record.order.earliest(put.invoked, call.process.machine)
+
+    def last_received(some: list[list[Call]], default: float) -> float:
+        received = (
+            start(part[0])
+            for part in some
+            # A put with neither bytes nor a seal brings the step nothing.
+            if (part[0].details["bytes"] > 0 or part[0].details["seal"])
+            and any(record.done_before(put, call) for put in part)
+        )
+        return max(received, default=default)
+
+    first = min((part[0] for part in parts), key=start)
+    ends = [last_received(parts, start(first)) + timeout]
+    # Others' puts give no more time to a rank that has begun the step, or has closed.
+    for number in named_ranks(call):
+        own = [part for part in parts if part[0].rank.number == number]
+        if begun := [start(put) for part in own for put in part if record.may_explain(put, call)]:
+            ends.append(last_received(own, min(begun)) + lease_seconds(stream))
+        if _may_have_closed(record, call, number, first):
+            ends.append(last_received(own, start(first)) + timeout)
+    return min(ends)
 
 
 def incomplete_waits_for_the_timeout(record: Record) -> Iterator[str]:
     producers = producers_of(record)
     for call in _overdue_steps(record):
-        stream, machine = record.streams[call.rank.stream], call.process.machine
-        parts = parts_of(record.beside(call, "put"))
-        starts = [record.order.earliest(part[0].invoked, machine) for part in parts]
-        received = [
-            (part[0].rank.number, start)
-            for start, part in zip(starts, parts, strict=True)
-            # A put with neither bytes nor a seal brings the step nothing.
-            if (part[0].details["bytes"] > 0 or part[0].details["seal"])
-            and any(record.done_before(put, call) for put in part)
-        ]
-        first = min(starts, default=inf)
-        since = max((start for _, start in received), default=first)
-        # Others' puts give no more time to a rank that has begun the step, or has closed.
-        for number in named_ranks(call):
-            own = [put for part in parts for put in part if put.rank.number == number]
-            has_begun = any(record.may_explain(put, call) for put in own)
-            if has_begun or _may_have_closed(record, call, number):
-                since = min(since, max((at for by, at in received if by == number), default=first))
-        quiet = call.returned.seconds - since
-        lost = any(each.may_be_lost(call) for each in producers[stream.name].values())
-        if quiet < stream.fill_timeout_ms / 1000 - TICK_SECONDS and not lost:
-            yield f"{call}, {quiet:.2f} s after a put, and with no producer silent"
+        early = _overdue_from(record, call) - call.returned.seconds
+        lost = any(each.may_be_lost(call) for each in producers[call.rank.stream].values())
+        if early > TICK_SECONDS and not lost:
+            yield f"{call}, {early:.2f} s too soon after a put, and with no producer silent"
 
 
 def delays_of_the_news(record: Record) -> Iterator[float]:

@@ -60,7 +60,7 @@ class Group:
             self._done.add(call.details["step"])
         elif call.op == "subscribe" and call.ok and not self._now:
             self._now = Membership(call.details, call.details["first"])
-        elif is_monitor_behind_backlog(call) and self._now:
+        elif is_refused_monitor(call) and self._now:
             yield f"{call}, though it is no new group"
         elif call.op == "get" and call.ok:
             if not self._steps[call.details["step"]].explains(call):
@@ -96,9 +96,40 @@ class Group:
         )
 
 
-def is_monitor_behind_backlog(call: Call) -> bool:
+def is_refused_monitor(call: Call) -> bool:
     refused = (call.op, call.code) == ("subscribe", "conflict")
     return refused and call.details["may_skip"] and not call.details["from_oldest"]
+
+
+def takes_every_step(call: Call) -> bool:
+    terms = call.details
+    return call.op == "subscribe" and terms["every"] == 1 and not (terms["arrays"] or terms["may_skip"])
+
+
+def is_monitor_behind_backlog(record: Record, call: Call) -> bool:
+    """No step waits before the first is declared, nor from when a group joins that takes them all
+    until any group leaves."""
+    if not is_refused_monitor(call):
+        return False
+    before = record.order.before
+    calls = [
+        each
+        for each in record.every_call
+        if each.rank.stream == call.rank.stream and not before(call.returned, each.invoked)
+    ]
+    leavings = [each for each in calls if each.op == "unsubscribe"]
+    joined: dict[Rank, Call] = {}
+    for each in calls:
+        if each.op == "unsubscribe" and each.ok:
+            joined.pop(each.rank, None)
+        elif takes_every_step(each):
+            joining = joined.setdefault(each.rank, each)
+            if record.done_before(each, call) and all(
+                any(each_left.rank == leaving.rank and record.done_before(each_left, joining) for each_left in leavings[place:])
+                for place, leaving in enumerate(leavings)
+            ):
+                return False
+    return any(each.op == "declare" for each in calls)
 
 
 def subscribers_miss_nothing_in_silence(record: Record) -> Iterator[str]:
@@ -106,7 +137,7 @@ def subscribers_miss_nothing_in_silence(record: Record) -> Iterator[str]:
     steps = steps_written(calls)
     for call in calls:
         allowed = {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}
-        if call.code not in allowed and not is_monitor_behind_backlog(call):
+        if call.code not in allowed and not is_monitor_behind_backlog(record, call):
             yield str(call)
     groups: dict[Rank, Group] = {}
     for call in calls:

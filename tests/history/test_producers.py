@@ -132,6 +132,30 @@ class IncompleteTest(DoctoredHistory):
         self.history.call("p1 close", "p1", "close", 9)
         self.assert_violates()
 
+    def test_a_close_counts_no_more_once_the_stream_is_reopened(self) -> None:
+        self.history.call("p1 attach", "p1", "attach", 0.2)
+        self.history.put("more", "p0", 11.1, 1, "ee")
+        self.calls["more"] |= {"part": 1, "seal": False}
+        self.calls["c0 told"] |= {"at": 11.4, "took": 0.1}
+        self.history.call("p1 close", "p1", "close", 9)
+        self.history.call("p0 again", "p0", "attach", 9.5)
+        self.assert_violates()
+        self.history.call("p0 first close", "p0", "close", 9)
+        self.assert_violates("incomplete_waits_for_the_timeout")
+
+    def test_a_rank_that_has_begun_has_a_lease_from_its_own_start(self) -> None:
+        self.history.call("p1 attach", "p1", "attach", 0.2)
+        self.history.put("more", "p0", 14.1, 1, "ee")
+        self.calls["more"] |= {"part": 1, "seal": False}
+        self.calls["c0 told"] |= {"at": 14.4, "took": 0.1}
+        for code in ("ok", "unavailable"):
+            with self.subTest(code):
+                self.history.put("begun", "p1", 13.2, 1, "ff", code)
+                self.calls["begun"] |= {"part": 1, "seal": False}
+                self.assert_violates("incomplete_waits_for_the_timeout")
+                self.calls["begun"]["at"] = 12.4
+                self.assert_violates()
+
     def test_soon_after_a_put_unless_that_brought_nothing(self) -> None:
         self.history.call("p1 attach", "p1", "attach", 0.2)
         self.history.put("more", "p1", 11.1, 1, "ee")

@@ -33,6 +33,19 @@ class SubscriberTest(unittest.TestCase):
     def test_honest_subscriber(self) -> None:
         self.assert_found("")
 
+    def test_a_monitor_is_refused_only_while_steps_may_wait(self) -> None:
+        terms = {"every": 1, "arrays": [], "may_skip": True, "from_oldest": False, "first": 11}
+        self.history.call("monitor", "c1", "subscribe", 30, "conflict")
+        self.calls["monitor"] |= terms
+        self.assert_found("")
+        self.history.call("analysis", "p1", "subscribe", 25)
+        self.calls["analysis"] |= terms | {"may_skip": False}
+        self.assert_found("conflict")
+        self.history.call("leaving", "c0", "unsubscribe", 27)
+        self.assert_found("")
+        self.calls["monitor"] |= {"who": "p1", "at": -1}
+        self.assert_found("conflict")
+
     def test_untold_skip(self) -> None:
         self.calls["next 8"]["skipped"] = self.calls["open 8"]["skipped"] = []
         self.assert_found("passing over step 6")
