@@ -25,6 +25,7 @@ add_test(NAME history.producers
          COMMAND ${local} --seconds 9 --faults calm --streams mortal mortal-pair)
 add_test(NAME history.subscribers
          COMMAND ${local} --seconds 12 --faults losses --streams followed pooled)
+add_test(NAME history.coupled COMMAND ${local} --seconds 12 --faults losses --streams coupled)
 add_test(NAME history.upkeep
          COMMAND ${local} --disasters upkeep --disaster-seconds 40 --seconds 1 --faults losses --streams tiny)
 if(NOT SLUICE_SANITIZER)

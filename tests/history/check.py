@@ -4,6 +4,7 @@ from collections import Counter
 from statistics import median
 
 from . import (
+    coupling,
     discards,
     dormancy,
     eviction,
@@ -46,6 +47,7 @@ CHECKS = (
     observers.kept_steps_wait_for_the_next,
     subscribers.subscribers_miss_nothing_in_silence,
     workers.each_step_is_done_by_one_worker,
+    coupling.coupled_streams_arrive_whole,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
     lost_steps.only_lost_steps_are_shown_lost,

@@ -162,14 +162,18 @@ def incomplete_names_the_missing(record: Record) -> Iterator[str]:
 def _was_reopened(record: Record, close: Call, first_put: Call) -> bool:
     """Whether all ranks had closed, that one by `close`, and one then opened before the put."""
     stream = record.streams[close.rank.stream]
-    calls = [c for c in record.calls if c.rank.stream == stream.name and c.op in {"attach", "close"}]
+    calls = [
+        c for c in record.calls if c.rank.stream == stream.name and c.op in {"attach", "close"}
+    ]
     for reopening in calls:
         if reopening.op != "attach" or not record.done_before(reopening, first_put):
             continue
         earlier = (c for c in calls if not record.order.before(reopening.returned, c.invoked))
         last = {c.rank: c for c in earlier if c is not reopening}.values()
         closed = [c for c in last if c.op == "close" and record.done_before(c, reopening)]
-        if len(closed) == stream.participants and record.order.before(close.invoked, reopening.invoked):
+        if len(closed) == stream.participants and record.order.before(
+            close.invoked, reopening.invoked
+        ):
             return True
     return False
 

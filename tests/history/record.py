@@ -49,11 +49,14 @@ class Stream:
     kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
     subscribers: int = 0  # So many groups join and leave. They and the model are a process each.
     workers: int = 0  # So many processes share its steps.
+    coupled: bool = False  # One process writes and reads short streams, three at a time.
     slowdown: int = 1  # times the workload's pace
 
     @property
     def soloist(self) -> str | None:
         """The role of the one process that plays every rank, if there is one."""
+        if self.coupled:
+            return "coupler"
         return "director" if self.directed else "restarter" if self.restarted else None
 
     @property

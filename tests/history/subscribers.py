@@ -103,7 +103,11 @@ def is_refused_monitor(call: Call) -> bool:
 
 def takes_every_step(call: Call) -> bool:
     terms = call.details
-    return call.op == "subscribe" and terms["every"] == 1 and not (terms["arrays"] or terms["may_skip"])
+    return (
+        call.op == "subscribe"
+        and terms["every"] == 1
+        and not (terms["arrays"] or terms["may_skip"])
+    )
 
 
 def is_monitor_behind_backlog(record: Record, call: Call) -> bool:
@@ -125,7 +129,10 @@ def is_monitor_behind_backlog(record: Record, call: Call) -> bool:
         elif takes_every_step(each):
             joining = joined.setdefault(each.rank, each)
             if record.done_before(each, call) and all(
-                any(each_left.rank == leaving.rank and record.done_before(each_left, joining) for each_left in leavings[place:])
+                any(
+                    each_left.rank == leaving.rank and record.done_before(each_left, joining)
+                    for each_left in leavings[place:]
+                )
                 for place, leaving in enumerate(leavings)
             ):
                 return False

@@ -80,13 +80,14 @@ STREAMS = (
     Stream("kept", 2, ONE_GROUP, 256 << 10, queue_limit=3, observed=True, kept=True, slowdown=4),
     Stream("followed", 2, {}, 512 << 10, queue_limit=6, subscribers=4),
     Stream("pooled", 2, {}, 512 << 10, queue_limit=6, workers=3),
+    Stream("coupled", 1, {}, 4, coupled=True),
 )
 SEED_STRIDE = 22  # It stays as it is when streams are added, so that the others' seeds do too.
 DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
 USUAL_STREAMS = [
     s.name
     for s in STREAMS
-    if s.name not in {"huge", "wide", "kept", "followed", "pooled", *DOOMED_STREAMS}
+    if s.name not in {"huge", "wide", "kept", "followed", "pooled", "coupled", *DOOMED_STREAMS}
 ]
 
 

@@ -41,6 +41,7 @@ Status Play(Process& process, const Client& client) {
   if (group == "model") return WriteForSubscribers(process, client);
   if (group == "subscriber") return Follow(process, client);
   if (group == "worker") return Work(process, client);
+  if (group == "coupler") return Couple(process, client);
   if (group == "director") return Direct(process, client);
   if (group == "restarter") return RestartFromCheckpoints(process, client);
   return Consume(process, client);

@@ -129,6 +129,7 @@ Status Observe(Process& process, const Client& client);
 Status WriteForSubscribers(Process& process, const Client& client);
 Status Follow(Process& process, const Client& client);
 Status Work(Process& process, const Client& client);
+Status Couple(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
 Status RestartFromCheckpoints(Process& process, const Client& client);
 
