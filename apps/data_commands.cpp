@@ -184,6 +184,7 @@ class Put {
     std::vector<Source> pieces;
     std::uint64_t bytes = 0;
     for (const InputFile& input : inputs) {
+      if (input.bytes == 0) continue;  // It may only seal a rank of any step.
       pieces.push_back({.array = kPlainArray,
                         .box = {{offset_ + bytes}, {input.bytes}},
                         .data = input.data.get(),

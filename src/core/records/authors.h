@@ -26,8 +26,9 @@ struct Repeats {
     StepSet seals;  // Likewise, by their ranks.
   };
   std::vector<Run> runs;
-  bool awaited = false;  // Every rank has sealed, but no run has it all.
-  StepSet crashed{};     // The ranks whose seals are of a launch that another has replaced.
+  bool awaited = false;   // Every rank has sealed, but no run has it all.
+  StepSet crashed{};      // The ranks whose seals are of a launch that another has replaced.
+  bool disputed = false;  // Some put has differed from what the step holds.
 };
 
 // Whether a complete step can be half of each of two copies. core/steps/suspects.h owns it.

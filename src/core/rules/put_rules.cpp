@@ -340,6 +340,15 @@ RunsPart PartOf(const Stream& stream, const StagedStep& staged, const Commit& co
           commit.seal ? std::optional(commit.participant) : std::nullopt};
 }
 
+void AdoptAndOpen(StreamContext& context, StagedStep& staged, std::string_view run, Rank rank) {
+  AdoptPart(context.state, staged, run, rank);
+  if (!staged.repeats.awaited || !staged.room.reservation) return;
+  Wake(context.state, staged);
+  AwaitRepeats(staged);
+  // Its lists were checked at the last seal, but not for later steps.
+  OpenIfWhole(context, staged, {.participant = rank, .lists_lost = true});
+}
+
 // For a put that adds nothing, but may show that a second run has the same values.
 Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
                    std::optional<std::uint32_t> put) {
@@ -347,6 +356,13 @@ Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& com
   if (staged.complete() || staged.epoch != stream.epoch()) return {};
   if (Status named = CheckRunName(commit.author.run); !named) return named;
   const RunsPart part = PartOf(stream, staged, commit, put);
+  // An operator's empty seal vouches for the rank's part.
+  if (staged.repeats.awaited && commit.author.tenure == 0 && part.run.empty() && commit.seal &&
+      !commit.layout) {
+    if (!staged.room.reservation) return GaveRoomAway(staged);
+    AdoptAndOpen(context, staged, part.run, commit.participant);
+    return {};
+  }
   if (IsLastRepeat(staged, part)) {
     if (!staged.room.reservation) return GaveRoomAway(staged);
     context.to_check = UncheckedCut(stream, staged, commit, std::nullopt);
@@ -443,10 +459,29 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
 
 }  // namespace
 
+void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author,
+                  std::optional<Step> next) {
+  const Stream& stream = context.stream;
+  if (next && stream.disk.out_of_order_at != 0) return;
+  const std::set<Step>& unfinished = stream.steps.unfinished;
+  for (auto step = unfinished.begin(); step != unfinished.end() && (!next || *step < *next);) {
+    const Step number = *step;
+    StagedStep& staged = *context.state.FindLive(stream, number);
+    const std::string run(RunThatCounts(stream, staged, rank, author));
+    if (!run.empty() && !staged.repeats.disputed && staged.epoch == stream.epoch() &&
+        IsToAdopt(staged, run, rank)) {
+      AdoptAndOpen(context, staged, run, rank);
+    }
+    step = unfinished.upper_bound(number);
+  }
+}
+
 Status Apply(StreamContext& context, Declare& declare) {
   State& state = context.state;
   Status owns = CheckOwner(context.name, context.stream, declare.participant, declare.tenure);
   if (!owns) return owns;
+  if (declare.tenure != 0)
+    NoteGoneOnTo(context, declare.participant, {declare.tenure}, declare.step);
   const Result<const StagedStep*> found =
       StepToWrite(state, context.name, context.stream, declare.step);
   if (!found) {
@@ -483,6 +518,12 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (owns && !committed && committed.error().code == Code::kConflict) {
     NoteContest(context.state, context.stream, commit);
   }
+  if (owns && !committed && !IsRetryable(committed.error().code) &&
+      stream.steps.unfinished.contains(commit.step)) {
+    context.state.FindLive(stream, commit.step)->repeats.disputed = true;
+  }
+  if (owns && committed && commit.seal)
+    NoteGoneOnTo(context, commit.participant, commit.author, commit.step);
   if (committed || owns) return committed;
   // Of a step that is forgotten, nobody can say that it never had the put.
   const bool forgotten =

@@ -26,6 +26,9 @@ struct StreamContext {
 // put_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, Declare& declare);
 [[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
+// The rank has gone on to that step, or with none has closed. See steps/repeats.h.
+void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author,
+                  std::optional<Step> next);
 
 // read_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);

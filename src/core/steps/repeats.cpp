@@ -93,6 +93,26 @@ void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_
   ReckonStep(state, staged);
 }
 
+bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank) {
+  const Repeats& repeats = staged.repeats;
+  if (rank >= staged.declaration().participants || !(repeats.awaited || staged.sealed.Has(rank)))
+    return false;
+  if (repeats.crashed.Has(rank)) return true;
+  const std::string& first = staged.authors.run.name;
+  if (repeats.runs.empty()) return !run.empty() && !first.empty() && !IsSameRun(run, first);
+  const auto own = FindRun(repeats, staged, run);
+  return own == repeats.runs.end() || !own->seals.Has(rank);
+}
+
+void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank) {
+  NoteRunHas(state, staged, {run, std::nullopt, rank}, /*is_new_put=*/false);
+  for (std::uint32_t put = 0; put < staged.contents.puts.size(); ++put) {
+    if (staged.contents.puts[put].participant == rank)
+      AddPart(staged.repeats, staged, {run, put, {}});
+  }
+  ReckonStep(state, staged);
+}
+
 bool IsLastRepeat(const StagedStep& staged, const RunsPart& part) {
   if (!staged.repeats.awaited) return false;
   Repeats after = staged.repeats;

@@ -4,6 +4,9 @@
 // repeating its puts and seals. Ranks may come in any order, even from one thread, so no seal is
 // kept waiting for that. If the last comes too soon, the ranks whose puts are still to be repeated
 // count as missing again.
+//
+// A run may also take the dead one's work up, as a stage does whose ranks have released their
+// input. Its rank then goes on past the step, and so adopts what it had sealed in the earlier run.
 #pragma once
 
 #include <string_view>
@@ -28,6 +31,10 @@ struct RunsPart {
 
 // Once its put is in the step, but before its seal is counted, and before the step's run changes.
 void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_new_put);
+// Whether the rank has sealed, but not for that run.
+[[nodiscard]] bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank);
+// Counts all of such a rank's part as repeated.
+void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank);
 // Whether that repeat is the last that the step awaits.
 [[nodiscard]] bool IsLastRepeat(const StagedStep& staged, const RunsPart& part);
 // For a step whose last rank has just sealed, or that awaits repeats. It works out which ranks are

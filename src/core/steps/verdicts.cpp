@@ -383,7 +383,8 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
     return {IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
             fmt::format("{} has puts of two runs, and opens once {} has repeated those of {}; "
                         "if its values differ, rewind the stream to this step and put it again. "
-                        "If the two are one model, give both the same $SLUICE_RUN",
+                        "If the two are one model, give both the same $SLUICE_RUN, and accept each "
+                        "of those ranks' parts by sealing it with `sluice put` and an empty file",
                         staged.Name(),
                         staged.repeats.crashed.empty() ? "run " + Quoted(staged.authors.run.name)
                                                        : "the later launch",

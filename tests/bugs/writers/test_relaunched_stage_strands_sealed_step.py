@@ -1,0 +1,94 @@
+"""A stage that reads, puts and then releases loses nothing if it is launched again."""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import sluice
+from lab import Lab, declaration, error_of, expect, filled, run
+from lab.adios import ENVIRONMENT, PREFIX
+
+STAGE = """
+import os, sys, time, sluice
+
+rank, crashes = int(os.environ["OMPI_COMM_WORLD_RANK"]), "crash" in sys.argv
+client = sluice.connect()
+layout = sluice.Declaration([sluice.Array("a", "float64", 2)], participants=2, consumers={"g": 1})
+with client.writer("out", rank) as writer:
+    for step in client.reader("in", "stage", rank):
+        if crashes and rank == 1:
+            while not os.path.exists("released"):
+                time.sleep(0.01)
+            os._exit(1)
+        writer.put(step.number, {"a": 2 * step["a"][rank : rank + 1]}, layout, start=[rank])
+        step.release()
+        open("released", "w").close()
+"""
+
+
+def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
+    mpiexec = PREFIX / "bin/mpiexec"
+    if not mpiexec.exists():
+        pytest.skip("there is no mpiexec")
+    cluster = lab.up()
+    client = cluster.connect()
+    Path("stage.py").write_text(STAGE)
+    launch = [mpiexec, "--oversubscribe", "--bind-to", "none", "-n", 2, sys.executable, "stage.py"]
+    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)} | ({} if trigger else {"SLUICE_RUN": "one"})
+    layout = sluice.Declaration([sluice.Array("a", "float64", 2)], consumers={"stage": 2})
+
+    with client.writer("in") as model:
+        model.put(0, {"a": np.array([1.0, 2.0])}, layout)
+        assert run(*launch, "crash", env=env).code != 0
+    run(*launch, env=env).must()
+    assert cluster.steps("in") == []
+
+    reader = client.reader("out", "g")
+    error = error_of(reader.next)
+    expect(
+        error is None, f"both ranks have sealed, their input is freed, and a reader gets {error}"
+    )
+    assert reader.open(0)["a"][:].tolist() == [2, 4]
+
+
+@pytest.mark.parametrize("goes_on_first", [False, True])
+@pytest.mark.parametrize("way", ["put", "waiting put", "close", "operator"])
+@pytest.mark.parametrize("differs", [False, True])
+def test_a_rank_adopts_its_part_unless_it_has_other_values(
+    lab: Lab, way: str, goes_on_first: bool, differs: bool
+) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    halves = declaration(
+        2, participants=2, fill_timeout=0.2, queue_limit=1 if way == "waiting put" else 2
+    )
+    old = client.writer("s", 0, run="old")
+    old.put(0, filled(1, 1), halves)
+    old.detach()
+    cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    new = [client.writer("s", rank, run="new") for rank in range(2)]
+
+    def go_on() -> None:
+        if differs:
+            assert error_of(lambda: new[0].put(0, filled(1, 2), halves))
+        if way == "close":
+            new[0].close()
+        elif way != "operator":
+            waits = way == "waiting put"
+            assert (
+                bool(error_of(lambda: new[0].put(1, filled(1), halves, timeout=2 if waits else 60)))
+                == waits
+            )
+
+    if goes_on_first:
+        go_on()
+    new[1].put(0, filled(1, 1), halves, start=(1,))
+    if not goes_on_first:
+        go_on()
+    if way == "operator":
+        assert cluster.status()["buffers"][0]["state"] != "ready"
+        cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
+    opens = cluster.status()["buffers"][0]["state"] == "ready"
+    expect(opens == (way == "operator" or not differs), cluster.status())
