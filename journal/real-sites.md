@@ -12,7 +12,7 @@
 **Nodes that all move at once.** Each reads the file before the others have written. The list is rewritten under a lock, so a node now takes the list that it finds there. The last to come then knows all the others, and calls them.
 
 **Which nodes share a machine.** The founders' records name their machines, but only a shared folder has those. Resolving every name would make a million lookups when a thousand nodes start, and each takes seconds where
-a resolver is down. So a node tests numeric addresses, which costs one `bind`, and only those names that contain its own. Cards with unrelated names are missed.
+a resolver is down. So a node tests numeric addresses, which costs one `bind`, and only those names that contain its own. Cards with unrelated names [were missed at first](bugs/nodes_of_one_host_pass_its_memory.md).
 
 **The model's memory.** A node usually starts before the model, so it cannot measure what that will need. What it can see is whose limit it is under. One that binds only its own group is a container's or a service's, and the node takes three quarters.
 One that an ancestor has is a job's, and it takes half. Subtracting all memory in use was rejected: neighbours' arenas count in that, so nodes that start together would get different sizes. Only private memory is subtracted.

@@ -1,8 +1,10 @@
 #include "launch/addresses.h"
 
+#include <netdb.h>
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <map>
 #include <memory>
@@ -29,6 +31,25 @@ bool IsNumeric(const std::string& host) {
   boost::system::error_code not_numeric;
   ip::make_address(host, not_numeric);
   return !not_numeric;
+}
+
+std::string ShortName(const std::string& name) { return name.substr(0, name.find('.')); }
+
+// Its own, and those of its addresses if it has several.
+std::vector<std::string> OwnShortNames() {
+  std::vector<std::string> names{ShortName(HostName())};
+  const std::vector<std::string> networks = OwnNetworks();
+  if (networks.size() < 2) return names;
+  for (const std::string& network : networks) {
+    const sockaddr_in address{
+        AF_INET, 0, {htonl(ip::make_network_v4(network).address().to_uint())}, {}};
+    std::array<char, NI_MAXHOST> name{};
+    if (::getnameinfo(reinterpret_cast<const sockaddr*>(&address), sizeof address, name.data(),
+                      name.size(), nullptr, 0, NI_NAMEREQD) == 0) {
+      names.push_back(ShortName(name.data()));
+    }
+  }
+  return names;
 }
 
 std::string DefaultRouteInterface() {
@@ -165,10 +186,16 @@ Status CheckMayBeReached(const std::string& last, std::span<const Address> membe
 }
 
 std::size_t CountHere(std::span<const Address> nodes, const std::string& own_host) {
-  const std::string name = HostName();
-  const std::string short_name = name.substr(0, name.find('.'));
+  const auto is_named = [&](const Address& node) {
+    return node.host != own_host && !IsNumeric(node.host);
+  };
+  const auto names =
+      std::ranges::any_of(nodes, is_named) ? OwnShortNames() : std::vector<std::string>();
   return std::ranges::count_if(nodes, [&](const Address& node) {
-    const bool may_be = IsNumeric(node.host) || node.host.find(short_name) != std::string::npos;
+    const auto is_in_it = [&](const std::string& name) {
+      return node.host.find(name) != std::string::npos;
+    };
+    const bool may_be = IsNumeric(node.host) || std::ranges::any_of(names, is_in_it);
     return node.host == own_host || (may_be && IsOwnHost(node.host));
   });
 }

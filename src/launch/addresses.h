@@ -48,8 +48,8 @@ struct Whereabouts {
 [[nodiscard]] Status CheckMayBeReached(const std::string& last, std::span<const Address> members);
 
 // How many of `nodes` are on this machine, which is reached as `own_host` and perhaps through other
-// cards. Only names that contain its own, such as alpha-ib1, are looked up, since a thousand nodes
-// must not each resolve a thousand.
+// cards. Only names that contain its own or a card's, such as alpha-ib1, are looked up, since a
+// thousand nodes must not each resolve a thousand.
 [[nodiscard]] std::size_t CountHere(std::span<const Address> nodes, const std::string& own_host);
 
 // Whether something there accepts a connection within a moment.

@@ -37,7 +37,7 @@ struct StreamRoom {
   std::optional<FineCut> fine_cut;          // Of the step that was completed last.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   Load largest;  // Of the steps that were completed since its window last ended.
-  std::optional<Growth> last_records;       // Of the step that was completed last, unless few.
+  std::optional<Growth> last_records;  // Of the step that was completed last, unless few.
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;
