@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/admission/shortfall.h"
 #include "core/budget/line.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
@@ -126,7 +127,8 @@ Wait Waits::Of(const StagedStep& staged) {
                         staged.declaration().queue_limit, first)};
   }
   if (staged.metadata.short_of ||
-      (oldest != staged.step && !staged.suspended() && !HasMetadataRoomToFill(state_, staged))) {
+      (!ComesFirst(state_, state_.streams.at(staged.stream), staged.step) &&
+       oldest != staged.step && !staged.suspended() && !HasMetadataRoomToFill(state_, staged))) {
     return {WaitCause::kLedger,
             fmt::format("the ledger is full; step {} must be released first", oldest)};
   }

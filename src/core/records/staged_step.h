@@ -16,7 +16,6 @@
 #include "core/records/flash_record.h"
 #include "core/records/placements.h"
 #include "core/records/sets.h"
-#include "core/records/stream_room.h"
 #include "core/records/tags.h"
 #include "core/records/tiling.h"
 #include "protocol/commands.h"
@@ -67,6 +66,12 @@ struct PinHolder {
   SessionId session{};
   std::uint32_t serial = 0;  // The Pin's.
   NodeId gateway = kNoNode;  // Likewise.
+};
+
+// In the ledger's own memory.
+struct Growth {
+  std::uint64_t added = 0;
+  std::uint64_t whole = 0;  // If the step shared nothing with others.
 };
 
 using TilingId = std::uint64_t;

@@ -92,9 +92,10 @@ struct Records {
   std::uint64_t promised_metadata = 0;
   std::uint64_t settled_metadata = 0;  // See budget/backlog_loan.h.
   std::set<std::pair<LogIndex, std::string>> finished_streams;
-  Unsaved<std::set<Generation>> line;   // See budget/line.h.
-  Unsaved<Load> windows;                // See windows/window.h.
-  Unsaved<std::int64_t> unknown_sizes;  // Streams with a writer, and no step yet.
+  Unsaved<std::set<Generation>> line;     // See budget/line.h.
+  Unsaved<Load> windows;                  // See windows/window.h.
+  Unsaved<std::int64_t> unknown_sizes;    // Streams with a writer, and no step yet.
+  Unsaved<std::uint64_t> window_records;  // See windows/loan_price.h.
   Unsaved<EvictableSteps> evictable;
 
   Unsaved<Changes> changes;

@@ -21,10 +21,10 @@ struct Load {
   bool operator==(const Load&) const = default;
 };
 
-// In the ledger's own memory.
-struct Growth {
-  std::uint64_t added = 0;
-  std::uint64_t whole = 0;  // If the step shared nothing with others.
+// What a stream's complete steps have cost the ledger, each with all that it refers to.
+struct RecordSizes {
+  std::uint64_t last = 0;
+  std::uint64_t largest = 0;
 };
 
 struct StreamRoom {
@@ -37,7 +37,7 @@ struct StreamRoom {
   std::optional<FineCut> fine_cut;          // Of the step that was completed last.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   Load largest;  // Of the steps that were completed since its window last ended.
-  std::optional<Growth> last_records;  // Of the step that was completed last, unless few.
+  std::optional<RecordSizes> records;  // Likewise, unless they were few.
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;
@@ -45,6 +45,7 @@ struct StreamRoom {
   // Its parts of the state's `line`, `windows` and `unknown_sizes`.
   Unsaved<std::optional<Generation>> in_line;
   Unsaved<Load> counted;
+  Unsaved<std::uint64_t> counted_records;
   Unsaved<bool> counted_as_unknown;
 };
 

@@ -185,7 +185,7 @@ struct Tags<core::Stream> {
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(771, stream.room.largest);
-    field(802, stream.room.last_records);
+    field(802, stream.room.records);
   }
 };
 

@@ -52,9 +52,14 @@ Grants::Grants(const State& state)
     holder.window = windows.Of(*holder.stream, lowest);
     holder.is_new = IsNewcomer(state, *holder.stream);
     Add(holder, &Sums::headroom, holder.window.headroom);
+    loans_ += holder.window.loan;
+    largest_loans_ += holder.window.largest_loan;
   }
   std::vector<Request> requests = RequestsInOrder();
   Allow(requests);
+  // Streams take turns with what does not fit beside a step of each.
+  const auto lent = static_cast<std::int64_t>(state.lent_bytes() * Members(state));
+  loans_ = std::clamp<std::int64_t>(empty_.all - running_firsts_ - lent, 0, loans_);
   Grant(requests);
   Check(0 <= all_.kept && all_.kept <= all_.owed && all_.owed <= all_.allowed,
         "no window is granted more than it is allowed");
@@ -150,6 +155,7 @@ void Grants::Allow(std::vector<Request>& requests) {
     if (holder.cut_short) continue;
 
     if (holder.window.ended) beside_backlogs += part.filled;
+    if (!holder.window.ended && IsFloor(*holder.stream, part)) running_firsts_ += part.bytes;
     Add(holder, &Sums::allowed, part.bytes);
     Add(holder, &Sums::owed, part.empty());
     if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
@@ -177,8 +183,10 @@ void Grants::Grant(std::vector<Request>& requests) {
     if (is_new && !request.part.needed) {
       // What backlogs have left for streams of unknown size is not for second steps.
       const std::int64_t for_unknown = std::min(all_.unknown * holder.window.step_bytes, backlogs);
-      left = std::min(left, free_.for_windows + GapInReserve(holder) - for_unknown);
+      left = std::min(left, free_.for_windows + GapInReserve(holder) - for_unknown - loans_);
     }
+    if (is_new && request.part.needed && !IsForRunningFloor(request))
+      left -= std::max<std::int64_t>(loans_ - holder.window.loan, 0);
     left -= all_.kept;
     for (const std::size_t place : request.holder->caps) {
       const Cap& cap = caps_[place];
@@ -283,16 +291,18 @@ std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const 
   }
   // The oldest step may also have all that no other stream has been granted. If its stream's later
   // steps wait for it, it goes before guesses too.
-  const std::int64_t others = holder.window.filled > 0
-                                  ? all_.firm - own.firm
-                                  : all_.kept - own.kept + (holder.is_new ? all_.floors_lack : 0);
+  const std::int64_t others =
+      holder.window.filled > 0
+          ? all_.firm - own.firm
+          : all_.kept - own.kept + (holder.is_new ? all_.floors_lack + loans_ : 0);
   return std::max(std::min(own.kept, free.all), free.all - others - SlackBeside(others));
 }
 
 std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
                                   const Room& free) const {
   const Holder& holder = HolderOf(staged);
-  const std::int64_t others = all_.LeftBy(holder.sums, need);
+  const std::int64_t others = all_.LeftBy(holder.sums, need) + largest_loans_ -
+                              holder.window.largest_loan + holder.window.loan;
   const std::int64_t gap = KeptFromStep(staged);
   const std::int64_t beside_reserve =
       others + std::max<std::int64_t>(gap - GapInReserve(holder), 0);
@@ -310,7 +320,9 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
   const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
   const std::int64_t gap = declared ? 0 : KeptFromStep(staged);
   const std::int64_t own = left_alone(holder.sums);
-  const std::int64_t others = left_alone(all_) - own;
+  const std::int64_t others =
+      left_alone(all_) - own +
+      (due && !holder.is_new ? 0 : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
   std::int64_t most =
       free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {
@@ -321,7 +333,7 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
 }
 
 std::int64_t Grants::BeyondWindows(const Room& free) const {
-  const std::int64_t left = all_.LeftBy({}, 0);
+  const std::int64_t left = all_.LeftBy({}, 0) + largest_loans_;
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : left), free.all - left);
 }
 

@@ -109,10 +109,14 @@ class Grants {
   std::vector<Holder> holders_;  // Every stream, by name.
   std::vector<Cap> caps_;
   Sums all_;
-  Window::Part firsts_;  // The first part of every window, together.
-  Room empty_;           // Of the cluster with no step.
+  Window::Part firsts_;              // The first part of every window, together.
+  std::int64_t running_firsts_ = 0;  // The floors of the streams that have not ended.
+  Room empty_;                       // Of the cluster with no step.
   Room free_;
   std::int64_t for_repair_;
+  // Sums of the windows' own. No stream's bytes may fill these, and no cap counts them.
+  std::int64_t loans_ = 0;
+  std::int64_t largest_loans_ = 0;
 };
 
 // How much the node may be taking over at once of what was evicted, if it has no flash for that. No

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/cluster/room.h"
+#include "core/windows/loan_price.h"
 #include "core/windows/quotas.h"
 #include "protocol/declaration.h"
 
@@ -122,6 +123,7 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
 }
 
 void NoteCut(const State& state, Stream& stream, const StagedStep& staged) {
+  NoteRecords(state, stream, staged);
   stream.room.fine_cut.reset();
   if (staged.contents.puts.size() > staged.sealed.members.size() &&
       std::cmp_greater(staged.contents.stored_bytes, ReservationFor(state, staged))) {

@@ -6,6 +6,7 @@
 #include "core/cluster/room.h"
 #include "core/streams/holders.h"
 #include "core/streams/order.h"
+#include "core/windows/loan_price.h"
 #include "core/windows/promise.h"
 
 namespace sluice::core {
@@ -196,6 +197,10 @@ Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   window.headroom =
       FloorSteps(stream) *
       std::max<std::int64_t>(prices_.OfLargestStep(stream, cap) - window.step_bytes, 0);
+  if (const std::optional<RecordSizes>& records = stream.room.records) {
+    window.loan = LoanToCome(state_, stream, records->last);
+    window.largest_loan = LoanToCome(state_, stream, records->largest);
+  }
   if (window.step_bytes == 0) return window;
   if (const StagedStep* oldest = OldestInWindow(state_, stream)) {
     window.oldest_waits = !oldest->room.reservation && IsDue(state_, *oldest);
@@ -275,6 +280,7 @@ void ReckonWindow(State& state, Stream& stream) {
   if (!MayGoOn(stream)) {
     stream.room.granted_bytes = 0;
     stream.room.largest = {};
+    stream.room.records.reset();
   }
   CountWindow(state, stream);
 }
@@ -289,6 +295,7 @@ void CountWindow(State& state, Stream& stream) {
   const Load before = std::exchange(stream.room.counted.value, window);
   state.windows->bytes += window.bytes - before.bytes;
   state.windows->puts += window.puts - before.puts;
+  CountRecords(state, stream);
   const bool unknown = HasEarlyWriter(stream);
   if (std::exchange(stream.room.counted_as_unknown.value, unknown) != unknown) {
     state.unknown_sizes.value += unknown ? 1 : -1;
@@ -297,7 +304,7 @@ void CountWindow(State& state, Stream& stream) {
 
 // Steps need no less together than apart.
 std::int64_t MostKeptForWindows(const State& state) {
-  return ReservationFor(state, state.windows.value);
+  return ReservationFor(state, state.windows.value) + MostLoansToCome(state);
 }
 
 std::int64_t HeldBy(const Overview& state, const StagedStep& staged) {

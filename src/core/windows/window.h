@@ -47,6 +47,9 @@ struct Window {
   bool ended = false;                               // It is only what the stream has left behind.
   // How much more it would need if its steps were as large as any before. That binds only backlogs.
   std::int64_t headroom = 0;
+  // For its floor's records, if they are like the last or like the largest. See loan_price.h.
+  std::int64_t loan = 0;
+  std::int64_t largest_loan = 0;
 };
 
 // Works out windows for one state.
