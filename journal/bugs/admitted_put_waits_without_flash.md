@@ -1,6 +1,6 @@
 # admitted_put_waits_without_flash
 
-**Open,** though one of its two causes is fixed. Nothing is lost: the put ends on time with `backpressure`, and succeeds once enough steps are released.
+Nothing is lost: the put ends on time with `backpressure`, and succeeds once enough steps are released.
 This is what is left of [uneven_nodes_stall_admitted_put](uneven_nodes_stall_admitted_put.md).
 
 **How it shows.** Four nodes have no flash. Two have 64 MiB of memory, and two have more. One stream holds 13 steps of 4 MiB. Another stream's next step, which is one put, is admitted.
@@ -24,9 +24,11 @@ With narrow stripes at every other try, puts of 28 and 32 MiB went from 1 succes
 | Stay narrow after the first refusal | A step that was admitted without its margin fits only in wide stripes. And most refusals pass in a moment, after which narrow stripes only waste memory |
 | The grant says which width fits | It would save that second. But it costs a sum over all nodes at each put, and the ledger does not see what other ranks have in flight |
 
-**The second cause, which is open.** I took the bug for fixed after one passing run, but the put of 34 MiB still stalled in 16 of 23. Its nodes have 24.3, 24.3, 9.5 and 9.5 MiB free, and narrow stripes would need 68.
+**The second cause.** I took the bug for fixed after one passing run, but the put of 34 MiB still stalled in 16 of 23. Its nodes have 24.3, 24.3, 9.5 and 9.5 MiB free, and narrow stripes would need 68.
 A step that readers need is admitted without its margin, and that rule compares its need in wide stripes, 51 MiB, with the room that narrow ones could use. Wide stripes that are dealt evenly can use only 38.
 
-**What a fix needs.** Comparing with the room for wide stripes would only turn this wait into a wait for admission, and would hold back steps of many puts, which can mix both widths. To store the put, a client would have to deal by the nodes' free memory, which it does not know.
+**Fix.** A step without its margin must fit the room for wide stripes. This one now waits for admission, and `status` says so.
 
-**Tests.** In tests/bugs/room, `test_a_put_that_fits_only_in_narrow_stripes_is_stored` has the first cause. `test_admitted_put_waits_without_flash` is expected to fail.
+**Cost.** A step of many puts, which could have mixed both widths, waits too. To store this put, a client would have to deal by the nodes' free memory, which it does not know.
+
+**Tests.** In tests/bugs/room, `test_a_put_that_fits_only_in_narrow_stripes_is_stored` has the first cause, and `test_admitted_put_waits_without_flash` the second.

@@ -1,6 +1,6 @@
 # repair_waits_for_step_that_cannot_fit
 
-**Open.** Nothing is lost, but the cluster stays unprotected until a step is released or aborted. It is a needless part of the cost of
+Nothing is lost, but the cluster stays unprotected until a step is released or aborted. It is a needless part of the cost of
 [k27_repair_takes_promised_room](k27_repair_takes_promised_room.md).
 
 **How it shows.** Seed 25009 of the simulator, on ad47a3eb, has six nodes with three copies and no flash. One is lost while readers hold their steps.
@@ -13,7 +13,8 @@ But the step's last put fails with `no room on node` all the same, so the room i
 The simulator's check fails for another reason: it adds up free bytes across hosts, and so thinks that both fit. It was left as it is, since the repair
 should indeed go on.
 
-**What a fix needs.** Repair would take the room of a step that cannot be finished without a release anyway. The ledger cannot tell that surely: a need is
-an upper bound, and puts that pack may fit in far less. A wrong guess would take a late rank's room again.
+**Fix.** Repair keeps nothing for a step whose unwritten bytes would not fit the survivors even at full width, nor for one that expired with no put.
 
-**Test.** `RepairRoom.IsNotKeptForAStepThatCannotFitAnyway` in `tests/unit/core/repair_room_test.cpp` expects its check of the repair to fail.
+**Cost.** A put that would have packed well enough to fit can now wait for a release.
+
+**Test.** `RepairRoom.IsNotKeptForAStepThatCannotFitAnyway`. `test_k27_repair_takes_promised_room` guards the promises that can be met.
