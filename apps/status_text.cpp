@@ -126,6 +126,29 @@ std::string Holdups(const ClusterStatus& status) {
   return text.empty() ? "No step is waiting for anybody.\n" : text;
 }
 
+// What to release, if a node is gone or leaving while another is too full to take its fragments.
+std::string WhatRepairAwaits(const ClusterStatus& status) {
+  const auto leaves = [](const NodeStatus& node) {
+    return node.state == NodeState::kDead || node.state == NodeState::kDraining;
+  };
+  const auto full = [](const NodeStatus& node) {
+    return node.state == NodeState::kUp &&
+           node.usage.memory_used > node.usage.memory_capacity / 16 * 15;
+  };
+  const auto freed = [](const BufferStatus& step) {
+    return step.missing_count == 0 ? step.memory_bytes : 0;
+  };
+  const auto largest = std::ranges::max_element(status.buffers, {}, freed);
+  if (status.is_protected || largest == status.buffers.end() || freed(*largest) == 0 ||
+      std::ranges::none_of(status.nodes, leaves) || std::ranges::none_of(status.nodes, full)) {
+    return "";
+  }
+  return fmt::format(
+      "Repair may be waiting for memory: add a node, or release steps. Step {} of stream {} would "
+      "free the most, {}.\n",
+      largest->step, Quoted(largest->stream), FormatSize(largest->memory_bytes));
+}
+
 std::string Health(const ClusterStatus& status) {
   NodeUsage total;
   for (const NodeStatus& node : status.nodes) {
@@ -153,6 +176,7 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format("Node {} on {} protects nothing: {}.\n", node.id, Escaped(node.host),
                         Escaped(node.folder_trouble));
   }
+  text += WhatRepairAwaits(status);
   if (!status.host_exposure.empty()) {
     text += fmt::format("The loss of a host is not covered: {}.\n", Escaped(status.host_exposure));
   }

@@ -185,6 +185,11 @@ Wait Waits::ForMemory(const StagedStep& staged) {
         "; no room was kept for this new stream: declare its first step before a backlog "
         "grows, or cap the backlog with `sluice quota`";
   }
+  if (const auto first = stream.room.in_line.value;
+      first && *first != staged.generation && state_.steps.at(*first).contents.puts.empty()) {
+    why += fmt::format("; step {} comes first, so abort that if it will not be put",
+                       state_.steps.at(*first).step);
+  }
   return {WaitCause::kMemory, std::move(why)};
 }
 
@@ -208,7 +213,11 @@ std::optional<Error> Waits::WhatToDeclare(const StagedStep& staged) {
                              ? (open + 1) * need <= TotalRoom(state_) &&
                                    grants().QuotaThatHolds(staged, need) == nullptr
                              : need <= grants().OwedTo(staged.stream);
-  if (!would_fit || std::ranges::any_of(state_.nodes, may_spill)) {
+  const auto may_leave = [&](const StagedStep& other) {
+    return other.MayLeaveMemory() && HeldBy(state_, other) > 0;
+  };
+  if (!would_fit || (std::ranges::any_of(state_.nodes, may_spill) &&
+                     std::ranges::any_of(std::views::values(state_.steps), may_leave))) {
     return {};
   }
   return Error{Code::kBackpressure,

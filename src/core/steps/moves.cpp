@@ -9,6 +9,7 @@
 #include "core/cluster/domains.h"
 #include "core/cluster/room.h"
 #include "core/steps/losses.h"
+#include "core/windows/quotas.h"
 
 namespace sluice::core {
 namespace {
@@ -39,7 +40,11 @@ void MoveShare(State& state, StagedStep& staged, NodeId from, const Adopt& adopt
   if (rest == 0 && !staged.storage.lost) staged.flash.ClearDebt(from);
   // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
   const bool passes_on = adopt.on_flash || HasFlashFor(state.nodes[to], bytes);
-  const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
+  // Nor has a cap kept any for a dead node's part of a step that the others have evicted.
+  const bool uncounted = state.nodes[from].dead && staged.evicted() && staged.MayLeaveMemory() &&
+                         MemoryCapOf(state, staged.stream);
+  const std::uint64_t homeless = uncounted ? bytes : left.evicted - std::min(left.evicted, rest);
+  const std::uint64_t evicted = passes_on ? homeless : 0;
   const std::uint64_t spilled = adopt.on_flash ? bytes : evicted;
   const Share taken = staged.ShareOf(to);
   state.SetShare(staged, to,

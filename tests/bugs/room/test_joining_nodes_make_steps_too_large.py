@@ -30,3 +30,18 @@ def test_joining_nodes_make_steps_too_large(lab: Lab, trigger: bool) -> None:
 
     error = error_of(partial(writer.put, 1, filled(SIZE), declaration(SIZE), timeout=30))
     expect(error is None, f"the larger cluster refuses the next step: {error!r}")
+
+
+def test_admitted_step_is_finished_after_smaller_nodes_join(lab: Lab) -> None:
+    cluster, part, ranks = lab.nodes(6, "--memory", "128MiB"), 10 * MIB, 28
+    cluster.start_all()
+    client = cluster.connect()
+    declared = declaration(ranks * part, participants=ranks, fill_timeout=600)
+    for rank in range(ranks):
+        if rank == 1:
+            for node in (6, 7, 8):
+                cluster.start(node, "--memory", "64MiB")
+            cluster.await_protected(9)
+        put = partial(client.writer("s", rank).put, 0, filled(part), declared, timeout=30)
+        error = error_of(partial(put, start=(rank * part,)))
+        expect(error is None, f"rank {rank}: {error!r}")

@@ -133,6 +133,23 @@ TEST(RepairRoom, IsNotKeptForAStepThatCannotFitAnyway) {
   EXPECT_TRUE(Repairs(rig, "done"));
 }
 
+TEST(RepairRoom, DoesNotTakeAStreamPastItsCap) {
+  constexpr std::uint64_t kCap = 9 * kMiB;
+  Rig rig({.nodes = 5, .flash_bytes = kGiB});
+  ASSERT_FALSE(rig.Apply(core::SetQuota{"s", {.memory_bytes = kCap}}).error);
+  const Declaration declaration = StepOf(5800 * kKiB);
+  rig.Apply("s", DeclareOf(0, declaration));
+  ASSERT_FALSE(rig.Apply("s", rig.Store("s", {0, 0, 0, 5800 * kKiB})).error);
+  rig.silent = {4};
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(4)});
+  rig.Apply("s", DeclareOf(1, declaration));
+  rig.Advance(5s);
+  ASSERT_TRUE(rig.Find("s", 1)->has_room());
+  ASSERT_TRUE(Repairs(rig, "s"));
+  ASSERT_EQ(rig.state().nodes[4].stored_bytes, 0);
+  EXPECT_LE(core::HeldBy(rig.state(), rig.StreamOf("s")), kCap);
+}
+
 // A node may be unable to take it for reasons that the ledger cannot see, such as files that waste
 // the rest of its flash.
 TEST(RepairRoom, IsSoughtOnEveryNodeInTurn) {

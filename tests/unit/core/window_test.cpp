@@ -185,6 +185,29 @@ TEST(Window, ThatWasEstimatedTooLowSaysWhatToDeclare) {
   EXPECT_FALSE(waits.WhatToDeclare(*rig.Find("ocean", ocean.put)));
 }
 
+TEST(Window, AlsoIfFlashHasRoomButNoStepCouldGoThere) {
+  Rig rig({.nodes = 10, .flash_bytes = kGiB});
+  Program ice{rig, "ice", WindowOf(4 * kMiB)};
+  ASSERT_TRUE(ice.GoesOn(1, 20));
+  for (Step step = 0;; ++step) {
+    rig.Apply("unsealed", DeclareOf(step, WindowOf(4 * kMiB)));
+    if (rig.Apply("unsealed", rig.Store("unsealed", {step, 0, 0, 4 * kMiB, false})).error) break;
+  }
+  ASSERT_FALSE(ice.GoesOn(12, 20));
+  EXPECT_TRUE(core::Waits(rig.state()).WhatToDeclare(*rig.Find("ice", ice.put)));
+}
+
+TEST(Window, NamesASkippedStepThatStillStandsInLine) {
+  Rig rig({.nodes = 10});
+  Program{rig, "backlog", WindowOf(4 * kMiB)}.RunAhead();
+  ASSERT_FALSE((Program{rig, "s", WindowOf(60 * kMiB)}.TryPut()));
+  Program next{rig, "s", WindowOf(kMiB), 1};
+  ASSERT_FALSE(next.TryPut());
+  EXPECT_THAT(next.Wait().words, HasSubstr("step 0 comes first, so abort that"));
+  rig.Apply("s", core::Abort{0});
+  EXPECT_TRUE(next.TryPut());
+}
+
 TEST(Window, IsTakenInTurnsIfMemoryDoesNotHoldAStepOfEachStream) {
   Rig rig({.nodes = 10});
   std::vector<Program> members;
