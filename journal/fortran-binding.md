@@ -75,3 +75,16 @@ would avoid `select rank`, at nine times the procedures. I did not build that.
 400 arrays of 8 KiB (80 to 81% in a shorter run). On the haloed array its get came out at 75% and 83% in two runs,
 which looked like a real gap, although the client is given the same strides. With 40 rounds it was 115%:
 the machine's load average was above 80 throughout, and the gap was noise. Nothing was tuned.
+
+## Three arguments that cannot be mended
+
+We printed the descriptors that gfortran 12 and 16 pass, in the hope of refusing these too.
+
+| Argument | What arrives |
+|---|---|
+| `q`, after `p => cells%d; q => p(2:5)` | A packed copy of the wrong component. The program's own `q(1)` is wrong too |
+| `cells%d`, through `class(*)` | Under 12, a packed array at the cells' address. The program's own elements are wrong too |
+| `integer, pointer :: p(:) => a` | A null pointer, which by the standard is an absent `start`. The program's own `p(1)` is 0 |
+
+Each is what a right program passes for other values, so no check can tell. `test_gfortran_miscompiles_arguments` asserts
+that Sluice stores just what the program itself reads.

@@ -131,6 +131,15 @@ void BindWriter(const py::module_& module) {
   py::class_<Writer>(module, "Writer")
       .def("put", &Put)
       .def("start_put", &StartPut)
+      .def("await_declaration",
+           [](const Writer& self, Arg step, Arg timeout, const py::object& decode_array,
+              const py::object& make) {
+             const Declaration declared =
+                 Await([&, number = ToStep(step), patience = ToTimeout(timeout)] {
+                   return self.AwaitRoom(number, patience);
+                 });
+             return FromDeclaration(declared, decode_array, make);
+           })
       .def("close", Timed(&Writer::Close))
       .def("detach", Timed(&Writer::Detach));
 }

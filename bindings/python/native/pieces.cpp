@@ -53,6 +53,28 @@ bool IsMasked(py::handle data, int axes) {
                               [&](py::handle item) { return IsMasked(item, axes - 1); });
 }
 
+// The names of its axes, if it or its items have any. A list's own axis has none.
+std::vector<std::string> DimsOf(py::handle data, int axes, const std::string& array) {
+  std::vector<std::string> names;
+  if (PyList_Check(data.ptr()) || PyTuple_Check(data.ptr())) {
+    if (axes < 2) return names;
+    for (const py::handle item : data) {
+      const std::vector<std::string> own = DimsOf(item, axes - 1, array);
+      if (names.empty()) names = own;
+      if (own.empty() || own == names) continue;
+      Raise({Code::kInvalidArgument,
+             fmt::format("the items of '{}' name their axes differently: transpose them alike",
+                         array)});
+    }
+    if (!names.empty()) names.emplace(names.begin());
+  } else if (PyObject_CheckBuffer(data.ptr()) == 0) {
+    const py::object dims = AttributeOf(data, "dims");
+    if (dims.is_none()) return names;
+    for (const py::handle dim : dims) names.push_back(ToText(Str(dim), "an axis"));
+  }
+  return names;
+}
+
 bool HidesAny(py::handle data) {
   return IsMasked(data, 0) &&
          Call(Import("numpy.ma", "is_masked"), py::make_tuple(data)).cast<bool>();
@@ -91,10 +113,7 @@ py::memoryview ViewOf(py::handle data, P& piece) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
     }
-    if (const py::object dims = is_buffer ? py::none() : AttributeOf(data, "dims");
-        !dims.is_none()) {
-      for (const py::handle dim : dims) piece.dims.push_back(ToText(Str(dim), "an axis"));
-    }
+    piece.dims = DimsOf(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim, array);
     return view;
   } else {
     if (!has_memory) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);

@@ -27,6 +27,7 @@ class PendingPut:
     def retry(self, timeout: _Seconds, /) -> None: ...
 
 class Writer:
+    def await_declaration(self, step: int, timeout: _Seconds, decode_array: object, make: object, /) -> Any: ...
     def put(
         self,
         step: int,

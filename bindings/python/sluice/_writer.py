@@ -6,16 +6,17 @@ import enum
 import math
 import threading
 import time
-from collections import deque
+import weakref
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from . import _native
+from ._coordinates import Coordinates, coordinates_of
 from ._handle import Handle
 from ._lists import Start
-from ._model import DEFAULT_TIMEOUT, Declaration, Piece, Sources, compiled, flatten
+from ._model import DEFAULT_TIMEOUT, Declaration, Piece, Sources, compiled, decode_array, flatten
 from ._tensors import lasting
-from .errors import CancelledError, InvalidArgumentError, SluiceError, UnavailableError
+from .errors import CancelledError, SluiceError, UnavailableError
 
 _POLL_SECONDS = 0.005
 
@@ -52,6 +53,14 @@ class PendingPut:
             _native.check_timeout(timeout)  # Its error must not pass for the put's.
         self._report(lambda: self._handle.get().retry(timeout))
 
+    def _has_failed(self) -> bool:
+        try:
+            if self._handle.is_open and self.done():
+                self._handle.get().wait()
+        except SluiceError:
+            return True
+        return False
+
     def _report(self, wait: Callable[[], None]) -> None:
         try:
             wait()
@@ -70,7 +79,8 @@ class Writer:
     def __init__(self, handle: Handle[_native.Writer]) -> None:
         self._handle = handle
         self._pending: list[PendingPut] = []
-        self._in_parts: deque[int] = deque(maxlen=1024)  # The last steps of puts that did not seal.
+        self._buffered: weakref.WeakSet[PendingPut] = weakref.WeakSet()
+        self._coordinates = Coordinates()
         self._collecting = threading.RLock()  # A signal handler may call in during a wait.
 
     def __repr__(self) -> str:
@@ -80,11 +90,15 @@ class Writer:
         return self
 
     def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
-        if raised is None:
-            self.close()  # If it raises, a put's buffer may have the only copy of its values.
-        for put in self._pending:
-            put._handle.drop()  # Cancels it.
-        self._handle.drop()
+        try:
+            if raised is None:
+                self.close()
+        finally:
+            # A failed put's buffer may have the only copy of its values, and needs the writer.
+            if not self._handle.is_open or not any(put._has_failed() for put in self._buffered):
+                for put in self._pending:
+                    put._handle.drop()  # Cancels it.
+                self._handle.drop()
 
     def put(
         self,
@@ -104,7 +118,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = self._sources(step, pieces, declaration, start, seal)
+        sources = self._sources(step, pieces, declaration, start, seal, timeout)
         self._handle.get().put(step, declared, sources, seal, timeout)
 
     def start_put(
@@ -128,12 +142,15 @@ class Writer:
         self._collect(block=False)
         declared = _optional(declaration)
         sources = [
-            _lasting(piece) for piece in self._sources(step, pieces, declaration, start, seal)
+            _lasting(piece)
+            for piece in self._sources(step, pieces, declaration, start, seal, timeout)
         ]
         room = _whole_bytes(buffer)
         native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
         put = PendingPut(native)
         self._pending.append(put)
+        if room:
+            self._buffered.add(put)
         return put
 
     def close(self, *, timeout: float | _Unset | None = _Unset.TIMEOUT) -> None:
@@ -160,15 +177,20 @@ class Writer:
         declaration: Declaration | None,
         start: Start | None,
         seal: bool,
+        timeout: float | None,
     ) -> Sequence[_native.Piece]:
-        """A Dataset that is the whole of its step brings its coordinates."""
         sources = flatten(pieces, start)
-        if not seal and step not in reversed(self._in_parts):
-            self._in_parts.append(step)
-        is_whole = hasattr(pieces, "coords") and start is None and step not in self._in_parts
-        if is_whole and declaration and declaration.participants == 1:
-            return [*sources, *_coordinates(pieces, declaration)]
-        return sources
+        may_be_alone = start is None and (declaration is None or declaration.participants == 1)
+        offered = coordinates_of(pieces) if may_be_alone else {}
+        if not seal:
+            self._coordinates.note(step, offered, sources)
+            return sources
+
+        def declared() -> Declaration:
+            native = self._handle.get()
+            return declaration or native.await_declaration(step, timeout, decode_array, Declaration)
+
+        return [*sources, *self._coordinates.for_seal(step, offered, sources, declared)]
 
     def _await_puts(self, timeout: float | _Unset | None) -> float | None:
         """Returns what is left of `timeout`."""
@@ -209,18 +231,6 @@ def _whole_bytes(size: float | None) -> object:
     if isinstance(size, float) and math.isfinite(size):
         return math.floor(size)
     return 0 if size is None else size
-
-
-def _coordinates(dataset: Any, declaration: Declaration) -> list[_native.Piece]:
-    """Those that are declared. The items of an xarray.Dataset leave them out."""
-    names = [array.name for array in declaration.arrays if array.name in dataset.coords]
-    for name in names:
-        if dataset[name].dtype.kind not in "biufc":
-            raise InvalidArgumentError(
-                f"the coordinate '{name}' is declared, but holds {dataset[name].dtype} and no "
-                "numbers: read it with decode_times=False, or put a dict of the arrays"
-            )
-    return [(name, dataset[name], None) for name in names]
 
 
 def _lasting(piece: _native.Piece) -> _native.Piece:

@@ -10,8 +10,14 @@ constexpr unsigned kPartLanes = 4;
 
 Part EachLane(auto make) { return Part{make(0U), make(1U), make(2U), make(3U)}; }
 
-// A shift by 32 or more leaves 0.
-Part ShiftLeft(Part part, Part by) { return part << (by & 31U) & Part(by < 32U); }
+// A shift by 32 or more leaves 0. Clang would make a plain one to the left out of floats, which
+// trap.
+Part ShiftLeft(Part part, Part by) {
+  const auto shifted = [&](unsigned lane) {
+    return static_cast<std::uint32_t>(std::uint64_t{part[lane]} << 32U >> (32U - (by[lane] & 31U)));
+  };
+  return EachLane(shifted) & Part(by < 32U);
+}
 Part ShiftRight(Part part, Part by) { return part >> (by & 31U) & Part(by < 32U); }
 Part BitWidth(Part part) {
   return EachLane([&](unsigned lane) { return 63U - __builtin_clzll(2ULL * part[lane] + 1); });

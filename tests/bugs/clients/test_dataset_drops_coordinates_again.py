@@ -1,11 +1,4 @@
-"""A lone writer's whole `xarray.Dataset` is again sealed without its coordinates. The writer gets
-no error.
-
-Trigger: the step was declared beforehand; or the put has `seal=False`, or follows one that has, as
-when a step has two Datasets.
-Cause: `Writer._sources` (bindings/python/sluice/_writer.py) adds coordinates only to a single
-sealing put with a declaration. No page and no docstring tells that rule.
-"""
+"""A lone writer's Dataset brings its coordinates, however its step is declared and sealed."""
 
 from typing import Any
 
@@ -13,10 +6,9 @@ import numpy as np
 import xarray
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("dataset_drops_coordinates_again")
 def test_dataset_drops_coordinates_again(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [

@@ -1,18 +1,11 @@
-"""`sluice get -o` over a file with a POSIX ACL shuts out the users that it named, and lets in the
-whole owning group.
-
-Trigger: a private result (mode 600) that is shared with one colleague by `setfacl -m u:NAME:r` is
-fetched again.
-Cause: `OpenDraft` in apps/data_files.cpp copies only the mode. With an ACL, the mode's group bits
-are its mask, and not the group's rights.
-"""
+"""`sluice get -o` keeps the POSIX access list of the file that it replaces."""
 
 import os
 import struct
 
 import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 ACL = "system.posix_acl_access"
 ENTRIES = [
@@ -24,7 +17,6 @@ ENTRIES = [
 ]  # Owner, user 1234, group, mask, others.
 
 
-@open_bug("get_drops_files_access_list")
 def test_get_drops_files_access_list(lab: Lab, trigger: bool) -> None:
     cluster, result = lab.up(), lab.folder / "result"
     cluster.put(0, b"new")

@@ -1,20 +1,12 @@
-"""An xarray object with its axes in the wrong order is put transposed, with no error, if it is
-inside a list.
-
-Trigger: `{"t": [level]}`, or a list of levels, for an array of (z, y, x), where the square tiles
-are (x, y).
-Cause: `ViewOf` in bindings/python/native/pieces.cpp looks for `dims` only on the outermost object.
-The check for masks does look inside lists.
-"""
+"""An xarray object with its axes in the wrong order is refused inside a list too."""
 
 import numpy as np
 import xarray
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("list_of_dataarrays_is_put_transposed")
 def test_list_of_dataarrays_is_put_transposed(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     layout = sluice.Declaration(

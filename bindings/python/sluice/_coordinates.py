@@ -1,0 +1,76 @@
+"""Puts the coordinates of an `xarray.Dataset`, which its items leave out."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import _native
+from ._model import Declaration
+from .errors import InvalidArgumentError
+
+_MOST_OPEN_STEPS = 1024
+_MOST_SEALED_STEPS = 8  # Their seals may be repeated.
+
+
+@dataclass
+class _Step:
+    offered: dict[str, Any] = field(default_factory=dict)  # By its Datasets.
+    given: set[str] = field(default_factory=set)  # The arrays that the program has put itself.
+    is_sealed: bool = False
+
+
+class Coordinates:
+    """A step's seal brings those that are declared and were not put, if it has one participant."""
+
+    def __init__(self) -> None:
+        self._in_parts: dict[int, _Step] = {}
+        self._lock = threading.RLock()
+
+    def note(self, step: int, offered: dict[str, Any], given: Sequence[_native.Piece]) -> None:
+        """For a put that does not seal."""
+        with self._lock:
+            known = self._in_parts.setdefault(step, _Step())
+            known.offered |= {name: values.copy() for name, values in offered.items()}
+            known.given |= _names(given)
+            known.is_sealed = False
+            sealed = [number for number, each in self._in_parts.items() if each.is_sealed]
+            for old in {*sealed[:-_MOST_SEALED_STEPS], *list(self._in_parts)[:-_MOST_OPEN_STEPS]}:
+                del self._in_parts[old]
+
+    def for_seal(
+        self,
+        step: int,
+        offered: dict[str, Any],
+        given: Sequence[_native.Piece],
+        declared: Callable[[], Declaration],
+    ) -> list[_native.Piece]:
+        known = self._in_parts.get(step, _Step())
+        known.is_sealed = True
+        offered = known.offered | offered
+        if not offered or not (lacking := offered.keys() - known.given - _names(given)):
+            return []
+        declaration = declared()
+        names = [array.name for array in declaration.arrays if array.name in lacking]
+        is_alone = declaration.participants == 1
+        return [(name, _numbers(name, offered[name]), None) for name in names if is_alone]
+
+
+def coordinates_of(pieces: Any) -> dict[str, Any]:
+    return dict(pieces.coords.variables) if hasattr(type(pieces), "coords") else {}
+
+
+def _names(pieces: Sequence[_native.Piece]) -> set[str]:
+    """The put refuses what is no piece."""
+    return {str(piece[0]) for piece in pieces if isinstance(piece, tuple) and piece}
+
+
+def _numbers(name: str, values: Any) -> Any:
+    if values.dtype.kind not in "biufc":
+        raise InvalidArgumentError(
+            f"the coordinate '{name}' is declared, but holds {values.dtype} and no "
+            "numbers: read it with decode_times=False, or put a dict of the arrays"
+        )
+    return values
