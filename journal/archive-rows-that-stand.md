@@ -45,6 +45,21 @@ A rewind in the folder's own stream needs no `--replace`. That would have let a 
 The claim has the holder's process id, and names the boot and the namespace in which that is valid. So a restart on the same host does not wait.
 The device and inode of the lock were considered for that, but a remount changes them.
 
+## The fence
+
+A lease does not stop a write that was already under way when its holder was paused.
+
+| Option | Trouble |
+|---|---|
+| Check the lease before each write | A pause can begin just after any check |
+| A kernel timer that kills the process as its lease ends | It also kills a suspended job whose locks work, and other parts have no lease |
+| Reach the folder through a link that the successor removes | Open files stay open, and not every file system has links |
+| **Open, check, then write. The successor writes only to copies** | Chosen. If the check passed, the file was opened before the successor replaced it |
+
+Deleting and renaming go by name, so they are only checked just beforehand. A process that stalls for 20 s inside the
+very call that deletes a discarded chunk could still delete its successor's. POSIX has no call that deletes a name only
+if it is still a given file.
+
 ## Filters
 
 Releasing held steps once the model really waits for room looks safe, but with a queue limit or large steps every model soon waits. A mistyped name and a monthly array cannot be told apart, so the archive waits and says why,

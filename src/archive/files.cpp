@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "archive/fence.h"
 #include "io/descriptor.h"
 #include "wire/settings_file.h"
 
@@ -50,13 +51,17 @@ bool Holds(const fs::path& path, ByteView contents) {
 }  // namespace
 
 Status Save(const fs::path& path, ByteView contents) {
-  if (Holds(path, contents)) return {};
   const fs::path draft = DraftOf(path);
+  if (Status cleared = Fence::IsUp() ? Remove(draft) : Status(); !cleared) return cleared;
+  if (Holds(path, contents)) return {};
   // The draft is never emptied, so that two who save the same contents do not undo each other.
   const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  if (!file || !WriteAt(file.get(), contents, 0) ||
-      ::ftruncate(file.get(), std::ssize(contents)) != 0 || ::fdatasync(file.get()) != 0 ||
-      ::rename(draft.c_str(), path.c_str()) != 0) {
+  if (Status may = file ? Fence::Check() : Status(); !may) return may;
+  const bool is_written = file && WriteAt(file.get(), contents, 0) &&
+                          ::ftruncate(file.get(), std::ssize(contents)) == 0 &&
+                          ::fdatasync(file.get()) == 0;
+  if (Status may = is_written ? Fence::Check() : Status(); !may) return may;
+  if (!is_written || ::rename(draft.c_str(), path.c_str()) != 0) {
     const Error error = wire::FileError("write", path, errno);
     if (Holds(path, contents)) return {};
     ::unlink(draft.c_str());
@@ -74,6 +79,7 @@ Status SyncFolder(const fs::path& folder) {
 }
 
 Status Remove(const fs::path& path) {
+  if (Status may = Fence::Check(); !may) return may;
   std::error_code error;
   fs::remove_all(path, error);
   return error ? Fail(wire::FileError("remove", path, error.value())) : Status();

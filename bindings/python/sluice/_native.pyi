@@ -27,7 +27,9 @@ class PendingPut:
     def retry(self, timeout: _Seconds, /) -> None: ...
 
 class Writer:
-    def await_declaration(self, step: int, timeout: _Seconds, decode_array: object, make: object, /) -> Any: ...
+    def await_declaration(
+        self, step: int, timeout: _Seconds, array: Callable[..., object], make: Callable[..., _Made], /
+    ) -> _Made: ...
     def put(
         self,
         step: int,

@@ -8,7 +8,6 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
-from typing import Any
 
 from . import _native
 from ._coordinates import Coordinates, coordinates_of

@@ -79,14 +79,14 @@ Status Feed::YieldToModel() {
   if (!probation_.value().MayYield()) return {};
   return client_.GetStatus(options_.patience).and_then([&](const ClusterStatus& status) {
     // The model may wait in another stream, which says nothing of this one's next step.
-    std::optional<Step> waiting;
+    bool is_short = !status.ledger_full.empty();
     for (const BufferStatus& buffer : status.buffers) {
       if (buffer.wait_cause == WaitCause::kNothing) continue;
       if (buffer.stream == recipe_.stream)
         return ReleaseAll(probation_.value().YieldTo(buffer.step));
-      if (buffer.wait_cause != WaitCause::kQueueLimit) waiting = 0;
+      is_short = is_short || buffer.wait_cause != WaitCause::kQueueLimit;
     }
-    return waiting ? ReleaseAll(probation_.value().YieldTo(*waiting)) : Status();
+    return is_short ? ReleaseAll(probation_.value().YieldTo(0)) : Status();
   });
 }
 

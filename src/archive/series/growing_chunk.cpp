@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "archive/compression.h"
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/storage.h"
+#include "packing/unaligned.h"
 #include "wire/settings_file.h"
 
 namespace sluice::archive {
@@ -43,6 +45,29 @@ void AppendBlock(ByteView values, std::size_t element, Bytes& blocks) {
   for (std::size_t place = 0; place < element; ++place) {
     for (std::size_t at = place; at < length; at += element) *next++ = values[at];
   }
+}
+
+// No block is so long, so this tells a checksum from the next block. Release 0.4.0 wrote none.
+constexpr std::uint32_t kChecksumTag = 0xc5c5'c5c5;
+
+std::uint64_t TrailerOf(ByteView block) { return ChecksumOf(block) << 32U | kChecksumTag; }
+
+void AppendCheckedBlock(ByteView values, std::size_t element, Bytes& blocks) {
+  const std::size_t start = blocks.size();
+  AppendBlock(values, element, blocks);
+  std::ranges::copy(FillValue(TrailerOf(ByteView(blocks).subspan(start))),
+                    std::back_inserter(blocks));
+}
+
+// `blocks` are the frame's bytes from `origin` on.
+bool IsSoundBlock(ByteView blocks, std::size_t origin, std::size_t start) {
+  if (start < origin || start - origin + sizeof(std::uint32_t) > blocks.size()) return false;
+  const ByteView rest = blocks.subspan(start - origin);
+  const std::size_t length = sizeof(std::uint32_t) + packing::Load<std::uint32_t>(rest.data());
+  if (length + sizeof(std::uint64_t) > rest.size()) return length <= rest.size();
+  const auto trailer = packing::Load<std::uint64_t>(&rest[length]);
+  return static_cast<std::uint32_t>(trailer) != kChecksumTag ||
+         trailer == TrailerOf(rest.first(length));
 }
 
 // A block should fit in a core's cache, but must divide the row.
@@ -110,7 +135,7 @@ Status ChunkTail::Add(ByteView row) {
   const std::size_t block_bytes = row.size() / form_->row_blocks;
   for (std::size_t at = 0; at < row.size(); at += block_bytes) {
     starts_.emplace_back(written_ + blocks_.size());
-    AppendBlock(row.subspan(at, block_bytes), form_->element_bytes, blocks_);
+    AppendCheckedBlock(row.subspan(at, block_bytes), form_->element_bytes, blocks_);
     if (row.size() < kLargeRow) continue;
     if (Status written = WriteBlocks(); !written) return written;
   }
@@ -147,7 +172,8 @@ Status ChunkTail::Open() {
   const std::uint32_t filler_at = empty.back();
   io::Descriptor file(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
   if (!file && errno == ENOENT) {
-    return blocks_.empty() && form_->has_fill ? Status() : OpenDraft(form_->filler);
+    if (!blocks_.empty() || !form_->has_fill) return OpenDraft(form_->filler);
+    return is_own_ ? Status() : Remove(DraftOf(path_));
   }
   if (!file) return Outcome(false);
   ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
@@ -161,21 +187,32 @@ Status ChunkTail::Open() {
     if (start > filler_at) stale_from = std::min(stale_from.value_or(start), start);
     start = filler_at;
   }
-  if (stale_from) {
-    Bytes earlier(*stale_from - filler_at);
-    return ReadAt(file.get(), earlier, filler_at) ? OpenDraft(earlier) : Outcome(false);
+  if (is_own_ && !stale_from) {
+    return blocks_.empty() ? Status() : Fence::Check().map([&] { file_ = std::move(file); });
   }
-  if (!blocks_.empty()) file_ = std::move(file);
-  return {};
+  const std::uint32_t end = stale_from.value_or(table_[kLengthWord]);
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  Bytes earlier(std::max<off_t>(std::min<off_t>(end, size) - filler_at, 0));
+  if (!ReadAt(file.get(), earlier, filler_at)) return Outcome(false);
+  for (const std::uint32_t start : std::span(table_).subspan(kHeaderWords, first_block_)) {
+    if (IsSoundBlock(earlier, filler_at, start)) continue;
+    return Fail(Damaged(path_,
+                        "a row's checksum is wrong. Put a sound copy back, or go on in another "
+                        "folder with --take-over"));
+  }
+  return OpenDraft(earlier);
 }
 
 Status ChunkTail::OpenDraft(ByteView earlier_blocks) {
   const std::size_t table_bytes = std::span(table_).size_bytes();
   table_[kLengthWord] = table_bytes + earlier_blocks.size();
+  if (Status cleared = Remove(DraftOf(path_)); !cleared) return cleared;
+  io::Descriptor draft(
+      ::open(DraftOf(path_).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (Status may = draft ? Fence::Check() : Outcome(false); !may) return may;
   is_draft_ = true;
-  file_ = io::Descriptor(
-      ::open(DraftOf(path_).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  return Outcome(file_ && WriteAt(file_.get(), earlier_blocks, table_bytes));
+  file_ = std::move(draft);
+  return Outcome(WriteAt(file_.get(), earlier_blocks, table_bytes));
 }
 
 Status ChunkTail::WriteBlocks() {
@@ -206,7 +243,10 @@ Status ChunkTail::WriteRows() {
 Status ChunkTail::PointToRows() {
   if (!file_) return {};
   if (::fdatasync(file_.get()) != 0) return Outcome(false);
-  if (is_draft_) return Outcome(::rename(DraftOf(path_).c_str(), path_.c_str()) == 0);
+  if (is_draft_) {
+    return Fence::Check().and_then(
+        [&] { return Outcome(::rename(DraftOf(path_).c_str(), path_.c_str()) == 0); });
+  }
   return Outcome(WriteAt(file_.get(), as_bytes(std::span(table_)), 0)).map([&] {
     ::sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   });

@@ -2,7 +2,8 @@
 //
 // A Blosc frame has a table of where each of its blocks lies. Here a row is a whole number of
 // blocks, and those of missing rows all point to one block of fill values. A row is appended to the
-// file and synced, and only then does the table point to it.
+// file and synced, and only then does the table point to it. A checksum follows each block, where
+// readers do not look.
 #pragma once
 
 #include <filesystem>
@@ -40,8 +41,16 @@ struct ChunkForm {
 // Replaces a chunk's rows from `first_row` on. Those that it is not given become missing.
 class ChunkTail {
  public:
-  ChunkTail(std::filesystem::path path, const ChunkForm& form, std::size_t first_row)
-      : path_(std::move(path)), form_(&form), first_block_(first_row * form.row_blocks) {}
+  // Unless this process has written the file before, it checks the earlier rows, and copies them to
+  // a new one. See fence.h.
+  ChunkTail(std::filesystem::path path, const ChunkForm& form, std::size_t first_row,
+            bool is_own = false)
+      : path_(std::move(path)),
+        form_(&form),
+        first_block_(first_row * form.row_blocks),
+        is_own_(is_own) {}
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
   // With no values, the row is missing.
   [[nodiscard]] Status Add(ByteView row);
@@ -70,6 +79,7 @@ class ChunkTail {
   std::filesystem::path path_;
   const ChunkForm* form_;
   std::size_t first_block_;
+  bool is_own_;
   std::vector<std::optional<std::uint32_t>>
       starts_;                 // Of each new block, from the frame's old end.
   std::uint32_t written_ = 0;  // So many bytes of those blocks are in the file,

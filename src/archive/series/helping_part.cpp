@@ -37,7 +37,11 @@ class HelpingPart {
       }
       const auto* const write = std::get_if<Order::Write>(&order->what);
       if (write == nullptr) continue;
-      if (Status done = orders_.Obey(*order, [&] { return Write(*write); }); !done) return done;
+      const auto work = [&](bool was_another) {
+        if (std::exchange(leader_, order->leader) != order->leader || was_another) share_.reset();
+        return Write(*write);
+      };
+      if (Status done = orders_.Obey(*order, work); !done) return done;
     }
   }
 
@@ -97,6 +101,7 @@ class HelpingPart {
   Orders orders_;
   Crew crew_;
   bool has_heard_ = false;
+  std::uint64_t leader_ = 0;
   std::optional<Share> share_;
 };
 

@@ -1,5 +1,6 @@
 #include "archive/series/leading_part.h"
 
+#include "archive/fence.h"
 #include "archive/series/feed.h"
 #include "archive/series/helping_part.h"
 #include "archive/series/joining.h"
@@ -46,6 +47,7 @@ class LeadingPart {
       if (has_parts && orders_.TakeOver()) std::ignore = DismissParts(status);
       return status;
     }
+    const Fence fence([this] { return orders_.CheckLead(); });
     status = feed_.Join(store_.catalog(), *view)
                  .and_then([&] { return store_.Open(); })
                  .and_then([&] { return Settle(*view); })

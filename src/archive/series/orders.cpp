@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/folder_lock.h"
 #include "archive/series/catalog.h"
@@ -99,7 +100,7 @@ std::optional<Order> Orders::Current() const {
   return std::move(*order);
 }
 
-Status Orders::Obey(const Order& order, const std::function<Status()>& work) const {
+Status Orders::Obey(const Order& order, const std::function<Status(bool)>& work) const {
   const fs::path path = ReportOf(options_.part.index);
   const Result<FolderLock> turn = LockPart(path.parent_path(), options_.patience);
   if (!turn) return Fail(turn.error());
@@ -107,12 +108,20 @@ Status Orders::Obey(const Order& order, const std::function<Status()>& work) con
   const Result<PartReport> last = ReadChecked<PartReport>(path);
   if (!last && last.error().code != Code::kDataLost) return Fail(last.error());
   if ((last && last->order == order.id) || Current().value_or(Order{}).id != order.id) return {};
+  const fs::path holder = path.parent_path() / "holder";
+  const bool was_another = ReadChecked<std::uint64_t>(holder) != leader_;
+  if (Status taken = was_another ? WriteChecked(holder, leader_) : Status(); !taken) return taken;
+  const Fence fence([&]() -> Status {
+    if (ReadChecked<std::uint64_t>(holder) == leader_ && Current().value_or(Order{}).id == order.id)
+      return {};
+    return Fail(Code::kUnavailable, "another sluice command has taken over its work");
+  });
   PartReport report{order.id};
-  if (const Status done = work(); !done) {
+  if (const Status done = work(was_another); !done) {
     if (done.error().code == Code::kCancelled) return done;
     report.failure = done.error();
   }
-  return WriteChecked(path, report);
+  return Fence::Check() ? WriteChecked(path, report) : Status();
 }
 
 Status Orders::Poll(const std::function<bool(Duration)>& done) const {

@@ -62,7 +62,8 @@ class Orders {
   // For the other parts. None while there is no order for this number of parts.
   [[nodiscard]] std::optional<Order> Current() const;
   // Does the work and reports it, unless that was done before or the order has been replaced.
-  [[nodiscard]] Status Obey(const Order& order, const std::function<Status()>& work) const;
+  // `work` is told whether another process has been this part since the last time.
+  [[nodiscard]] Status Obey(const Order& order, const std::function<Status(bool)>& work) const;
 
   // Asks often at first, and is gentle on the file system when the wait is long. `done` is given
   // the time that has been waited.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/compression.h"
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/series/growing_chunk.h"
 #include "archive/series/tiles.h"
@@ -21,6 +22,7 @@ constexpr std::uint64_t kNumbersInChunk = 16'384;
 // Without a sync: if the power fails, the file may describe fewer rows than there are.
 Status OverwriteAlike(const fs::path& path, std::string_view text) {
   const io::Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (Status may = file ? Fence::Check() : Status(); !may) return may;
   if (file && WriteAt(file.get(), as_bytes(std::span(text)), 0)) return {};
   return Fail(wire::FileError("write", path, errno));
 }
@@ -156,7 +158,7 @@ Status Publisher::Write(const Variable& variable) const {
     if (Status written = WriteNumbers(variable, is_new ? 0 : rows_); !written) return written;
   }
   const fs::path folder = archive_ / variable.name;
-  if (is_new || before->second != variable.Outline()) {
+  if (is_new || !has_grown_ || before->second != variable.Outline()) {
     return variable.prepare().and_then([&] { return WriteNode(folder, variable.node); });
   }
   return OverwriteAlike(folder / variable.node.file, variable.description);
@@ -195,6 +197,7 @@ Status Publisher::ShowGrowth() {
   return crew_.RunOffline(variables.size(), write)
       .and_then([&] { return Consolidate(variables); })
       .map([&] {
+        has_grown_ = has_grown_ || (!described_.empty() && rows_ != log_.rows());
         rows_ = log_.rows();
         for (const Variable& each : variables) described_[each.name] = each.Outline();
       });

@@ -41,6 +41,7 @@ class Publisher {
   // What was shown last: the rows, and each variable's outline.
   std::uint64_t rows_ = 0;
   std::map<std::string, std::string> described_;
+  bool has_grown_ = false;  // So the descriptions are files of its own making. See fence.h.
 };
 
 }  // namespace sluice::archive

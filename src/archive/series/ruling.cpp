@@ -42,7 +42,8 @@ class Court {
 
   // No rewind up to this attempt has discarded a step of the group without its knowing.
   [[nodiscard]] core::Attempt Heard() const {
-    const auto& groups = view_.record.news.groups;
+    const core::StreamNews& news = view_.record.news;
+    const auto& groups = news.leavers.contains(hearing_.group) ? news.leavers : news.groups;
     const auto group = groups.find(hearing_.group);
     const auto behind = group != groups.end() ? group->second.behind.Find(0) : std::nullopt;
     return behind ? behind->heard : view_.record.epochs.attempt;

@@ -108,7 +108,8 @@ class Share::Pass {
       if (!tail) {
         const fs::path chunk = store_ / share_.ChunkOf(tile, statistic, row_);
         if (Status whole = CheckEarlierRows(chunk, tile, form); !whole) return whole;
-        tail.emplace(chunk, form, row_ % form.rows);
+        const std::scoped_lock lock(share_.mutex_);
+        tail.emplace(chunk, form, row_ % form.rows, share_.own_chunks_.erase(chunk) > 0);
       }
       if (Status added = tail->Add(values_of(each / statistics, statistic)); !added) return added;
       if (!tail->IsFull() && row_ + 1 < task_.end_row) continue;
@@ -116,7 +117,12 @@ class Share::Pass {
       tail.reset();
     }
     ++row_;
-    return ChunkTail::Write(finished);
+    return ChunkTail::Write(finished).map([&] {
+      const std::scoped_lock lock(share_.mutex_);
+      for (const ChunkTail& tail : finished) {
+        if (!tail.IsFull()) share_.own_chunks_.insert(tail.path());
+      }
+    });
   }
 
   // A new file would take the place of the rows that the old one has.

@@ -1,6 +1,9 @@
 // One part's share of a round: it reads tiles from the cluster, and writes rows and sums.
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "archive/series/growing_chunk.h"
 #include "archive/series/orders.h"
 #include "archive/series/source_step.h"
@@ -45,6 +48,8 @@ class Share {
   // By series, and then by statistic.
   std::vector<std::shared_ptr<const Storage>> storages_;
   std::vector<std::vector<std::shared_ptr<const ChunkForm>>> forms_;
+  mutable std::mutex mutex_;
+  mutable std::set<std::string> own_chunks_;  // Those that it has written, and that may grow.
 };
 
 }  // namespace sluice::archive

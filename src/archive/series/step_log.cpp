@@ -4,6 +4,7 @@
 #include <fstream>
 #include <ranges>
 
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/series/catalog.h"
 #include "io/descriptor.h"
@@ -75,23 +76,43 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
     Note(line, step, lacking);
     text += line + "\n";
   }
-  const io::Descriptor file(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), static_cast<off_t>(end)) != 0 ||
-      !WriteAt(file.get(), as_bytes(std::span(text)), end) || ::fdatasync(file.get()) != 0) {
+  const Result<io::Descriptor> file = OpenToWrite();
+  if (!file) return Fail(file.error());
+  if (::ftruncate(file->get(), static_cast<off_t>(end)) != 0 ||
+      !WriteAt(file->get(), as_bytes(std::span(text)), end) || ::fdatasync(file->get()) != 0) {
     return Fail(wire::FileError("write", file_, errno));
   }
   return Commit(rows);
 }
 
 Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
+  const bool loses_lines = steps < steps_.size();
   steps_.resize(steps);
   lines_.resize(steps);
   std::set<const Lacking*> left;
   for (const Line& line : lines_) left.insert(line.lacking);
   ever_lacking_.clear();
   for (const Lacking* lacking : left) ever_lacking_.insert(lacking->begin(), lacking->end());
-  return Commit(rows).map(
-      [&] { std::ignore = ::truncate(file_.c_str(), static_cast<off_t>(LastLine().end)); });
+  return Commit(rows).map([&] {
+    if (!loses_lines) return;
+    const Result<io::Descriptor> file = OpenToWrite();
+    if (file) std::ignore = ::ftruncate(file->get(), static_cast<off_t>(LastLine().end));
+  });
+}
+
+// See fence.h. The copy gains a byte, which does not count, so that it is not left alone.
+Result<io::Descriptor> StepLog::OpenToWrite() {
+  if (!is_own_file_) {
+    const Status copied = LoadAll(file_).and_then([&](Bytes lines) {
+      lines.push_back(std::byte{'\n'});
+      return Save(file_, lines).and_then([&] { return SyncFolder(folder_); });
+    });
+    if (!copied) return Fail(copied.error());
+    is_own_file_ = true;
+  }
+  io::Descriptor file(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file) return Fail(wire::FileError("write", file_, errno));
+  return Fence::Check().map([&] { return std::move(file); });
 }
 
 Status StepLog::NoteSource(Source source) {

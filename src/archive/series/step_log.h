@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "archive/record_json.h"
+#include "io/descriptor.h"
 #include "protocol/terms.h"
 
 namespace sluice::archive {
@@ -108,10 +109,12 @@ class StepLog {
 
   void Note(std::string_view line, const LoggedStep& step, const Lacking& lacking);
   [[nodiscard]] Line LastLine() const { return lines_.empty() ? Line{} : lines_.back(); }
+  [[nodiscard]] Result<io::Descriptor> OpenToWrite();
   [[nodiscard]] Status Commit(std::uint64_t rows);
 
   std::filesystem::path folder_;
   std::filesystem::path file_;
+  bool is_own_file_ = false;
   std::vector<LoggedStep> steps_;
   std::vector<Line> lines_;
   std::set<Lacking> lackings_;  // A stream has few different ones.

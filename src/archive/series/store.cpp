@@ -39,7 +39,8 @@ Status SeriesStore::Load(const Recipe& recipe) {
 
 // Readers that list the store take a folder that is no group for a mistake.
 Status SeriesStore::Open() {
-  Status status = context_.orders.TakeOver();
+  Status status = context_.orders.TakeOver().and_then(
+      [&] { return Remove(DraftOf(OwnFolder(folder_) / kRecordFile)); });
   if (status && is_new_) {
     status = log_.Create()
                  .and_then(

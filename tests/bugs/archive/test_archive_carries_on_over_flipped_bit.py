@@ -1,24 +1,16 @@
-"""A flipped bit in an archive's open chunk becomes a wrong value, which the next run carries along
-with exit code 0.
-
-Trigger: a disk or a copy damages the partly filled chunk between two runs. An export notices such
-damage, and an archive never does.
-Cause: src/archive/series/growing_chunk.cpp (Open) trusts the rows that it finds, and no chunk has a
-checksum.
-"""
+"""An archive notices a flipped bit in a chunk that it is to go on with."""
 
 from pathlib import Path
 
 import numpy as np
 
 import sluice
-from lab import Lab, Outcome, expect, noise, open_bug
+from lab import Lab, Outcome, expect, noise
 from lab.archives import opened
 
 ROW = noise(256)
 
 
-@open_bug("archive_carries_on_over_flipped_bit")
 def test_archive_carries_on_over_flipped_bit(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
 

@@ -1,20 +1,10 @@
-"""An archive that was unsubscribed keeps discarded steps, if it returns only in the next job.
+"""An archive that was unsubscribed during a rewind follows it, also in the next job."""
 
-Promise (docs/archive.md): after a rewind the archive removes exactly the discarded steps, even if
-it was not running at the time. A group that has unsubscribed is still told (CHANGELOG.md, 0.5.0).
-Trigger: the operator unsubscribes a stopped archive, so that the model can go on. The model later
-restarts at step 3. The next job imports and rewinds, as in docs/slurm.md, and starts the archive
-again. That exits with 0, prints no `Missed`, and shows the discarded steps 3 to 5 among good ones.
-Cause: `EnterStream` in src/archive/series/ruling.cpp passes over the rewinds up to `Heard()`, which
-looks only at `news.groups`, and so takes a group in `news.leavers` to have heard them all.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, opened
 from lab.models import put
 
 
-@open_bug("returning_archive_ignores_exported_rewind")
 def test_returning_archive_ignores_exported_rewind(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     cluster.sluice("subscribe", "s", "archive").must()

@@ -1,4 +1,4 @@
-"""When a writer's `with` block raises at its end, its readers are told that the producer is lost."""
+"""When a writer's `with` block raises at its end, its readers hear of a lost producer."""
 
 import pytest
 

@@ -1,0 +1,73 @@
+"""Where locks do not span hosts, an archive that was paused in a write spoils no later rows."""
+
+import os
+import signal
+from pathlib import Path
+
+from lab import PATIENCE, SLUICE, Lab, expect, run, wait_until
+from lab.archives import await_release, opened
+from lab.models import put
+
+# By group, the file in which its archive is paused.
+CASES = {
+    "chunk": "/a/",
+    "log": "steps.jsonl",
+    "record": "log/.draft",
+    "metadata": ".zmetadata",
+    "shape": "a/.zarray",
+}
+
+
+def values_in(folder: str) -> object:
+    try:
+        stores = [opened(folder, consolidated=each) for each in (True, False)]
+        return [[store.step.values.tolist(), store.a.values[:, 0].tolist()] for store in stores]
+    except (RuntimeError, ValueError) as error:
+        return error
+
+
+def test_paused_archive_writes_late(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    for name in "shared", "host0", "host1":
+        Path(name).mkdir()
+    for host in "host0", "host1":
+        lab.spawn(
+            "bindfs",
+            "-f",
+            "-o",
+            "attr_timeout=0,entry_timeout=0,negative_timeout=0",
+            "shared",
+            host,
+        )
+    wait_until(lambda: os.path.ismount("host0") and os.path.ismount("host1"), "the mounts")
+    source = Path(__file__).with_name("pause_in_write.cpp")
+    run("c++", "-shared", "-fPIC", source, "-o", "pause.so").must()
+
+    def command(group: str, host: int) -> list[object]:
+        return [SLUICE, "archive", "s", "--to", f"host{host}/in-{group}", "--group", group]
+
+    pausing = ["env", f"LD_PRELOAD={lab.folder}/pause.so"]
+    old = [lab.spawn(*pausing, f"PAUSE_IN={CASES[group]}", *command(group, 0)) for group in CASES]
+    writer, groups = client.writer("s"), dict.fromkeys(CASES, 1)
+    for step in range(3):
+        put(writer, step, consumers=groups)
+        await_release(client)
+    for each in old:
+        Path(f"pause-{each.pid}").touch()
+    put(writer, 3, consumers=groups)
+    states = [Path(f"/proc/{each.pid}/stat") for each in old]
+    wait_until(lambda: all(") T " in state.read_text() for state in states), "the pauses")
+
+    put(writer, *range(4, 12), consumers=groups)
+    writer.close()
+    new = [lab.spawn(*command(group, 1), "--wait", PATIENCE) for group in CASES]
+    assert [each.wait(2 * PATIENCE) for each in new] == [0] * len(new)
+    for each in old:
+        each.send_signal(signal.SIGCONT if trigger else signal.SIGKILL)
+        assert each.wait(PATIENCE) != 0
+
+    shown = {group: values_in(f"shared/in-{group}") for group in CASES}
+    spoilt = {group: got for group, got in shown.items() if got != [[list(range(12))] * 2] * 2}
+    spoilt |= {group: again.err for group in CASES if (again := run(*command(group, 1))).code}
+    expect(not spoilt, spoilt)
