@@ -212,6 +212,49 @@ def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site, 
     assert [file.read_text() for file in Path().glob("got-*")] == ["0123"] * 4
 
 
+# Each job puts four steps from its checkpoint on, and makes a checkpoint before the last of them.
+CHAINED_MODEL = """((SLURM_PROCID == 0)) || exit 0
+first=$(cat next-step || echo 0)
+for ((step = first; step < first + 4; ++step)); do
+  echo $step >next-step
+  sluice declare ocean $step --bytes 8 --participants 1 --consumers 1 --attempt "$ATTEMPT"
+  printf '%3d %3d\\n' $step "$ATTEMPT" |
+    sluice put ocean $step - --{participant,offset}=0 --attempt "$ATTEMPT"
+done
+touch "put-$ATTEMPT"
+exec sleep 600"""
+CHAINED_ANALYSIS = """#!{python}
+import os, pathlib, sys, sluice
+if os.environ["SLURM_PROCID"] != "0":
+    sys.exit()
+reader, left = sluice.connect().reader("ocean", "consumers"), int(os.environ["READS"])
+while left:
+    step = reader.next()
+    with open("results", "ab") as results:
+        results.write(step["bytes"][:].tobytes())
+    step.release()
+    left -= 1
+pathlib.Path("read-" + os.environ["ATTEMPT"]).touch()
+"""
+
+
+def test_a_chain_of_three_jobs_reads_each_surviving_step_once(site: Site) -> None:
+    write_script("model", CHAINED_MODEL)
+    write_script("analysis", CHAINED_ANALYSIS.format(python=sys.executable))
+    script, saved = write_script("job", example("slurm.md")), ""
+    for attempt, reads in enumerate([1, 3, 6]):
+        terms = f"--export=ALL,ATTEMPT={attempt},READS={reads}"
+        job = site.submit("--nodes=3", "--ntasks-per-node=1", terms, script, saved)
+        done = [Path(f"put-{attempt}"), Path(f"read-{attempt}")]
+        for file in done:
+            await_that(file.name, file.exists)
+        site.run("scancel", "--batch", "--signal=USR1", job)
+        assert site.outcome(job) == "FAILED"
+        saved = f"run-{job}.0/saved"
+    read = [tuple(map(int, line.split())) for line in Path("results").read_text().splitlines()]
+    assert read == [(step, min(step // 3, 2)) for step in range(10)]
+
+
 # Arguments: the stream, the ranks that put, and a file to make and then wait for the removal of.
 PUTTING_RANK = """#!{python}
 import os, pathlib, sys, time, numpy as np, sluice
