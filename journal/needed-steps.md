@@ -21,6 +21,9 @@ gone straight into other streams' windows. A paused step is instead admitted aga
 
 Its stored bytes must not count as filling its stream's window while an earlier step waits. Otherwise thirty steps with one rank's part each would look like a full window, and a backlog would take the room of the oldest.
 
+Pausing also made a new deadlock, which I found by trying to break it. The stream that took the room goes idle and keeps its floor. The paused step is larger than those before it, and the rest of memory holds its own later steps,
+which only it can unblock. So a needed paused step may take as much of other floors as those later steps have stored.
+
 ## Nothing is taken in vain
 
 A trial swaps the promises out of the state's sums, asks whether the step fits, and swaps them back. A binary search then finds the fewest that must go. Revoking and restoring would have woken every waiting put at every entry.
@@ -43,9 +46,11 @@ Under a cap it is done whenever a step outruns its reservation, since what a cap
 - Leaving a step for each stream of unknown size was not enough: [the first members' second steps took it](bugs/early_writers_share_one_window.md). Leaving it always would cost every large stream its second step beside a few idle writers. So second steps leave it only as far as backlogs hold memory.
 - I let only sizes that a stream had put before count on the reserve. The search then ended a model whose first large step came after a drain. Any step of a stream that has completed one may now.
 - Narrower stripes broke repair on hosts of 2, 2, 2, 2, 1 and 1 nodes. The sums said that the survivors could hold 214 MiB. But clients deal around a ring, so many stripes lay on the four large hosts, and only the small ones could take their fragments. A margin of an eighth, or 187 MiB, failed 3 runs of 3, with the small nodes full and the large at 21 of 27 MiB. Backlogs there now stop where the smallest hosts alone could take a lost one's part.
+- I added up guesses and crashed streams' floors with no bound. A tester showed within minutes that [idle writers](bugs/idle_writers_forbid_any_backlog.md) or [crashed members](bugs/crashed_streams_keep_empty_memory.md) could then keep all of an empty memory.
 
 ## What stays a limit
 
+- An admitted step's margin does not yield, so two steps that fit only without their margins take turns. Seed 1280 of the search stalls on that after a drain, as does `test_margin_holds_other_streams_step`. Floors would have to be priced without margins when they do not all fit.
 - Unread streams without number take the reserve and undeclared second steps. Each of their steps is a first step, and a program whose reader needs them all makes the same calls.
 - Repair waits for a release where memory and flash are really full.
 - A step whose put timed out stays in line, since nothing tells a producer that skipped it from one that will try again. Later steps' errors say to abort it.

@@ -6,8 +6,8 @@
 
 **Cause.** The step was priced for large puts, and a step that had room was finished whatever its quota.
 
-**Fix.** Under a cap, small puts that outrun their reservation are striped at full width. A put that would still take its step past the cap gets `too_large`, which names the quota. See [the design](../needed-steps.md).
+**Fix.** Under a cap, small puts that outrun their reservation are striped at full width. I also refused puts that would still pass the cap, and [took that back](quota_ends_admitted_step.md). See [the design](../needed-steps.md).
 
 **Test.** `test_small_puts_pass_quota` in tests/bugs/room.
 
-**Cost.** A step of puts under 8 KiB that used to pass its cap now needs a higher one. Several such steps together can still pass it, since each is judged alone.
+**Cost.** More fragments for such puts. Undeclared puts of a few KiB, and the small puts of a program linked with 0.4.0, can still pass the cap.

@@ -243,9 +243,9 @@ Room FreeRoom(const State& state) {
 
 std::int64_t RoomAroundAHost(const State& state) {
   const std::vector<Domain> domains = Domains(state, Live, false);
-  if (domains.empty()) return 0;
   const StripePolicy policy = PolicyInUse(state);
-  return Usable(std::span(domains).subspan(1), NarrowData(policy, domains.size()) + policy.parity);
+  const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
+  return Usable(std::span(domains).subspan(std::ssize(domains) > width ? 1 : 0), width);
 }
 
 Room EmptyRoom(const State& state) {

@@ -29,7 +29,7 @@ struct Room {
 [[nodiscard]] std::int64_t LackingToBringOver(const State& state);
 // What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
-// What is not in use if puts avoid the domain that has most of it.
+// What is not in use if puts avoid the domain that has most of it, where stripes can.
 [[nodiscard]] std::int64_t RoomAroundAHost(const State& state);
 // The room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] Room EmptyRoom(const State& state);

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "core/streams/order.h"
+#include "core/windows/promise.h"
 #include "core/windows/quotas.h"
 
 namespace sluice::core {
@@ -18,6 +19,12 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
       std::ranges::next(stream.steps.live.begin(), WindowSteps(stream), stream.steps.live.end());
   return beyond != stream.steps.live.end() && beyond->first <= staged.step &&
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
+}
+
+// Its readers are at most three steps behind.
+bool IsInUsualLag(const Stream& stream, Step step) {
+  const auto beyond = std::ranges::next(stream.steps.live.begin(), 4, stream.steps.live.end());
+  return beyond == stream.steps.live.end() || step < beyond->first;
 }
 
 // A gap is part of it only once the stream has shown that it fills its gaps.
@@ -59,7 +66,7 @@ Grants::Grants(const State& state)
   Allow(requests);
   // Streams take turns with what does not fit beside a step of each.
   const auto lent = static_cast<std::int64_t>(state.lent_bytes() * Members(state));
-  loans_ = std::clamp<std::int64_t>(empty_.all - running_firsts_ - lent, 0, loans_);
+  loans_ = std::clamp<std::int64_t>(empty_.all - all_.floors - lent, 0, loans_);
   Grant(requests);
   Check(0 <= all_.kept && all_.kept <= all_.owed && all_.owed <= all_.allowed,
         "no window is granted more than it is allowed");
@@ -68,6 +75,8 @@ Grants::Grants(const State& state)
 void Grants::FindCaps() {
   const std::vector<std::string_view> unknown = StreamsOfUnknownSize(state_);
   all_.unknown = std::ssize(unknown);
+  if (state_.quotas.empty()) return;
+  const Prices prices(state_);
   for (const auto& [pattern, quota] : state_.quotas) {
     if (!quota.memory_bytes) continue;
     Cap& cap = caps_.emplace_back(Cap{&pattern, static_cast<std::int64_t>(*quota.memory_bytes)});
@@ -77,7 +86,10 @@ void Grants::FindCaps() {
     for (Holder& holder : std::views::drop(holders_, PlaceOf(StemOf(pattern)))) {
       if (!Matches(pattern, holder.name)) break;
       holder.caps.push_back(caps_.size() - 1);
-      cap.held += HeldBy(state_, *holder.stream);
+      const Stream& stream = *holder.stream;
+      cap.held += HeldBy(state_, stream);
+      const Load newest{stream.newest.expected_bytes, NextStepOf(stream).puts};
+      cap.bytes = std::max(cap.bytes, prices.CapFor(stream, newest, *quota.memory_bytes));
     }
   }
 }
@@ -132,13 +144,16 @@ void Grants::Allow(std::vector<Request>& requests) {
   };
 
   // While only a backlog's releases could let a step in, it is no use to shrink windows for it.
+  // But a size that its stream has had stays in its floor, or newcomers would wear that down.
   std::int64_t beside_backlogs = free_.all;
   for (const Holder& holder : holders_) {
     if (holder.window.ended) continue;
     beside_backlogs += holder.window.filled + PromisedFarAhead(state_, *holder.stream);
   }
   const auto awaits_backlog = [&](const Request& request) {
-    return request.holder->window.oldest_waits && request.place == 0 &&
+    const Stream& stream = *request.holder->stream;
+    return stream.newest.expected_bytes > stream.room.largest.bytes &&
+           request.holder->window.oldest_waits && request.place == 0 &&
            all_.allowed + request.part.bytes > beside_backlogs && request.part.filled == 0 &&
            !request.granted;
   };
@@ -155,7 +170,8 @@ void Grants::Allow(std::vector<Request>& requests) {
     if (holder.cut_short) continue;
 
     if (holder.window.ended) beside_backlogs += part.filled;
-    if (!holder.window.ended && IsFloor(*holder.stream, part)) running_firsts_ += part.bytes;
+    if (!holder.window.ended && IsFloor(*holder.stream, part))
+      Add(holder, &Sums::floors, part.bytes);
     Add(holder, &Sums::allowed, part.bytes);
     Add(holder, &Sums::owed, part.empty());
     if (part.for_gap) Add(holder, &Sums::owed_to_gaps, part.empty());
@@ -246,6 +262,16 @@ const Grants::Holder& Grants::HolderOf(const StagedStep& staged) const {
   return holders_.at(PlaceOf(staged.stream));
 }
 
+// Guesses do not lapse while writers live, so they must not add up to all of memory.
+Grants::Guesses Grants::GuessesFor(const StagedStep& staged, std::int64_t need, const Sums& sums,
+                                   std::int64_t loans, std::int64_t room) const {
+  const Holder& holder = HolderOf(staged);
+  const std::int64_t most = IsInUsualLag(*holder.stream, staged.step) ? 0 : room / 2;
+  const std::int64_t larger = sums.headroom - holder.sums.headroom + loans;
+  const std::int64_t left = sums.floors + larger <= room ? larger : std::min(larger, most);
+  return {left, std::min(std::max(most - left / 2, need), sums.unknown * need)};
+}
+
 // Steps fill nodes unevenly, so they take a little more of the room than their bytes. If the whole
 // reserve were given away, that would come out of other streams' grants.
 std::int64_t Grants::SlackBeside(std::int64_t others) const {
@@ -275,8 +301,9 @@ std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged, std::in
   const std::int64_t left = cap.bytes - cap.held - KeptFromStep(staged);
   const std::int64_t beside_grants = left - (cap.sums.kept - own.kept);
   if (IsDue(state_, staged)) return beside_grants;
+  const auto [larger, unknown] = GuessesFor(staged, need, cap.sums, 0, cap.bytes);
   return std::max(std::min(beside_grants, own.kept - KeptFromStep(staged)),
-                  left - cap.sums.LeftBy(own, need));
+                  left - (cap.sums.owed - own.owed) - larger - unknown);
 }
 
 std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const {
@@ -301,8 +328,10 @@ std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const 
 std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
                                   const Room& free) const {
   const Holder& holder = HolderOf(staged);
-  const std::int64_t others = all_.LeftBy(holder.sums, need) + largest_loans_ -
-                              holder.window.largest_loan + holder.window.loan;
+  const auto [larger, unknown] =
+      GuessesFor(staged, need, all_, largest_loans_ - holder.window.largest_loan, empty_.safe);
+  const std::int64_t others =
+      all_.owed - holder.sums.owed + unknown + std::max(larger + holder.window.loan, loans_);
   const std::int64_t gap = KeptFromStep(staged);
   const std::int64_t beside_reserve =
       others + std::max<std::int64_t>(gap - GapInReserve(holder), 0);
@@ -320,20 +349,26 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
   const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
   const std::int64_t gap = declared ? 0 : KeptFromStep(staged);
   const std::int64_t own = left_alone(holder.sums);
+  // A paused step had its room before those floors, and no release can free the steps after it.
+  const auto had_first =
+      static_cast<std::int64_t>(staged.room.paused ? StoredAhead(state_, staged) : 0);
+  const auto of_others = [&](const Sums& sums) {
+    return std::max<std::int64_t>(left_alone(sums) - own - had_first, 0);
+  };
   const std::int64_t others =
-      left_alone(all_) - own +
+      of_others(all_) +
       (due && !holder.is_new ? 0 : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
   std::int64_t most =
       free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {
     const Cap& cap = caps_[place];
-    most = std::min(most, cap.bytes - cap.held - gap - (left_alone(cap.sums) - own));
+    most = std::min(most, cap.bytes - cap.held - gap - of_others(cap.sums));
   }
   return most;
 }
 
 std::int64_t Grants::BeyondWindows(const Room& free) const {
-  const std::int64_t left = all_.LeftBy({}, 0) + largest_loans_;
+  const std::int64_t left = all_.owed + std::min(all_.headroom + largest_loans_, empty_.safe / 2);
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : left), free.all - left);
 }
 

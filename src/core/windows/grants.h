@@ -54,16 +54,16 @@ class Grants {
     std::int64_t owed_to_gaps = 0;  // some of it for gaps,
     std::int64_t kept = 0;          // the part of that which is granted,
     std::int64_t firm = 0;          // and the part of that which is no guess.
+    std::int64_t floors = 0;        // Of the streams that have not ended.
     std::int64_t kept_for_floors = 0;
     std::int64_t floors_lack =
         0;  // What is owed to the floors of streams that have begun, and not kept.
     std::int64_t headroom = 0;  // See Window.
     std::int64_t unknown = 0;   // How many streams have steps of unknown size.
-
-    // What a backlog of such steps leaves, beside its own stream's part of these sums.
-    [[nodiscard]] std::int64_t LeftBy(const Sums& own, std::int64_t step_bytes) const {
-      return owed - own.owed + headroom - own.headroom + unknown * step_bytes;
-    }
+  };
+  struct Guesses {
+    std::int64_t larger = 0;   // Steps as large as any before.
+    std::int64_t unknown = 0;  // First steps.
   };
   struct Cap {
     const std::string* pattern = nullptr;
@@ -99,6 +99,9 @@ class Grants {
   [[nodiscard]] const Holder& HolderOf(const StagedStep& staged) const;
   // Memory holds a step of every stream only with the reserve for a lost host.
   [[nodiscard]] bool FirstsNeedReserve() const { return firsts_.bytes > empty_.safe; }
+  // What a backlog leaves of so much room, for steps that other streams may yet have.
+  [[nodiscard]] Guesses GuessesFor(const StagedStep& staged, std::int64_t need, const Sums& sums,
+                                   std::int64_t loans, std::int64_t room) const;
   [[nodiscard]] std::int64_t SlackBeside(std::int64_t others) const;
   [[nodiscard]] std::int64_t GapInReserve(const Holder& holder) const;
   [[nodiscard]] std::int64_t KeptFromStep(const StagedStep& staged) const;
@@ -109,9 +112,8 @@ class Grants {
   std::vector<Holder> holders_;  // Every stream, by name.
   std::vector<Cap> caps_;
   Sums all_;
-  Window::Part firsts_;              // The first part of every window, together.
-  std::int64_t running_firsts_ = 0;  // The floors of the streams that have not ended.
-  Room empty_;                       // Of the cluster with no step.
+  Window::Part firsts_;  // The first part of every window, together.
+  Room empty_;           // Of the cluster with no step.
   Room free_;
   std::int64_t for_repair_;
   // Sums of the windows' own. No stream's bytes may fill these, and no cap counts them.

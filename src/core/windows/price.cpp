@@ -83,6 +83,16 @@ std::int64_t Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const
   return price.FitsIn(empty_) && price.least <= cap ? price.wanted : 0;
 }
 
+std::int64_t Prices::CapFor(const Stream& stream, const Load& step, std::int64_t cap) const {
+  const std::int64_t steps = FloorSteps(stream);
+  if (stream.newest.declared_at <= state_.quotas_changed_at ||
+      step.bytes > stream.room.largest.bytes ||
+      LeastRoomFor(state_.policy, kMaxNodes, step) > cap / steps) {
+    return cap;
+  }
+  return std::max(cap, steps * LeastRoomFor(policy_, staying_domains_, step));
+}
+
 Load NextStepOf(const Stream& stream) {
   const StepSize to_come = stream.room.largest_to_come.value_or(StepSize{});
   const std::uint64_t bytes = std::max(stream.newest.expected_bytes, to_come.bytes);
@@ -116,7 +126,8 @@ Status CheckWindowFits(const State& state, const std::string& stream, Step step,
   const std::int64_t most = capped ? cap->second : total;
   if (each <= most / steps) return {};
   if (IsUnderWay(state.FindStream(stream), load, steps) && price.FitsIn(EmptyRoom(state), steps) &&
-      (!cap || price.least <= cap->second / steps)) {
+      (!cap ||
+       price.least <= Prices(state).CapFor(state.streams.at(stream), load, cap->second) / steps)) {
     return {};
   }
 

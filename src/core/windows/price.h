@@ -32,6 +32,8 @@ class Prices {
   [[nodiscard]] std::int64_t OfNextStep(const Stream& stream, std::int64_t cap) const;
   // The same for the largest that it has had, or 0 if that could no longer fit.
   [[nodiscard]] std::int64_t OfLargestStep(const Stream& stream, std::int64_t cap) const;
+  // The cap, or more if the stream has been running under it and its stripes have since narrowed.
+  [[nodiscard]] std::int64_t CapFor(const Stream& stream, const Load& step, std::int64_t cap) const;
 
  private:
   // `likely` is `sure` with a guess at its index lists, and a step like it has `taken` so much.

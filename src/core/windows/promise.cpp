@@ -5,7 +5,6 @@
 #include "base/text.h"
 #include "core/cluster/room.h"
 #include "core/windows/loan_price.h"
-#include "core/windows/quotas.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -36,7 +35,8 @@ std::uint64_t Mirrored(const State& state, const StagedStep& staged) {
   return Scaled(Unwritten(staged), 1 + state.policy.parity, 1);
 }
 
-// What the stream's unfinished steps after this one have stored. They cannot leave memory.
+}  // namespace
+
 std::uint64_t StoredAhead(const State& state, const StagedStep& staged) {
   const Stream& stream = state.streams.at(staged.stream);
   std::uint64_t stored = 0;
@@ -46,8 +46,6 @@ std::uint64_t StoredAhead(const State& state, const StagedStep& staged) {
   }
   return stored;
 }
-
-}  // namespace
 
 std::uint64_t ForeseenRest(const StagedStep& staged, std::uint64_t so_far) {
   const std::uint64_t sealed = staged.sealed.count;
@@ -81,19 +79,6 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
   const StripePolicy& policy = state.policy;
   const std::uint64_t least =
       staged.contents.stored_bytes + Scaled(bytes, policy.data + policy.parity, policy.data);
-  // A cap that was lowered below what the step had been given does not end it.
-  if (const auto cap = MemoryCapOf(state, staged.stream);
-      cap && staged.room.reservation &&
-      std::cmp_less_equal(*staged.room.reservation, cap->second) &&
-      std::cmp_greater(least, cap->second)) {
-    return Fail(Code::kTooLarge,
-                "{} does not fit under the quota of {}, which allows {}: the {} of its {} puts so "
-                "far take {} with parity. Raise the quota and repeat this put, or put more in each "
-                "call",
-                staged.Name(), Quoted(cap->first), FormatSize(cap->second),
-                FormatSize(staged.contents.written_bytes), staged.contents.puts.size(),
-                FormatSize(staged.contents.stored_bytes));
-  }
   const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
   if (least <= room) {
     const std::uint64_t ahead = StoredAhead(state, staged);

@@ -26,10 +26,12 @@ namespace sluice::core {
          staged.contents.stored_bytes + staged.room.promised_bytes > *staged.room.reservation;
 }
 
-// Refuses a put of so many bytes if it would take the step past its cap, or past all that the
-// cluster can hold beside the stream's later steps that wait for the same ranks. Whether uneven
-// nodes have a place for it is only an estimate, so a put that is still `unrefused` by them may
-// try.
+// What the stream's unfinished steps after this one have stored. They cannot leave memory.
+[[nodiscard]] std::uint64_t StoredAhead(const State& state, const StagedStep& staged);
+
+// Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
+// beside the stream's later steps that wait for the same ranks. Whether uneven nodes have a
+// place for it is only an estimate, so a put that is still `unrefused` by them may try.
 [[nodiscard]] Status CheckStillFits(const State& state, const StagedStep& staged,
                                     std::uint64_t bytes, bool unrefused = false);
 

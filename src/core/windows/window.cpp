@@ -163,12 +163,13 @@ void Estimate(const State& state, const Stream& stream, const Lowest& lowest, Wi
   // But a rank that has sealed it is more likely to be just running ahead.
   const bool runs_ahead = lowest.in_writing != nullptr && lowest.in_writing->sealed.count > 0;
   PartList parts(window, lowest);
-  parts.UpTo(step, kFirst, true);
-  // Its producers may never return, and its steps keep it from lapsing.
+  // Its producers may never return, and its steps keep it from lapsing. Once those are all on
+  // flash, it has no floor, or such streams would gather all of memory.
   if (stream.phase() == Phase::kProducerLost && !stream.HasLiveWriter() &&
       !stream.steps.live.empty() && !FollowsOpenSteps(state, stream, stream.End())) {
-    return;
+    return parts.UpTo(step, lowest.first ? kFirst : kThird, lowest.first.has_value());
   }
+  parts.UpTo(step, kFirst, true);
   if (lowest.before_gap) {
     parts.ForGap();
   } else {

@@ -62,5 +62,24 @@ TEST_F(RankAhead, IsNotPausedForAStepThatNobodyNeedsYet) {
   EXPECT_EQ(FirstPaused(), ahead_);
 }
 
+TEST(PausedStep, GetsItsRoomBackFromAStreamThatHasGoneIdle) {
+  Rig rig({.nodes = 10});
+  const std::vector<std::uint64_t> sizes{2 * kMiB, 2 * kMiB, 60 * kMiB, 50 * kMiB, 2 * kMiB};
+  const auto late_part = [&](Step step) { return step == 2 ? 59 * kMiB : kMiB; };
+  for (Step step = 0; step < sizes.size(); ++step) {
+    rig.Apply("s", DeclareOf(step, StepOf(sizes[step], 2)));
+    ASSERT_FALSE(rig.Apply("s", rig.Store("s", {step, 1, late_part(step), sizes[step]})).error);
+  }
+  rig.Apply("grid", DeclareOf(0, StepOf(60 * kMiB)));
+  ASSERT_FALSE(rig.Apply("grid", rig.Store("grid", {0, 0, 0, 60 * kMiB})).error);
+  rig.Apply("grid", core::Release{0, {"analysis", 0}});
+  ASSERT_TRUE(rig.Find("s", 2)->room.paused);
+
+  for (Step step = 0; step < sizes.size(); ++step) {
+    ASSERT_FALSE(rig.Apply("s", rig.Store("s", {step, 0, 0, late_part(step)})).error) << step;
+    rig.Apply("s", core::Release{step, {"analysis", 0}});
+  }
+}
+
 }  // namespace
 }  // namespace sluice::test
