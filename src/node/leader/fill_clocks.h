@@ -47,7 +47,7 @@ class FillClocks {
   // Whether a client that was last heard at that time has had a way to be heard since.
   using CouldBeHeard = std::function<bool(Duration since)>;
 
-  // When a client last told of its writers. None once its lease has lapsed.
+  // When a client last told of its writers. None once it has hung, or its lease has lapsed.
   struct LastWord {
     Duration at{};
     bool is_busy = false;  // It has renewed since, but could say no more.

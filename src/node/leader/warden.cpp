@@ -23,6 +23,9 @@ constexpr Duration kForgetAfter = 10s;
 // So that a voter gets at most 5,000 renewals a second, even if every gateway fails.
 constexpr Duration kSpreadPerClient = 200us;
 
+// A client that sends only bare renewals for longer has hung.
+constexpr Duration kLongestTurn = 10s;
+
 constexpr Duration kClocksGoStale = 60s;
 // Time enough for a rewind's caller to look again.
 constexpr Duration kHoldLasts = 2s;
@@ -73,6 +76,8 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
   for (const SessionId session : heartbeat.sessions) renew(session).reported_at = now_;
   for (const auto& [session, pins] : heartbeat.pins) {
     Lease& lease = leases_[session];
+    // One that comes alone may have lain in a paused node.
+    if (lease.listed_at < now_ - Timeouts(state_).writer_lease) lease.listing_since = now_;
     lease.listed_at = now_;
     std::ranges::sort(lease.pins = pins);
     for (const Token token : pins) unlisted_since_.erase(token);
@@ -251,7 +256,7 @@ void Warden::ReviewPins(Commands& commands) {
       } else if (lease.listed_at && !std::ranges::binary_search(lease.pins, token)) {
         const Duration since = unlisted_since_.try_emplace(token, now_).first->second;
         watched.emplace(token, since);
-        if (*lease.listed_at - since < timeouts.pin_lease) continue;
+        if (*lease.listed_at - std::max(since, lease.listing_since) < timeouts.pin_lease) continue;
         commands.emplace_back(core::StepCommand{generation, core::EndPins{holder.session, token}});
       }
     }
@@ -329,6 +334,7 @@ std::optional<FillClocks::LastWord> Warden::LastWordOf(SessionId session) const 
   if (found == leases_.end()) return std::nullopt;
   const Lease& lease = found->second;
   if (HasWriterLapsed(lease, {}, Timeouts(state_))) return std::nullopt;
+  if (lease.bare_at - lease.reported_at > kLongestTurn) return std::nullopt;
   return FillClocks::LastWord{lease.reported_at, lease.bare_at > lease.reported_at};
 }
 

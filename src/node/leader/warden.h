@@ -67,6 +67,7 @@ class Warden {
     Duration bare_at{};                   // and its last other one.
     std::vector<Token> pins{};            // Sorted, as it last listed them,
     std::optional<Duration> listed_at{};  // and when that was.
+    Duration listing_since{};             // Its lists have come without a gap.
   };
 
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
