@@ -565,7 +565,8 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.blind = reader.blind;
   release.ranks = reader.ranks;
   release.subscribed_ranks = reader.subscribed_ranks;
-  if (epoch == reader.heard.value().epoch || reader.opened.contains(step)) {
+  if (release.opened_at != 0 &&
+      (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
     reader.known_to = std::max(reader.known_to, step + 1);
   }
   // A consumer that was told of the rewind again would throw away a step that never comes back.
@@ -612,6 +613,9 @@ void Session::NoteTaken(ReaderState& reader, const Error& error) {
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   if (unseen) {
     StepState& step = **unseen;
+    if (step.epoch == reader.heard.value().epoch) {
+      reader.known_to = std::max(reader.known_to, step.pin.step + 1);
+    }
     if (step.first_open) ForgetOpened(reader, step.pin.step, step.epoch);
     Abandon(step);
   } else if (const Error& error = unseen.error(); error.code == Code::kIncomplete && error.step) {

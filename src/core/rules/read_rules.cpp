@@ -192,7 +192,7 @@ Status Apply(StreamContext& context, const Release& release) {
   const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
-  if (staged->opens.dropped.erase(consumer) > 0 || release.opened_at != 0) {
+  if ((staged->opens.dropped.erase(consumer) > 0 && release.blind) || release.opened_at != 0) {
     NoteReadAndReleased(context.stream, consumer, release.step);
   }
 
