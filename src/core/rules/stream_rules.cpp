@@ -66,6 +66,9 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   }
   if (state.may_lack_streams && stream.epochs.attempt == 0 && stream.End() == 0)
     NoteUnknownGroups(stream);
+  if (rewind.kind == RewindKind::kRequested && !rewind.spares_steps) {
+    ClearSuspects(state, stream, rewind.first);
+  }
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
     if (step < rewind.first) continue;
     Discard(state, state.steps.at(generation));
@@ -82,7 +85,6 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.late.held_at = 0;
   stream.ForgetWriters();
   if (!restores) stream.readers.retired.clear();
-  if (!restores && !rewind.spares_steps) ClearSuspects(state, stream);
   if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.ending.Open();
   if (std::optional<Loss>& loss = stream.loss) {

@@ -207,6 +207,7 @@ void NoteSuccession(State& state, Stream& stream, const SetWriter& open) {
   }
   if (Replaces(open, *holder)) return;
   holder->opened_at = state.index;
+  if (writers.fenced.empty()) writers.contested.reset();  // That dispute has ended in a death.
   AddFenced(writers, rank, *holder);
 }
 

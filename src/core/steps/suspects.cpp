@@ -18,6 +18,14 @@ void ChangeMixing(State& state, const Stream& stream, Step first, Mixing from, M
   }
 }
 
+std::optional<Step> FirstSuspect(const State& state, const Stream& stream, Step from) {
+  const auto& live = stream.steps.live;
+  for (auto step = live.lower_bound(from); step != live.end(); ++step) {
+    if (state.steps.at(step->second).mixing == Mixing::kSuspected) return step->first;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void NoteContest(State& state, Stream& stream, const Commit& commit) {
@@ -41,18 +49,19 @@ void ReviewContest(State& state, Stream& stream) {
   MakeEntryDue(state, stream);
 }
 
-void ClearSuspects(State& state, const Stream& stream) {
+void ClearSuspects(State& state, const Stream& stream, Step first) {
+  if (FirstSuspect(state, stream, first)) return;
   ChangeMixing(state, stream, 0, Mixing::kSuspected, Mixing::kRuledOut);
 }
 
-Status CheckNotSuspected(const StagedStep& staged, const Stream& stream) {
+Status CheckNotSuspected(const State& state, const Stream& stream, const StagedStep& staged) {
   if (staged.mixing != Mixing::kSuspected) return {};
   return Fail(Code::kConflict,
               "{} may be half of each of two copies of a model, which have put different values "
               "for it. Stop both, and rewind the stream to step {} to put it again. If one copy "
               "put all its steps before the other began, rewind to step {}, which keeps them and "
               "lets them be read",
-              staged.Name(), staged.step, stream.End());
+              staged.Name(), FirstSuspect(state, stream, 0).value_or(staged.step), stream.End());
 }
 
 }  // namespace sluice::core

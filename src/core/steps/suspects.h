@@ -5,7 +5,7 @@
 // 2. The writer that it fenced is alive, so there are two copies. See runs.h.
 //
 // The first copy may also have put those steps alone. Only their user can tell, and a rewind that
-// keeps them says so.
+// keeps them all says so.
 #pragma once
 
 #include "core/records/state.h"
@@ -16,9 +16,10 @@ namespace sluice::core {
 void NoteContest(State& state, Stream& stream, const Commit& commit);
 // After a fenced writer has shown that it is alive.
 void ReviewContest(State& state, Stream& stream);
-// For a rewind.
-void ClearSuspects(State& state, const Stream& stream);
+// Before a rewind to that step.
+void ClearSuspects(State& state, const Stream& stream, Step first);
 
-[[nodiscard]] Status CheckNotSuspected(const StagedStep& staged, const Stream& stream);
+[[nodiscard]] Status CheckNotSuspected(const State& state, const Stream& stream,
+                                       const StagedStep& staged);
 
 }  // namespace sluice::core

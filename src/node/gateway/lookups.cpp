@@ -44,7 +44,7 @@ Result<const core::StagedStep*> SearchToOpen(const core::State& state, const std
                                              Search search) {
   return WithStream(state, name, [&](const core::Stream& stream) {
     return search(stream).and_then([&](const core::StagedStep* staged) {
-      return core::CheckNotSuspected(*staged, stream).map([&] { return staged; });
+      return core::CheckNotSuspected(state, stream, *staged).map([&] { return staged; });
     });
   });
 }
