@@ -382,8 +382,8 @@ bool Gateway::PassesOver(const wire::Open& open, const core::StagedStep& staged)
          core::IsCutOffByRewind(lookups_.StreamOf(staged), staged);
 }
 
-Gateway::Submitted Gateway::GiveUp(const wire::Open& open) {
-  const core::Release release{.step = open.pin.step,
+Gateway::Submitted Gateway::GiveUp(const wire::Open& open, Step step) {
+  const core::Release release{.step = step,
                               .consumer = open.pin.consumer,
                               .saw_incomplete = true,
                               .as_of = state_.index,
@@ -403,20 +403,22 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& 
   std::uint32_t races_lost = 0;
   TentativePin pin(proposer_);
   OpenClock clock(*this, deadline);
-  Generation passed_over{};
+  std::optional<Step> passed_over;
   for (bool current = false, pinned_early = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open, races_lost);
+    const std::optional<Step> cut_off =
+        found && PassesOver(open, **found) ? (*found)->step : lookups_.GivenUpBeforeRewind(open);
+    if (cut_off > passed_over) {
+      passed_over = cut_off;
+      auto given_up = GiveUp(open, cut_off.value());
+      co_await given_up;
+      continue;
+    }
     const Instant give_up_at = clock.AnswerAt(open, found);
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
       const core::StagedStep& staged = **found;
       open.pin.step = staged.step;
-      if (PassesOver(open, staged) &&
-          std::exchange(passed_over, staged.generation) != staged.generation) {
-        auto given_up = GiveUp(open);
-        co_await given_up;
-        continue;
-      }
       if (!Holds(staged, open.pin) && InOutage()) {
         auto over = Changed(OutageSleepers(), Instant::max());
         co_await over;

@@ -79,7 +79,7 @@ class Gateway {
   Answer Peek(wire::Open open, Instant deadline);
   // Whether a Next has come back to a step that nobody can finish, and so gives it up.
   [[nodiscard]] bool PassesOver(const wire::Open& open, const core::StagedStep& staged) const;
-  Submitted GiveUp(const wire::Open& open);
+  Submitted GiveUp(const wire::Open& open, Step step);
   // Lets the leader know that a reader waits, and ends when the caller should look again.
   io::Signal<bool> AwaitStep(const wire::Open& open, Instant deadline);
   // The answer to an open that waits no longer, or none if it is to look again.

@@ -15,6 +15,7 @@
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/early_pins.h"
+#include "core/streams/give_ups.h"
 #include "core/streams/order.h"
 #include "core/streams/origin.h"
 #include "core/streams/read_marks.h"
@@ -152,6 +153,17 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
   const auto group = core::FindGroup(oldest, open.pin.consumer.group);
   if (group && !oldest.holders.groups[*group].released.full()) return std::nullopt;
   return std::pair(awaited, kPatienceWithOtherGroups);
+}
+
+std::optional<Step> Lookups::GivenUpBeforeRewind(const wire::Open& open) const {
+  if (!open.next_after || open.known_incomplete.empty()) return std::nullopt;
+  const core::Stream* const stream = state_.FindStream(open.stream);
+  if (stream == nullptr || stream->epochs.rewinds.empty()) return std::nullopt;
+  for (const Step step : open.known_incomplete) {
+    if (step >= stream->epochs.rewinds.back().first) break;
+    if (core::IsUntold(*stream, step, open.pin.consumer)) return step;
+  }
+  return std::nullopt;
 }
 
 // The newest are left, since a late release of one is judged by the reader's note of its open.

@@ -31,6 +31,8 @@ class Lookups {
   [[nodiscard]] std::optional<std::pair<Generation, Duration>> RoomAwaitedBy(
       const wire::Open& open) const;
 
+  // A step that a rewind has cut off and the group has given up, which this Next goes past.
+  [[nodiscard]] std::optional<Step> GivenUpBeforeRewind(const wire::Open& open) const;
   // As in wire::Opened, for an open that has found that step.
   [[nodiscard]] std::vector<Step> EndedAmong(const wire::Open& open,
                                              const core::StagedStep& staged) const;
