@@ -459,6 +459,18 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
 
 }  // namespace
 
+void NoteNotCrashed(StreamContext& context, Rank rank) {
+  const WriterLease writer = context.stream.writers.leases.at(rank);
+  for (const Step step : std::set(context.stream.steps.unfinished)) {
+    StagedStep* const staged = context.state.FindLive(context.stream, step);
+    if (staged != nullptr && staged->repeats.crashed.Has(rank) &&
+        staged->epoch == context.stream.epoch() && !staged->repeats.disputed &&
+        writer.opened_at <= staged->authors.newest_open) {
+      AdoptAndOpen(context, *staged, writer.run.name, rank);
+    }
+  }
+}
+
 void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author,
                   std::optional<Step> next) {
   const Stream& stream = context.stream;

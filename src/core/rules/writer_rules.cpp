@@ -197,7 +197,10 @@ Status Apply(StreamContext& context, const SetLost& change) {
   if (writer->state != Attachment::kAttached) return {};
   const bool was_lost = stream.writers.lost.contains(rank);
   MarkLost(stream, rank, lost);
-  if (was_lost && !lost) WelcomeBack(context, rank, was_lost);
+  if (was_lost && !lost) {
+    NoteNotCrashed(context, rank);
+    WelcomeBack(context, rank, was_lost);
+  }
   context.Changed();
   return {};
 }

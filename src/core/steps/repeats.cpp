@@ -47,11 +47,15 @@ bool OneRunHasAll(const Repeats& repeats, const StagedStep& staged) {
          });
 }
 
-// Whether the open is of an mpiexec of the same job and size.
+// Whether the open may be of another mpiexec of the same job and size. A writer that was dropped
+// shows no crash.
 bool IsLaunchedLike(const SetWriter& open, const WriterLease& earlier) {
   const auto job = [](std::string_view name) { return name.substr(0, name.find('.')); };
-  return earlier.run.by_mpiexec && earlier.run.launched == open.run.launched &&
-         job(earlier.run.name) == job(open.run.name);
+  const std::string& name = open.run.name;
+  const bool is_same_step =
+      name == earlier.run.name && name.starts_with("slurm-") && job(name) != name;
+  return !is_same_step && earlier.renewed() && earlier.run.by_mpiexec &&
+         earlier.run.launched == open.run.launched && job(earlier.run.name) == job(open.run.name);
 }
 
 }  // namespace
