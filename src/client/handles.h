@@ -129,7 +129,10 @@ class Call {
     if (!hooks_.buffer) return Wait();
     hooks_.buffer->NoteAwaited();
     const std::atomic<bool>& copied = hooks_.buffer->copied();
-    return driver_->Wait(slot_, copied) && copied ? Status() : Show();
+    const bool was_awaited = hooks_.notice->awaited.exchange(true);
+    if (!driver_->Wait(slot_, copied) || !copied) return Show();
+    hooks_.notice->awaited = was_awaited;
+    return {};
   }
   Status Retry(Timeout timeout) requires std::is_void_v<T> {
     const bool interrupted = !AwaitEnd();

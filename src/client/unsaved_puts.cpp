@@ -58,7 +58,7 @@ UnsavedPuts::Call::~Call() {
   if (!notice_ || places_.empty()) return;
   io::Survive([this] {
     Places places = Decoded(places_);
-    unsaved_.Forget(step_, places);
+    unsaved_.ForgetRepeated(step_, places);
     unsaved_.failures_.emplace(step_, Failure{std::move(places), notice_});
   });
 }
@@ -83,16 +83,18 @@ void UnsavedPuts::Call::End(const Status& outcome) {
   const Bytes encoded = std::exchange(places_, {});
   if (!unsaved_.failures_.contains(step_)) return;
   const Places places = Decoded(encoded);
-  if (outcome) return unsaved_.Forget(step_, places);
-  // Other boxes may be refused for their own fault.
-  const auto was_refused = [&](const Places::value_type& unsaved) {
-    const auto refused = places.find(unsaved.first);
-    return refused != places.end() && std::ranges::all_of(unsaved.second, [&](const Box& box) {
-             return std::ranges::binary_search(refused->second, CornersOf(box), {}, CornersOf);
+  outcome ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
+}
+
+void UnsavedPuts::ForgetRepeated(Step step, const Places& places) {
+  const auto is_repeated = [&](const Places::value_type& unsaved) {
+    const auto repeat = places.find(unsaved.first);
+    return repeat != places.end() && std::ranges::all_of(unsaved.second, [&](const Box& box) {
+             return std::ranges::binary_search(repeat->second, CornersOf(box), {}, CornersOf);
            });
   };
-  std::erase_if(unsaved_.failures_, [&](const auto& failure) {
-    return failure.first == step_ && std::ranges::all_of(failure.second.places, was_refused);
+  std::erase_if(failures_, [&](const auto& failure) {
+    return failure.first == step && std::ranges::all_of(failure.second.places, is_repeated);
   });
 }
 

@@ -58,6 +58,8 @@ class UnsavedPuts {
   [[nodiscard]] static Places Decoded(ByteView encoded);
   [[nodiscard]] static Places Without(const Places& places, const Places& saved);
   void Forget(Step step, const Places& saved);
+  // For a put that has failed too. Other boxes than a failure's own may be at fault themselves.
+  void ForgetRepeated(Step step, const Places& places);
 
   std::multimap<Step, Failure> failures_;
   std::uint64_t puts_ = 0;
