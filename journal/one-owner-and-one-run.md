@@ -62,7 +62,7 @@ A refusal that names the variable is the smaller harm. The variables were checke
 
 **Elections.** A new leader does not inherit the clock of a fenced writer, as it does those of other leases, and nothing caps the wait. So elections that follow each other within 2 s would hold the
 successor for as long as they go on. The history check found this when a limping leader was replaced 1.7 s into such a wait, which then took 5.0 s. Of the 3.0 s after the election, 2.5 are the lease and
-its slack, and the rest is not traced. The check now allows the 2 s, and up to 6 s more for elections. The warden is unchanged: a cap there could take a live copy for dead, so it needs a test of its own first.
+its slack, and the rest is not traced. The check now allows the 2 s, and up to 6 s more for elections. The warden is unchanged: a cap there could take a live copy for dead, so it needs a test of its own first. Short terms were [later made to add up](bugs/elections_hold_restarted_rank.md).
 
 **What no rule can see.** Unnamed copies whose different ranks complete a step before either opens a rank of the other make the same calls as one model that was started by hand.
 
@@ -80,7 +80,10 @@ A dead run's step used to be open to any other, which [mixed two runs](bugs/mist
 
 The ledger counts for each run apart, since a repeat may come while the first run still seems alive, and must not take the step from it.
 
-A complete step of unnamed copies is still served after they are found out. Its history is also that of a sound model whose second copy came later, and withholding it would deny that model's only results.
+That rule first stopped a right program: a stage whose ranks cannot repeat, because they have released their input. So a rank that goes on [adopts its part](bugs/relaunched_stage_strands_sealed_step.md).
+
+A complete step of unnamed copies was at first still served after they were found out. Its history is also that of a sound model whose second copy came later, and withholding it would deny that model's only results.
+It is now [withheld until a rewind vouches for it](bugs/unnamed_copies_complete_one_step.md).
 
 ## What came before
 

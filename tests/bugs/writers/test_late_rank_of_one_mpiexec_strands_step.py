@@ -25,7 +25,9 @@ RANK = """
 
 @pytest.mark.parametrize("pauses", [True, False])
 @pytest.mark.parametrize("slurm_step", ["0", ""])
-def test_late_rank_of_one_mpiexec_strands_step(lab: Lab, trigger: bool, pauses: bool, slurm_step: str) -> None:
+def test_late_rank_of_one_mpiexec_strands_step(
+    lab: Lab, trigger: bool, pauses: bool, slurm_step: str
+) -> None:
     launch = "env", "SLURM_JOB_ID=3", f"SLURM_STEP_ID={slurm_step}", "PMI_SIZE=2"
     cluster = lab.up("--nodes", 3)
     early = lab.rank(RANK.format(rank=0), *launch)
