@@ -46,6 +46,7 @@ Under a cap it is done whenever a step outruns its reservation, since what a cap
 - Leaving a step for each stream of unknown size was not enough: [the first members' second steps took it](bugs/early_writers_share_one_window.md). Leaving it always would cost every large stream its second step beside a few idle writers. So second steps leave it only as far as backlogs hold memory.
 - I let only sizes that a stream had put before count on the reserve. The search then ended a model whose first large step came after a drain. Any step of a stream that has completed one may now.
 - Narrower stripes broke repair on hosts of 2, 2, 2, 2, 1 and 1 nodes. The sums said that the survivors could hold 214 MiB. But clients deal around a ring, so many stripes lay on the four large hosts, and only the small ones could take their fragments. A margin of an eighth, or 187 MiB, failed 3 runs of 3, with the small nodes full and the large at 21 of 27 MiB. Backlogs there now stop where the smallest hosts alone could take a lost one's part.
+- I took any step that expired with no put for abandoned. Seed 170 of the search had a running model that was merely slow to put, and unread streams took its floor. A stream with a live writer and a completed step now keeps it.
 - I added up guesses and crashed streams' floors with no bound. A tester showed within minutes that [idle writers](bugs/idle_writers_forbid_any_backlog.md) or [crashed members](bugs/crashed_streams_keep_empty_memory.md) could then keep all of an empty memory.
 
 ## What stays a limit

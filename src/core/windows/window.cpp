@@ -209,6 +209,11 @@ Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   }
   const Lowest lowest = LookAtLowest(state_, stream, window.step_bytes);
   window.first_step = lowest.first;
+  // A running model that is only slow to put keeps its floor, as if it had declared no step yet.
+  if (window.abandoned && stream.HasLiveWriter() && stream.room.largest.bytes > 0) {
+    window.abandoned = false;
+    window.first_step.reset();
+  }
   if (stream.room.open_steps == 0) {
     window.firm_bytes = kUsualSteps * window.step_bytes;
     Estimate(state_, stream, lowest, window);

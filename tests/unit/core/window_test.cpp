@@ -99,6 +99,24 @@ TEST(Window, OutlastsSmallNewcomersThatUseUpTheReserve) {
   }
 }
 
+TEST(Window, OfARunningModelOutlastsAStepThatExpiresBeforeItsFirstPut) {
+  Rig rig({.nodes = 10});
+  rig.clients.sessions = {SessionId{1}};
+  Declaration declaration = WindowOf(30 * kMiB);
+  declaration.fill_timeout = 1s;
+  ASSERT_TRUE((Program{rig, "model", declaration}.GoesOn(1, 1)));
+  const core::SetWriter writer{0, Token{1}, SessionId{1}, {}, "host", rig.state().index};
+  ASSERT_FALSE(rig.Apply("model", writer).error);
+  rig.Apply("model", DeclareOf(1, declaration));
+  rig.Advance(3s);
+  ASSERT_TRUE(rig.Find("model", 1)->fill.expired);
+  for (int other = 0; Program{rig, std::to_string(other), WindowOf(4 * kMiB)}.TryPut(); ++other) {
+    rig.Apply(std::to_string(other), core::CloseStream{});
+  }
+  rig.Apply("model", DeclareOf(1, declaration));
+  EXPECT_TRUE(rig.Find("model", 1)->has_room());
+}
+
 TEST(Window, OfAStreamWithEmptyStepsIsNothing) {
   Rig rig;
   rig.Apply("empty", DeclareOf(7, WindowOf(0)));
