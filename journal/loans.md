@@ -52,5 +52,5 @@ something. That needs no clock: a caller that still waits is refused again. Acce
 
 ## What is left
 
-- A cluster that is upgraded while full has no loan for its catalogs that are away. It takes that from the first memory that is free, and until then a return passes `--memory` as it did.
+- A cluster that is upgraded while full has no loan for its catalogs that are away. It takes that from the first memory that is free, or from steps that are on flash. With neither, a return passes `--memory` as it did.
 - A group of thousands of ranks that subscribes behind a backlog now gets a needed step's means to borrow. It is still refused if nothing can be lent.

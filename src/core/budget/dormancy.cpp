@@ -167,6 +167,7 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
     do {
       if (state.metadata_bytes <= budget || BorrowForNewStream(state)) return {};
     } while (ForgetOpens(state));
+    state.refused = Refused::kNeeded;
     return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
   }
   return Fail(Code::kTooLarge,

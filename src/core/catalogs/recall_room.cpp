@@ -5,6 +5,7 @@
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/records/metadata.h"
+#include "core/streams/order.h"
 
 namespace sluice::core {
 namespace {
@@ -18,6 +19,13 @@ std::uint64_t MostOverdraft(const State& state) {
 std::uint64_t LoanOfLargestAway(const State& state) {
   if (state.catalogs.away->empty()) return 0;
   return Excess(state.catalogs.away->rbegin()->first, MostOverdraft(state));
+}
+
+std::uint64_t RecallLoanLacking(const State& state) {
+  const std::uint64_t wanted = std::min(LoanOfLargestAway(state), state.lendable_bytes);
+  if (wanted <= state.recall_loan_bytes) return 0;
+  // Those that have returned pass their room on.
+  return Excess(wanted, state.recall_loan_bytes + RecalledMetadata(state));
 }
 
 // From the steps' loan.
@@ -42,13 +50,6 @@ bool BorrowForCatalogs(State& state, CatalogUse use, std::uint64_t more, std::ui
 
 }  // namespace
 
-std::uint64_t RecallLoanLacking(const State& state) {
-  const std::uint64_t wanted = std::min(LoanOfLargestAway(state), state.lendable_bytes);
-  if (wanted <= state.recall_loan_bytes) return 0;
-  // Those that have returned pass their room on.
-  return Excess(wanted, state.recall_loan_bytes + RecalledMetadata(state));
-}
-
 void KeepRecallLoan(State& state) {
   if (state.recall_loan_bytes > LoanOfLargestAway(state)) {
     state.recall_loan_bytes = LoanOfLargestAway(state);
@@ -65,12 +66,16 @@ void KeepRecallLoan(State& state) {
 }
 
 bool MakeRoomToRecall(State& state, const StagedStep& staged, CatalogUse use) {
+  const Stream& stream = state.streams.at(staged.stream);
   const std::uint64_t whole = staged.metadata.whole;
   const auto over = [&] {
     return Excess(state.metadata_bytes + state.promised_metadata + whole, MetadataBudget(state));
   };
   if (const std::uint64_t others = RecalledMetadata(state, use); others > 0) {
-    if (use == CatalogUse::kCall) return over() == 0;
+    if (use == CatalogUse::kCall) {
+      return BorrowForCatalogs(state, use, whole,
+                               IsNeeded(state, stream, staged.step) ? state.lendable_bytes : 0);
+    }
     // One catalog's return, repair and writing overlap with another's.
     return others + whole <= kMostRecalledForRepair &&
            BorrowForCatalogs(state, use, whole, state.lendable_bytes / 8);
@@ -78,8 +83,11 @@ bool MakeRoomToRecall(State& state, const StagedStep& staged, CatalogUse use) {
   const auto lacking = [&] { return Excess(over(), state.recall_loan_bytes); };
   while (lacking() > 0 && (ForgetUnawaited(state, 0) || Borrow(state, lacking(), 0))) {
   }
-  const bool fits =
-      std::min(lacking(), Excess(whole, state.recall_loan_bytes)) <= MostOverdraft(state);
+  // An earlier release kept no recall loan, so others may have to make way.
+  const std::uint64_t unpaid =
+      Excess(std::min(lacking(), Excess(whole, state.recall_loan_bytes)), MostOverdraft(state));
+  const bool fits = unpaid == 0 || (state.catalogs.recalled.empty() &&
+                                    BorrowFor(state, stream, staged.step, unpaid));
   if (!fits && !state.catalogs.recalled.empty()) return false;
   const std::uint64_t taken = over() - lacking();
   state.recall_loan_bytes -= taken;

@@ -14,8 +14,6 @@ inline constexpr std::uint64_t kMostRecalledForRepair = 64 * kMiB;
 
 // Before admission, so that no step gets what a catalog has just left or been freed from.
 void KeepRecallLoan(State& state);
-// What it lacks even so, as in a full cluster that an earlier release has left.
-[[nodiscard]] std::uint64_t RecallLoanLacking(const State& state);
 
 // Whether the catalog may return now. If not, it may once the others that have returned are gone.
 [[nodiscard]] bool MakeRoomToRecall(State& state, const StagedStep& staged, CatalogUse use);

@@ -137,7 +137,7 @@ void CatalogPolicy::Review(const std::string& name, const core::Stream& stream, 
     if (!staged.complete() || (is_newest && staged.declaration().keep_newest)) continue;
     if (staged.catalog.present()) {
       if (ShouldLeave(staged, demand, starved, round)) SendAway(staged, round);
-    } else if (is_next || demand == Demand::kNow) {
+    } else if ((is_next || demand == Demand::kNow) && !ages_[generation].made_way) {
       FetchAhead(staged, round);
     }
   }
@@ -168,8 +168,11 @@ bool CatalogPolicy::ShouldLeave(const core::StagedStep& staged, Demand demand, b
   if (HoldsMemoryTwice(state_, staged) && AStepAwaitsMemoryOf(state_, staged)) return true;
   if (demand == Demand::kSoon) return starved;
   if (demand == Demand::kNow) {
-    return staged.opens.pins.empty() ? round.stuck
-                                     : starved && AwaitsOwnOpenSteps(state_, staged.stream);
+    const bool leaves = staged.opens.pins.empty()
+                            ? round.stuck
+                            : starved && AwaitsOwnOpenSteps(state_, staged.stream);
+    ages.made_way = ages.made_way || leaves;
+    return leaves;
   }
   if (round.tight || round.idle_bytes + gain > IdleAllowance(state_)) return true;
   round.idle_bytes += gain;

@@ -38,6 +38,7 @@ class CatalogPolicy {
   };
   struct Ages {
     Age used, moved, returned, cut;
+    bool made_way = false;  // For a needed step, whose call may not have come again yet.
   };
 
   // What one review has found, and decided so far.

@@ -208,6 +208,50 @@ TEST(Catalogs, LetABacklogGoOnWhoseEveryStepOutgrowsTheLedgersShare) {
   }
 }
 
+// As a client does, it repeats each call that is refused. Whether the step is complete in the end.
+bool PutPatiently(Rig& rig, CatalogNodes& nodes, const std::string& stream, Step step,
+                  const Declaration& declaration) {
+  const auto insist = [&](const auto& passes) {
+    for (int tries = 0; tries < 8; ++tries, nodes.Settle()) {
+      if (passes()) return true;
+    }
+    return false;
+  };
+  if (!insist([&] { return !rig.Apply(stream, DeclareOf(step, declaration)).error; })) return false;
+  if (declaration.open_steps > 0) rig.Apply(stream, core::Pin{step, {"analysis"}, Token{1}});
+  return std::ranges::all_of(std::views::iota(0U, declaration.participants), [&](Rank rank) {
+    return insist([&] {
+      return rig.Find(stream, step)->has_room() &&
+             !rig.Apply(stream, rig.Store(stream, {step, rank, rank, rank + 1ULL})).error;
+    });
+  });
+}
+
+TEST(Catalogs, LeaveForADeclarationThatTheFullLedgerRefuses) {
+  Rig rig({.nodes = 64, .memory_bytes = kGiB, .ledger_bytes = 2 * kMiB});
+  CatalogNodes nodes(rig);
+  for (int member = 0; member < 8; ++member) {
+    Declaration declaration = StepOf(1);
+    declaration.attributes.push_back(
+        {.name = "notes", .is_text = true, .texts = {std::string(50'000 + member, 'x')}});
+    ASSERT_TRUE(PutPatiently(rig, nodes, fmt::format("m{}", member), 0, declaration)) << member;
+  }
+}
+
+TEST(Catalogs, OfOpenStepsLeaveIfTheLedgerCannotHoldTheirWindow) {
+  Rig rig({.nodes = 64, .memory_bytes = kGiB, .ledger_bytes = kMiB});
+  CatalogNodes nodes(rig);
+  Declaration declaration = StepOf(500, 500);
+  declaration.open_steps = 12;
+  for (Step step = 0; step < declaration.open_steps; ++step) {
+    ASSERT_TRUE(PutPatiently(rig, nodes, "s", step, declaration)) << step;
+  }
+  ASSERT_FALSE(rig.Find("s", 0)->catalog.present());
+  rig.Apply(WantOf(rig, 0, core::CatalogUse::kCall));
+  nodes.Settle(1);
+  EXPECT_TRUE(rig.Find("s", 0)->catalog.present());
+}
+
 TEST(Catalogs, CostANodeLessThanAThirdOnEightTimesAsManyNodes) {
   const auto cost_of_a_step = [](NodeId count) {
     Rig rig({.nodes = count, .memory_bytes = kGiB, .ledger_bytes = 32 * kMiB, .lends = true});
