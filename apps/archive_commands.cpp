@@ -79,7 +79,8 @@ struct Movers {
 // What an export and an import have in common.
 struct Transfer : Movers {
   void Define(CLI::App& app, const char* flag) {
-    app.add_option("STREAM", streams, "Only these streams [default: all]")->check(NotEmpty());
+    TakeWordsAsTheyAre(app.add_option("STREAM", streams, "Only these streams [default: all]"))
+        ->check(NotEmpty());
     app.add_option(flag, folder, "The export's folder")->required()->check(NotEmpty());
     Movers::Define(app);
   }
@@ -199,7 +200,8 @@ class Import {
 class Prune {
  public:
   void Define(CLI::App& app) {
-    app.add_option("STREAM", streams_, "Only these streams [default: all]")->check(NotEmpty());
+    TakeWordsAsTheyAre(app.add_option("STREAM", streams_, "Only these streams [default: all]"))
+        ->check(NotEmpty());
     app.add_option("--from", folder_, "The folder of an export or an archive")
         ->required()
         ->check(NotEmpty());

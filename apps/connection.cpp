@@ -94,6 +94,11 @@ std::string FindClusterFile(const std::string& given) {
   return path;
 }
 
+CLI::Option* TakeWordsAsTheyAre(CLI::Option* option) {
+  constexpr int kMostWords = 100'000;
+  return option->take_all()->expected(kMostWords, -1)->allow_extra_args(false);
+}
+
 void AddStream(CLI::App& app, std::string& stream) {
   app.add_option("STREAM", stream, "The stream's name")->required()->check(NotEmpty());
 }

@@ -44,6 +44,8 @@ class Connection {
 // `given`, else $SLUICE_CLUSTER.
 [[nodiscard]] std::string FindClusterFile(const std::string& given);
 
+// For the last words of a command. Otherwise CLI11 takes one in square brackets for a list.
+CLI::Option* TakeWordsAsTheyAre(CLI::Option* option);
 void AddStream(CLI::App& app, std::string& stream);
 void AddStep(CLI::App& app, Step& step, const std::string& help = "The step's number");
 

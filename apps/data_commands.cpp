@@ -95,8 +95,9 @@ class Put {
   void Define(CLI::App& app) {
     AddStream(app, stream_);
     AddStep(app, step_);
-    app.add_option("FILE", files_,
-                   "The bytes to put, or - for standard input. Several go end to end")
+    TakeWordsAsTheyAre(
+        app.add_option("FILE", files_,
+                       "The bytes to put, or - for standard input. Several go end to end"))
         ->required();
     app.add_option("--participant", participant_, "This producer's rank")
         ->required()

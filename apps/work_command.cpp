@@ -19,7 +19,6 @@ namespace sluice::cli {
 namespace {
 
 constexpr int kCannotRun = 127;  // As in a shell.
-constexpr int kMostWords = 100'000;
 
 std::vector<char*> PointersTo(std::vector<std::string>& words) {
   std::vector<char*> pointers(words.size() + 1, nullptr);
@@ -71,14 +70,12 @@ class Work {
   void Define(CLI::App& app) {
     AddStream(app, stream_);
     app.add_option("GROUP", group_, "The workers' group")->required()->transform(NotEmpty());
-    app.add_option("COMMAND", command_,
-                   "After --, what to run for each step. It finds the step in $SLUICE_STEP, and "
-                   "exits with 0 to have it released")
-        ->required()
-        // Otherwise CLI11 would take a word in square brackets for a list, and split it.
-        ->take_all()
-        ->expected(kMostWords, -1)
-        ->allow_extra_args(false);
+    TakeWordsAsTheyAre(
+        app.add_option(
+            "COMMAND", command_,
+            "After --, what to run for each step. It finds the step in $SLUICE_STEP, and "
+            "exits with 0 to have it released"))
+        ->required();
     connection_.Define(app);
   }
 

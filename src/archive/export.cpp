@@ -2,12 +2,14 @@
 #include <functional>
 
 #include "archive/archive.h"
+#include "archive/dormant.h"
 #include "archive/files.h"
 #include "archive/lineage.h"
 #include "archive/rewound_steps.h"
 #include "archive/series/follow.h"
 #include "archive/step_export.h"
 #include "archive/stream_record.h"
+#include "archive/stream_window.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
@@ -161,14 +163,20 @@ class Exporter {
   [[nodiscard]] Result<std::set<std::string>> StreamsToSave(const ClusterStatus& status) {
     if (!wanted_.empty()) return wanted_;
     may_lack_streams_ = status.may_lack_streams;
-    return context_.calls.Read({}, options_.patience).map([&](const wire::StreamImage& image) {
-      std::set<std::string> names(image.unlisted.begin(), image.unlisted.end());
-      for (const StreamStatus& stream : status.streams) names.insert(stream.name);
-      for (const auto& [name, stream] : index_.streams) {
-        if (stream.cluster == cluster_) names.insert(name);
-      }
-      return names;
-    });
+    std::set<std::string> names;
+    for (const StreamStatus& stream : status.streams) names.insert(stream.name);
+    for (const auto& [name, stream] : index_.streams) {
+      if (stream.cluster == cluster_) names.insert(name);
+    }
+    // A stream that wakes while the dormant ones are saved is on the lists that come after.
+    return (options_.part.Leads() ? SaveDormant(context_.calls, cluster_, options_.patience, index_)
+                                  : Status())
+        .and_then([&] { return context_.calls.Read({}, options_.patience); })
+        .map([&](const wire::StreamImage& lists) {
+          names.insert(lists.unlisted.begin(), lists.unlisted.end());
+          names.insert(lists.awake.begin(), lists.awake.end());
+          return names;
+        });
   }
 
   Status Look() {
@@ -186,13 +194,18 @@ class Exporter {
     return {};
   }
 
-  // The folder may also have other clusters' streams, whose quotas stay.
+  // The folder may also have other clusters' streams, whose quotas stay. One that caps no saved
+  // stream may be for dormant ones, or for those that the next job begins.
   void NoteQuotas(const ClusterStatus& status) {
     const auto caps_any = [&](const std::string& pattern) {
-      return std::ranges::any_of(streams_, [&](const auto& stream) {
-        return stream.second && core::Matches(pattern, stream.first);
-      });
+      const auto is_capped = [&](const auto& stream) {
+        return core::Matches(pattern, stream.first);
+      };
+      const auto is_ours = [&](const auto& stream) { return stream.second && is_capped(stream); };
+      return std::ranges::any_of(streams_, is_ours) ||
+             (wanted_.empty() && std::ranges::none_of(index_.streams, is_capped));
     };
+    index_.room_for_a_mib = RoomForAMiB(status);
     std::erase_if(index_.quotas, [&](const auto& quota) { return caps_any(quota.first); });
     for (const QuotaStatus& each : status.quotas) {
       if (caps_any(each.streams)) index_.quotas[each.streams] = each.quota;
@@ -230,6 +243,7 @@ class Exporter {
       if (!clashes || !step.complete || clashes->contains(step.step)) continue;
       live_.insert({name, step.step, step.fingerprint});
     }
+    if (image->end < image->owed_end) importing_from_.try_emplace(name, image->end);
     return {};
   }
 
@@ -238,7 +252,8 @@ class Exporter {
     const auto known = index_.streams.find(name);
     const Index::Stream* const saved = known != index_.streams.end() ? &known->second : nullptr;
     const bool has_saved = saved != nullptr && !(saved->steps.empty() && saved->rewound.empty());
-    if (image.record.empty() || (!has_saved && image.steps.empty())) return {};
+    const bool has_any = has_saved || (saved != nullptr && !saved->released.empty());
+    if (image.record.empty() || (!has_any && image.steps.empty())) return {};
     const Result<core::Life> life = context_.calls.LifeOf(name, options_.patience);
     if (!life) return Fail(life.error());
     if (has_saved && saved->life.value_or(*life) != *life &&
@@ -248,7 +263,8 @@ class Exporter {
                   "forgotten: choose another folder",
                   Quoted(folder_.native()));
     }
-    index_.streams[name].life = *life;
+    Index::Stream& stream = index_.streams[name];
+    if (std::exchange(stream.life, *life) != *life) stream.released.clear();
     return {};
   }
 
@@ -318,16 +334,17 @@ class Exporter {
     return shortfall.Verdict("exported");
   }
 
-  // An import declares each step before it completes the last, so one that has more to bring shows.
   [[nodiscard]] Status CheckImported(const std::string& name) const {
     const auto first = importing_from_.find(name);
     if (first == importing_from_.end()) return {};
     const Index::Stream& saved = index_.streams.at(name);
-    if (saved.steps.at(first->second).fingerprint && !FirstToRestore(saved, first->second))
+    const auto next = saved.steps.lower_bound(first->second);
+    if (next != saved.steps.end() && next->second.fingerprint &&
+        !FirstToRestore(saved, first->second))
       return {};
     return Fail(Code::kConflict,
                 "an import has yet to bring its steps from {} on. Keep the folder that they are "
-                "in, finish the import, and export again",
+                "in, finish the import, with --skip-gaps if a step is lost, and export again",
                 first->second);
   }
 

@@ -3,7 +3,10 @@
 #include <list>
 #include <ranges>
 
+#include <boost/range/join.hpp>
+
 #include "archive/archive.h"
+#include "archive/dormant.h"
 #include "archive/lineage.h"
 #include "archive/restore.h"
 #include "archive/rewound_steps.h"
@@ -55,7 +58,7 @@ Sizes SizesOf(const fs::path& folder, const std::string& name, const Index::Stre
 class StreamImport {
  public:
   StreamImport(StepImport::Context& context, const ImportChoices& choices, Shortfall& shortfall,
-               const std::string& name, const Index::Stream& saved, const Sizes& sizes)
+               const std::string& name, Index::Stream& saved, Sizes& sizes)
       : context_(context),
         choices_(choices),
         shortfall_(shortfall),
@@ -84,9 +87,13 @@ class StreamImport {
     }
     if (!whole && !unreadable && EndsTheImport(whole.error())) return Fail(whole.error());
     if (!whole) NoteGap(whole.error());
+    // Unfinished steps at the end are no gap before any other.
+    const auto is_saved = [](const auto& step) { return step.second.fingerprint.has_value(); };
+    const bool stops =
+        !whole && !choices_.skip_gaps && std::any_of(at_, saved_.steps.cend(), is_saved);
     step_ = std::exchange(next_, nullptr);
     ++at_;
-    if (!whole && !choices_.skip_gaps) Stop(unreadable ? whole.error().code : Code::kDataLost);
+    if (stops) Stop(unreadable ? whole.error().code : Code::kDataLost);
     return {};
   }
 
@@ -99,6 +106,7 @@ class StreamImport {
 
   Status Begin() {
     Result<core::Epoch> epoch = LookAtStream(context_, name_).and_then([&](const StreamNow& now) {
+      if (choices_.restore) TakeReleased(now);
       return Judge({context_, name_, saved_, now}, choices_).and_then([&](Verdicts verdicts) {
         verdicts_ = std::move(verdicts);
         return context_.calls.Import(name_, now.image.epoch, RecordToImport(),
@@ -113,11 +121,26 @@ class StreamImport {
       return {};
     }
     epoch_ = *epoch;
-    if (!std::exchange(loss_noted_, true)) NoteWhatIsMissing();
     return {};
   }
 
+  // Their consumers have been told to discard their results.
+  void TakeReleased(const StreamNow& now) {
+    for (const Step step : ReleasedAndRewound({context_, name_, saved_, now})) {
+      const Place place =
+          saved_.steps.emplace(step, DueAgain(saved_, saved_.released.at(step))).first;
+      sizes_.largest_after.emplace(step, sizes_.largest_step);
+      if (at_ == saved_.steps.end() || step < at_->first) at_ = place;
+    }
+  }
+
   void NoteWhatIsMissing() {
+    if (verdicts_.was_reopened && !choices_.keep_open && context_.options.part.Leads()) {
+      context_.options.tell(
+          fmt::format("Note: stream {} stays open, since it was opened after the export, and may "
+                      "have lost later steps",
+                      Quoted(name_)));
+    }
     if (const Status whole = CheckNoLoss(saved_); !whole) {
       shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
                       whole.error());
@@ -162,8 +185,10 @@ class StreamImport {
     if (!choices_.restore || (rewound_to_ && (!lost || lost == rewound_to_))) return false;
     const Result<Step> first =
         context_.options.part.count > 1
-            ? Fail(Code::kConflict, "the other parts would not know of the rewind")
-            : RewindToRestore(context_, name_, saved_, verdicts_, lost);
+            ? Fail(Code::kConflict,
+                   "the other parts would not know of the rewind. Run it without --part until it "
+                   "has rewound the stream")
+            : RewindToRestore(context_, name_, saved_, verdicts_, lost, choices_.skip_gaps);
     if (!first) {
       loss.message += ". It was not rewound, since " + first.error().message;
       return false;
@@ -185,12 +210,16 @@ class StreamImport {
       return !record.history.freed.Has(step) &&
              (entry == saved_.steps.end() || !entry->second.fingerprint);
     });
+    const bool is_let_off = choices_.skip_gaps || saved_.cluster == context_.cluster;
     std::vector<Step> steps;
-    for (auto place = saved_.steps.begin(); !IsPastLast(place); ++place) {
+    Step owed_end = 0;
+    for (Place place = saved_.steps.begin(); !IsPastLast(place); ++place) {
       steps.push_back(place->first);
+      if (place->second.fingerprint && !is_let_off) owed_end = place->first + 1;
     }
-    return {SourceOf(saved_), core::PortableRecord(record), std::move(steps),
-            choices_.skip_gaps || saved_.cluster == context_.cluster};
+    return {SourceOf(saved_), core::PortableRecord(record),
+            std::move(steps), is_let_off,
+            owed_end,         choices_.keep_open && context_.options.part.Leads()};
   }
 
   Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
@@ -218,6 +247,7 @@ class StreamImport {
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.
   void Stop(Code code) {
+    NoteWhatIsMissing();
     for (; at_ != saved_.steps.end(); ++at_) {
       shortfall_.Note(name_, at_->first,
                       at_->second.fingerprint
@@ -247,7 +277,8 @@ class StreamImport {
   }
 
   Status End() {
-    const bool ends = (saved_.record.closed() || verdicts_.was_closed) && !verdicts_.discarded;
+    const bool ends = (saved_.record.closed() || verdicts_.was_closed) && !verdicts_.discarded &&
+                      !verdicts_.was_reopened;
     if (ends && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
       const Result<core::Epoch> closed = context_.calls.Import(
@@ -258,22 +289,24 @@ class StreamImport {
         shortfall_.Note(fmt::format("stream {} was not closed", Quoted(name_)), closed.error());
       }
     }
-    return NameRewound().map([&] { done_ = true; });
+    return NameRewound().map([&] {
+      NoteWhatIsMissing();
+      done_ = true;
+    });
   }
 
   StepImport::Context& context_;
   const ImportChoices& choices_;
   Shortfall& shortfall_;
   const std::string& name_;
-  const Index::Stream& saved_;
-  const Sizes& sizes_;
+  Index::Stream& saved_;
+  Sizes& sizes_;
   std::optional<core::Epoch> epoch_;  // It goes on in no other.
   Place at_;
   std::unique_ptr<StepImport> step_;
   std::unique_ptr<StepImport> next_;
   std::optional<Step> rewound_to_;  // By this import, last.
   Verdicts verdicts_;
-  bool loss_noted_ = false;
   bool had_gap_ = false;
   bool done_ = false;
 };
@@ -295,7 +328,7 @@ Status AdvanceAny(std::list<StreamImport>& streams) {
 
 class Importer {
  public:
-  Importer(StepImport::Context& context, const Index& index, const ImportChoices& choices,
+  Importer(StepImport::Context& context, Index& index, const ImportChoices& choices,
            std::set<std::string> unnamed)
       : context_(context), index_(index), choices_(choices), unnamed_(std::move(unnamed)) {}
 
@@ -314,6 +347,10 @@ class Importer {
       });
       BeginMore();
       if (waiting_.empty()) BeginStepless();
+      if (active_.empty() && !index_.dormant.empty()) {
+        if (Status brought = BringDormant(); !brought) return brought;
+        continue;
+      }
       if (active_.empty()) {
         Status verdict = shortfall_.Verdict("imported");
         const bool is_final = verdict || verdict.error().code == Code::kIncomplete;
@@ -335,6 +372,32 @@ class Importer {
         });
   }
 
+  // After the streams with steps, which the ledger must have names for. Those that are awake here
+  // then go as any other stream without steps.
+  Status BringDormant() {
+    const Timeout patience = context_.options.patience;
+    for (wire::ImportDormant& command : DormantToImport(index_, context_.cluster)) {
+      command.may_drop_news = choices_.skip_gaps;
+      Status taken =
+          launch::Retry(patience, [&] { return context_.calls.Import(command, patience); });
+      if (taken) continue;
+      if (EndsTheImport(taken.error())) return taken;
+      shortfall_.Note("the streams that finished long ago were not all imported", taken.error());
+      break;
+    }
+    return context_.calls.Read({}, patience).map([&](const wire::StreamImage& lists) {
+      for (const std::string& name : boost::join(lists.awake, lists.unlisted)) {
+        const std::optional<Index::Stream> saved = FindDormant(index_, name);
+        if (!saved || saved->cluster == context_.cluster ||
+            !index_.streams.emplace(name, *saved).second)
+          continue;
+        sizes_[name] = {};
+        stepless_.push_back(name);
+      }
+      index_.dormant.clear();
+    });
+  }
+
   // They come last, since the steps may be past them. A cluster's own word on a quota stands.
   Status SetQuotas(bool is_final) {
     if (index_.quotas.empty() || !context_.options.part.Leads()) return {};
@@ -342,9 +405,13 @@ class Importer {
         GetQuorateStatus(context_.client, context_.options.patience);
     if (!status) return Fail(status.error());
     for (const auto& quota : index_.quotas) {
+      const auto is_capped = [&](const auto& stream) {
+        return core::Matches(quota.first, stream.first);
+      };
+      const bool goes_with_all =
+          unnamed_.empty() && std::ranges::none_of(index_.streams, is_capped);
       const auto is_brought = [&](const auto& stream) {
-        return stream.second.cluster != context_.cluster &&
-               core::Matches(quota.first, stream.first);
+        return stream.second.cluster != context_.cluster && (goes_with_all || is_capped(stream));
       };
       if (std::ranges::none_of(index_.streams, is_brought) ||
           std::ranges::count(status->quotas, quota.first, &QuotaStatus::streams) > 0)
@@ -356,7 +423,9 @@ class Importer {
                         Quoted(quota.first)));
         continue;
       }
-      Status set = context_.client.SetQuota(quota.first, quota.second, context_.options.patience);
+      Status set = context_.client.SetQuota(
+          quota.first, HoldingAsMuch(quota.second, index_.room_for_a_mib, *status),
+          context_.options.patience);
       if (!set) return set;
       context_.options.tell(fmt::format("Imported the quota of {}", Quoted(quota.first)));
     }
@@ -388,7 +457,7 @@ class Importer {
   }
 
   void Begin(const std::string& stream) {
-    const auto& [name, saved] = *index_.streams.find(stream);
+    auto& [name, saved] = *index_.streams.find(stream);
     active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
   }
 
@@ -409,7 +478,7 @@ class Importer {
   }
 
   StepImport::Context& context_;
-  const Index& index_;
+  Index& index_;
   const ImportChoices& choices_;
   std::set<std::string> unnamed_;  // The folder's other streams.
   bool surveyed_in_wait_ = false;  // Since it last began to wait for room.
@@ -434,6 +503,7 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
     if (!streams.empty() && !streams.contains(name)) unnamed.insert(name);
   }
   for (const std::string& name : unnamed) index->streams.erase(name);
+  if (!streams.empty()) index->dormant.clear();
   for (auto& [name, saved] : index->streams) {
     if (!choices.restore) break;
     if (Status taken = TakeRewound(saved, choices.attempt, choices.skip_gaps); !taken) {

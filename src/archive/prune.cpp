@@ -13,6 +13,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Only restores have rewound it, and it is still to be put back.
+bool AwaitsRestore(const Index::Rewound& old, const core::Epochs& epochs) {
+  core::Attempt began = epochs.attempt - epochs.rewinds.size();
+  const auto discards = [&](const core::PastRewind& rewind) {
+    return ++began > old.entry.attempt && rewind.first <= old.step &&
+           rewind.kind != core::RewindKind::kRestore;
+  };
+  return old.fate == Index::Rewound::Fate::kAwaitsChoice &&
+         std::ranges::none_of(epochs.rewinds, discards);
+}
+
 Status PruneStream(const fs::path& folder, const std::string& name, Index::Stream& saved,
                    const Options& options) {
   std::vector<Index::Rewound> restored;
@@ -27,7 +38,8 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
                       "delete {} and prune again",
                       core::NameOf(name, old.step), Quoted(PlaceOf(folder, step).native())));
     }
-    if (is_elsewhere || old.fate == Index::Rewound::Fate::kRestored ||
+    if (is_elsewhere || AwaitsRestore(old, saved.record.epochs) ||
+        old.fate == Index::Rewound::Fate::kRestored ||
         ImportedAgainIn(folder, name, saved, old, saved.record)) {
       restored.push_back(old);
       needed.insert(PlaceOf(folder, step));

@@ -154,7 +154,15 @@ Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
           {"record_format", static_cast<int>(core::kLedgerFormat)},
           {"steps", Each(stream.steps, EntryJson)},
           {"rewound", Each(stream.rewound, RewoundJson)},
+          {"released", Each(stream.released, EntryJson)},
           {"life", OptionalJson(stream.life)}};
+}
+
+core::Stream StreamRecordFrom(const Json& json) {
+  const std::byte format{json.value<std::uint8_t>("record_format", 0)};
+  Result<core::Stream> record = migration::OpenRecord(format, BytesFrom(json.at("record")));
+  if (!record) throw std::runtime_error(record.error().message);
+  return std::move(*record);
 }
 
 Index::Stream StreamFrom(const Json& json) {
@@ -164,10 +172,7 @@ Index::Stream StreamFrom(const Json& json) {
     if (json.at("closed")) stream.record.ending.Close();
     return stream;
   }
-  const std::byte format{json.value<std::uint8_t>("record_format", 0)};
-  Result<core::Stream> record = migration::OpenRecord(format, BytesFrom(json["record"]));
-  if (!record) throw std::runtime_error(record.error().message);
-  stream.record = std::move(*record);
+  stream.record = StreamRecordFrom(json);
   // Before format 5, a step that was held behind many gaps could count as freed too.
   for (const auto& [step, entry] : stream.steps) {
     if (step < stream.record.history.known_from) stream.record.history.freed.Erase(step);
@@ -175,9 +180,28 @@ Index::Stream StreamFrom(const Json& json) {
   stream.epoch = json.at("epoch");
   stream.life = OptionalFrom<core::Life>(json, "life");
   if (json.contains("rewound")) stream.rewound = Each(json["rewound"], RewoundFrom);
+  for (const Json& step : json.value("released", Json::array())) {
+    const Index::Entry& entry = stream.released[step.at("step")] = EntryFrom(step);
+    if (!entry.fingerprint) throw std::runtime_error("a bad released step");
+  }
   const Json& landmark = json.at("landmark");
   stream.landmark = {landmark.at(0), landmark.at(1), landmark.at(2), landmark.at(3)};
   return stream;
+}
+
+Json DormantJson(const Index::Dormant& dormant) {
+  return {{"cluster", dormant.cluster},
+          {"epoch", dormant.streams.epoch},
+          {"record", Hex(dormant.streams.record)},
+          {"record_format", static_cast<int>(core::kLedgerFormat)},
+          {"names", Hex(Encode(dormant.streams.names))}};
+}
+
+Index::Dormant DormantFrom(const Json& json) {
+  auto names = Decode<std::vector<core::NameHash>>(BytesFrom(json.at("names")));
+  if (!names || !std::ranges::is_sorted(*names)) throw std::runtime_error("a bad list of names");
+  return {json.at("cluster"),
+          {json.at("epoch"), core::PortableRecord(StreamRecordFrom(json)), std::move(*names)}};
 }
 
 Json QuotaJson(const std::pair<const std::string, Quota>& named) {
@@ -215,6 +239,8 @@ Result<Index> Index::Read(const fs::path& folder) {
     for (const Json& json : contents.at("streams")) {
       index.streams[TextFrom(json.at("name"))] = StreamFrom(json);
     }
+    index.room_for_a_mib = contents.value("room_for_a_mib", std::uint64_t{0});
+    index.dormant = Each(contents.value("dormant", Json::array()), DormantFrom);
     for (const Json& json : contents.value("quotas", Json::array())) {
       index.quotas[TextFrom(json.at("streams"))] = {OptionalFrom<std::uint64_t>(json, "memory"),
                                                     OptionalFrom<std::uint64_t>(json, "flash")};
@@ -224,8 +250,10 @@ Result<Index> Index::Read(const fs::path& folder) {
 }
 
 Status Index::Write(const fs::path& folder) const {
-  return WriteRecord(folder,
-                     {{"streams", Each(streams, StreamJson)}, {"quotas", Each(quotas, QuotaJson)}});
+  return WriteRecord(folder, {{"streams", Each(streams, StreamJson)},
+                              {"dormant", Each(dormant, DormantJson)},
+                              {"quotas", Each(quotas, QuotaJson)},
+                              {"room_for_a_mib", room_for_a_mib}});
 }
 
 Result<Findings> Findings::Read(const fs::path& folder) {

@@ -45,10 +45,18 @@ struct Index {
     std::map<Step, Entry> steps{};
     std::vector<Rewound> rewound{};
     std::optional<core::Life> life{};  // None if it had no steps, or before format 5.
+    // Saved steps that consumers have released since. A rewind makes them due again.
+    std::map<Step, Entry> released{};
+  };
+  struct Dormant {
+    std::string cluster;
+    core::DormantAlike streams;  // Their names are sorted.
   };
 
   std::map<std::string, Stream> streams;
+  std::vector<Dormant> dormant{};
   std::map<std::string, Quota> quotas{};  // As in QuotaStatus.
+  std::uint64_t room_for_a_mib = 0;       // In the cluster that the quotas are from. 0 if unknown.
 
   // kUnavailable if the folder has none.
   [[nodiscard]] static Result<Index> Read(const std::filesystem::path& folder);

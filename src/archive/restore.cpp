@@ -27,18 +27,34 @@ bool WasFreedUnread(const core::Stream& record, Step step) {
                              [&](const core::Group& group) { return group.reached <= step; });
 }
 
-// The saved steps that a rewind to `first` would discard, if it would discard no other.
-Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
+// Whether the stream's attempts go on from those of the saved record.
+bool SharesHistory(const Lineage& lineage) {
+  return lineage.saved.cluster == lineage.context.cluster ||
+         lineage.now.image.origin_source == SourceOf(lineage.saved);
+}
+
+struct Discards {
+  std::vector<LiveStep> saved;
+  std::set<Step> gone;  // The folder lacks them, and no export could mend that.
+};
+
+// What a rewind to `first` would discard, if an export could save none of it.
+Result<Discards> Discarded(const Lineage& lineage, Step first) {
   const auto& [context, name, saved, now] = lineage;
   if (now.image.has_live_writer) return Fail(Code::kConflict, "it has a writer: stop the model");
-  std::vector<LiveStep> discarded;
+  Discards discarded;
   for (const wire::StepImage& live : now.image.steps) {
     if (live.step < first || (!live.complete && !live.has_puts)) continue;
     const auto entry = saved.steps.find(live.step);
     if (entry == saved.steps.end() || entry->second.fingerprint != live.fingerprint) {
-      return Fail(Code::kConflict, "the folder lacks its step {}", live.step);
+      if (!live.is_lost) {
+        return Fail(Code::kConflict, "the folder lacks its step {}: export that, or abort it",
+                    live.step);
+      }
+      discarded.gone.insert(live.step);
+      continue;
     }
-    discarded.push_back({name, live.step, live.fingerprint});
+    discarded.saved.push_back({name, live.step, live.fingerprint});
   }
   // Consumers would be told to discard results that they could not make again.
   const core::StepSet& freed = now.record.history.freed;
@@ -48,21 +64,38 @@ Result<std::vector<LiveStep>> Discarded(const Lineage& lineage, Step first) {
     if (WasFreedUnread(saved.record, *step) &&
         !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record))
       continue;
+    if (saved.released.contains(*step) && SharesHistory(lineage) &&
+        !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record)) {
+      discarded.saved.push_back({name, *step, saved.released.at(*step).fingerprint.value()});
+      continue;
+    }
     const auto entry = saved.steps.find(*step);
     const auto fingerprint = entry != saved.steps.end() ? entry->second.fingerprint : std::nullopt;
     if (!fingerprint || lineage.DiscardedFrom(*step)) {
-      return Fail(Code::kConflict, "the folder lacks its step {}, which has been freed", *step);
+      if (discarded.gone.size() < core::Rewind::kMostUnrestored) discarded.gone.insert(*step);
+      continue;
     }
-    discarded.push_back({name, *step, *fingerprint});
+    discarded.saved.push_back({name, *step, *fingerprint});
   }
   return discarded;
 }
 
 }  // namespace
 
+std::vector<Step> ReleasedAndRewound(const Lineage& lineage) {
+  const auto& [context, name, saved, now] = lineage;
+  std::vector<Step> steps;
+  if (!SharesHistory(lineage)) return steps;
+  for (const Step step : std::views::keys(saved.released)) {
+    if (WasRewound(step, {.attempt = saved.record.epochs.attempt}, now.record))
+      steps.push_back(step);
+  }
+  return steps;
+}
+
 Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
                              const Index::Stream& saved, const Verdicts& verdicts,
-                             std::optional<Step> lost) {
+                             std::optional<Step> lost, bool skips_gaps) {
   Result<StreamNow> now = LookAtStream(context, name);
   if (!now) return Fail(now.error());
   const std::optional<Step> first = lost ? lost : FirstMissing(saved, *now);
@@ -72,14 +105,24 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
                 verdicts.discarded->first, verdicts.discarded->advice.message);
   }
   std::set<LiveStep> sound;
+  std::set<Step> gone;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
-    Result<std::vector<LiveStep>> discarded = Discarded({context, name, saved, *now}, *first);
+    Result<Discards> discarded = Discarded({context, name, saved, *now}, *first);
     if (!discarded) return Fail(discarded.error());
+    gone = std::move(discarded->gone);
+    if (!gone.empty() && !skips_gaps) {
+      const Step step = *gone.begin();
+      return Fail(
+          Code::kConflict,
+          "the folder lacks its step {}, which has been {}. Give --skip-gaps to restore the "
+          "others, and consumers are then told of the loss",
+          step, now->record.history.freed.Has(step) ? "freed" : "lost");
+    }
     // It may be the folder's copy that is lost, which no rewind mends.
-    if (lost) discarded->push_back({name, *lost, saved.steps.at(*lost).fingerprint.value()});
+    if (lost) discarded->saved.push_back({name, *lost, saved.steps.at(*lost).fingerprint.value()});
     const std::size_t before = sound.size();
-    for (const LiveStep& step : *discarded) {
+    for (const LiveStep& step : discarded->saved) {
       if (!sound.insert(step).second) continue;
       if (Status whole = VerifySaved(context.folder, step, context.crew); !whole) {
         return Fail(whole.error());
@@ -89,8 +132,15 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
     now = LookAtStream(context, name);
     if (!now) return Fail(now.error());
   }
-  const wire::Rewind rewind{
-      .first = *first, .kind = core::RewindKind::kRestore, .looked_at = now->image.index};
+  for (auto step = verdicts.unsaved.FirstFrom(*first);
+       step && gone.size() < core::Rewind::kMostUnrestored;
+       step = verdicts.unsaved.FirstFrom(*step + 1)) {
+    gone.insert(*step);
+  }
+  const wire::Rewind rewind{.first = *first,
+                            .kind = core::RewindKind::kRestore,
+                            .looked_at = now->image.index,
+                            .unrestored = std::move(gone)};
   return context.calls.Rewind(name, rewind, context.options.patience).map([&] { return *first; });
 }
 

@@ -17,7 +17,7 @@ void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record)
       old.fate = Fate::kAwaitsChoice;
     }
   }
-  std::erase_if(saved.steps, [&](const auto& numbered) {
+  const auto set_apart = [&](const auto& numbered) {
     const auto& [step, entry] = numbered;
     // The last export saw it, so only the rewinds since then count.
     const Index::Entry seen{.attempt =
@@ -36,7 +36,9 @@ void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record)
       saved.rewound.back().entry.attempt = seen.attempt;
     }
     return true;
-  });
+  };
+  std::erase_if(saved.released, set_apart);
+  std::erase_if(saved.steps, set_apart);
 }
 
 // Whether a writer has put steps where the rewind made room. An import puts steps in order, so the
@@ -115,6 +117,13 @@ std::optional<Step> FirstToRestore(const Index::Stream& saved, Step from) {
   return first;
 }
 
+Index::Entry DueAgain(const Index::Stream& saved, const Index::Entry& entry) {
+  const auto declared = std::ranges::count(entry.releases, "", &core::GroupReleases::subscriber);
+  return {.fingerprint = entry.fingerprint,
+          .releases = std::vector<core::GroupReleases>(declared),
+          .attempt = saved.record.epochs.attempt};
+}
+
 Error WouldMix(Step follows) {
   return {
       Code::kConflict,
@@ -138,12 +147,7 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
       const core::Attempt seen = old.entry.attempt.value_or(0);
       replaced_from = std::min(replaced_from, core::FirstDiscardedSince(saved.record, seen));
     }
-    // Consumers are told of the rewind, so each is due the step again.
-    const auto declared =
-        std::ranges::count(old.entry.releases, "", &core::GroupReleases::subscriber);
-    taken[old.step] = {.fingerprint = old.entry.fingerprint,
-                       .releases = std::vector<core::GroupReleases>(declared),
-                       .attempt = saved.record.epochs.attempt};
+    taken[old.step] = DueAgain(saved, old.entry);
   }
   if (taken.empty() && attempt) {
     // The folder may not have learnt of their rewind.
@@ -155,6 +159,7 @@ Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt, b
   if (attempt) {
     const Step first = taken.begin()->first;
     saved.steps.erase(saved.steps.lower_bound(first), saved.steps.end());
+    saved.released.erase(saved.released.lower_bound(first), saved.released.end());
     Step later = saved.record.history.freed.FirstFrom(replaced_from).value_or(first);
     const auto kept = saved.steps.lower_bound(replaced_from);
     if (kept != saved.steps.end()) later = std::min(later, kept->first);

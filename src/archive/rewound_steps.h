@@ -42,4 +42,7 @@ void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
 // Why a rewound step is not put after that one.
 [[nodiscard]] Error WouldMix(Step follows);
 
+// For a step that is put back after a rewind. Consumers are told of that, so each is due the step.
+[[nodiscard]] Index::Entry DueAgain(const Index::Stream& saved, const Index::Entry& entry);
+
 }  // namespace sluice::archive

@@ -1,5 +1,6 @@
 #include "archive/saved_step.h"
 
+#include "archive/dormant.h"
 #include "archive/files.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
@@ -48,6 +49,7 @@ Result<Index> ReadExport(const fs::path& folder, const std::set<std::string>& st
   }
   if (!index) return index;
   for (const std::string& stream : streams) {
+    if (auto dormant = FindDormant(*index, stream)) index->streams.emplace(stream, *dormant);
     if (index->streams.contains(stream)) continue;
     return Fail(Code::kInvalidArgument, "{} has no stream {}", Quoted(folder.native()),
                 Quoted(stream));

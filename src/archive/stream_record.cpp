@@ -5,6 +5,7 @@
 
 #include "archive/rewound_steps.h"
 #include "archive/saved_step.h"
+#include "core/streams/history.h"
 #include "core/streams/portable.h"
 
 namespace sluice::archive {
@@ -59,6 +60,9 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   for (auto& [step, entry] : saved.steps) {
     const auto live = entries.find(step);
     const bool is_taken = live != entries.end();
+    if (entry.fingerprint && !is_taken && core::FirstReleasedFrom(*record, step) == step) {
+      saved.released[step] = entry;
+    }
     if (!entry.fingerprint || (is_taken && live->second.fingerprint == entry.fingerprint) ||
         HasEnded(step, entry, *record, image.epoch) ||
         (is_taken && !FindSaved(folder, {name, step, *entry.fingerprint}))) {
@@ -79,10 +83,16 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
 }
 
 Status CheckNoLoss(const Index::Stream& saved) {
+  if (const std::set<Step>& unrestored = saved.record.beginning.unrestored; !unrestored.empty()) {
+    return Fail(Code::kDataLost,
+                "step {} was lost, and no restore has brought it back. Restart the model there, or "
+                "its consumers are told of the loss",
+                *unrestored.begin());
+  }
   if (!core::HasUntoldLoss(saved.record)) return {};
   return Fail(Code::kDataLost,
-              "its ledger was salvaged, so from step {} on, steps that the folder lacks may have "
-              "been lost. Consumers are told so after an import",
+              "from step {} on, steps that the folder lacks may have been lost in a salvage, or "
+              "before a restore. Consumers are told so after an import",
               saved.record.loss.value().first);
 }
 

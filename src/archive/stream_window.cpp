@@ -80,4 +80,17 @@ void StreamWindow::Finish(const std::string& stream, std::uint64_t bytes) {
   while (!shares_.empty() && shares_.begin()->second.finished) shares_.erase(shares_.begin());
 }
 
+std::uint64_t RoomForAMiB(const ClusterStatus& status) {
+  return kMiB + kMiB * status.parity_fragments / (std::max(status.data_fragments, 2U) - 1);
+}
+
+Quota HoldingAsMuch(Quota quota, std::uint64_t room_there, const ClusterStatus& here) {
+  if (room_there == 0 || RoomForAMiB(here) <= room_there) return quota;
+  for (std::optional<std::uint64_t>* cap : {&quota.memory_bytes, &quota.flash_bytes}) {
+    if (!*cap) continue;
+    *cap = std::min<__uint128_t>(__uint128_t{**cap} * RoomForAMiB(here) / room_there, INT64_MAX);
+  }
+  return quota;
+}
+
 }  // namespace sluice::archive

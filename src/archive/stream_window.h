@@ -48,4 +48,9 @@ class StreamWindow {
   std::uint32_t parity_fragments_ = 0;
 };
 
+// What a MiB of a step is admitted with, which more hosts make less.
+[[nodiscard]] std::uint64_t RoomForAMiB(const ClusterStatus& status);
+// A quota that holds no less data here than it did where a MiB took `room_there`.
+[[nodiscard]] Quota HoldingAsMuch(Quota quota, std::uint64_t room_there, const ClusterStatus& here);
+
 }  // namespace sluice::archive

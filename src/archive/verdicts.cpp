@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/beginnings.h"
+
 namespace sluice::archive {
 namespace {
 
@@ -25,12 +27,16 @@ core::Attempt LastAttemptOf(const Index::Stream& saved) {
 // Why the import may not put back a step that the rewind which began `attempt` has discarded.
 std::optional<Error> Objection(const Lineage& lineage, const ImportChoices& choices,
                                core::Attempt attempt) {
-  // A writer's steps would show, had the salvage not dropped them.
+  // A writer's steps would show, had a salvage or another rewind not dropped them.
+  const core::Epochs& epochs = lineage.now.record.epochs;
+  const auto since =
+      std::views::reverse(epochs.rewinds) | std::views::take(epochs.attempt - attempt + 1);
   const bool may_be_replaced =
-      lineage.now.record.loss && attempt <= lineage.now.image.attempt_at_salvage;
+      (lineage.now.record.loss && attempt <= lineage.now.image.attempt_at_salvage) ||
+      std::ranges::any_of(since | std::views::drop(1), &core::PastRewind::was_followed);
   if (may_be_replaced && !choices.attempt) {
     return Error{Code::kDataLost,
-                 fmt::format("a writer may have replaced them before the cluster lost its steps. "
+                 fmt::format("a writer may have replaced them since they were saved. "
                              "If you do want the old ones, give --restore --of-attempt {}",
                              LastAttemptOf(lineage.saved))};
   }
@@ -65,7 +71,13 @@ std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportCho
 core::StepSet UnsavedSteps(const Lineage& lineage, const core::Loss& loss) {
   core::StepSet unsaved;
   for (auto step = loss.dropped.FirstFrom(0); step; step = loss.dropped.FirstFrom(*step + 1)) {
-    if (!lineage.saved.steps.contains(*step) && !IsUsed(lineage.now, *step)) unsaved.Add(*step);
+    if (!lineage.saved.steps.contains(*step) && !lineage.saved.released.contains(*step) &&
+        !IsUsed(lineage.now, *step)) {
+      unsaved.Add(*step);
+    }
+  }
+  for (const auto& [step, entry] : lineage.saved.steps) {
+    if (!entry.fingerprint && !IsUsed(lineage.now, step)) unsaved.Add(step);
   }
   return unsaved;
 }
@@ -86,9 +98,20 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
     verdicts.discarded.reset();
   }
   const std::optional<core::Loss>& loss = lineage.now.record.loss;
-  if (!choices.restore || !loss || !lineage.now.image.awaits_writer) return verdicts;
-  verdicts.unsaved = UnsavedSteps(lineage, *loss);
-  verdicts.was_closed = loss->was_closed && verdicts.unsaved.empty();
+  if (!choices.restore) return verdicts;
+  const bool is_salvaged = loss && lineage.now.image.awaits_writer;
+  // Disks that lost the record of its groups may have lost its close too.
+  verdicts.was_reopened = is_salvaged && !loss->was_closed && lineage.saved.record.closed() &&
+                          !lineage.now.record.news.groups_lost_in;
+  if (is_salvaged) verdicts.unsaved = UnsavedSteps(lineage, *loss);
+  for (const Step step : lineage.now.record.beginning.unrestored) {
+    const auto entry = lineage.saved.steps.find(step);
+    if (entry == lineage.saved.steps.end() || !entry->second.fingerprint)
+      verdicts.unsaved.Add(step);
+  }
+  verdicts.was_closed =
+      verdicts.unsaved.empty() &&
+      ((is_salvaged && loss->was_closed) || core::WasClosedBeforeRestore(lineage.now.record));
   return verdicts;
 }
 

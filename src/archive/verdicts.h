@@ -21,8 +21,9 @@ struct Verdicts {
   std::optional<Discarded> discarded{};
   std::map<Step, End> ended{};  // The cluster had these very steps, and is done with them.
   std::optional<Lineage::Mixture> mixture{};
-  core::StepSet unsaved{};  // A salvage dropped these, and the folder does not have them either.
-  bool was_closed = false;  // When a salvage dropped steps, all of which the folder brings back.
+  core::StepSet unsaved{};  // The cluster has lost these, and the folder does not have them either.
+  bool was_reopened = false;  // Since the export had it closed, and before a salvage.
+  bool was_closed = false;    // When the cluster lost steps, all of which the folder brings back.
 };
 
 // Fails with kConflict if nothing of the stream may be imported.

@@ -23,6 +23,7 @@ Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout 
 
 Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
   tries.Concern(request.stream, request.only);
+  request.record_format = wire::kRecordFormat;
   auto asked = Insist<wire::StreamImage>(tries, std::move(request));
   Result<wire::StreamImage> image = co_await asked;
   if (!image) co_return image;
@@ -43,6 +44,10 @@ Session::Steps<wire::StreamListing> Session::ListStreams(Tries& tries, wire::Lis
 Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
   tries.Concern(command.stream);
   return Submit(tries, std::move(command));
+}
+
+Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::ImportDormant dormant) {
+  return Submit(tries, std::move(dormant));
 }
 
 Result<wire::StreamImage> ArchiveCalls::Read(wire::ReadStream request, Timeout timeout) const {
@@ -101,6 +106,13 @@ Result<core::Epoch> ArchiveCalls::Import(const std::string& stream, core::Epoch 
   return driver_->Run<wire::Outcome>(timeout, import).map([](const wire::Outcome& outcome) {
     return outcome.epoch;
   });
+}
+
+Status ArchiveCalls::Import(wire::ImportDormant dormant, Timeout timeout) const {
+  const auto import = [&](Session& session, Tries& tries) {
+    return session.Import(tries, std::move(dormant));
+  };
+  return driver_->Run<wire::Outcome>(timeout, import).map([](const wire::Outcome&) {});
 }
 
 Status ArchiveCalls::Rewind(const std::string& stream, const wire::Rewind& rewind,

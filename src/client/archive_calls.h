@@ -35,6 +35,7 @@ class ArchiveCalls {
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            wire::Import::Action action, Timeout timeout) const;
+  [[nodiscard]] Status Import(wire::ImportDormant dormant, Timeout timeout) const;
   // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
   [[nodiscard]] Status Rewind(const std::string& stream, const wire::Rewind& rewind,
                               Timeout timeout) const;

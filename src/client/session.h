@@ -161,6 +161,7 @@ class Session {
   Steps<wire::StreamHistory> ReadHistory(Tries& tries, wire::ReadHistory request);
   Steps<wire::StreamListing> ListStreams(Tries& tries, wire::ListStreams request);
   Steps<wire::Outcome> Import(Tries& tries, wire::StreamCommand command);
+  Steps<wire::Outcome> Import(Tries& tries, wire::ImportDormant dormant);
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }

@@ -19,6 +19,7 @@
 #include "core/recovery/salvage.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/claims.h"
+#include "core/rules/dormant_moves.h"
 #include "core/rules/imports.h"
 #include "core/rules/late_commands.h"
 #include "core/rules/rules.h"

@@ -1,5 +1,7 @@
 #include "migration/migration.h"
 
+#include <algorithm>
+
 #include "core/streams/portable.h"
 #include "ledger4/core/ledger.h"
 #include "ledger4/core/streams/portable.h"
@@ -88,6 +90,17 @@ Result<core::Stream> OpenRecord(std::byte format, ByteView record) {
                                                  : old::migration::OpenEarlierRecord(record);
   if (!was) return FailAs(was.error());
   return core::OpenRecord(Encode(Convert(*was)));
+}
+
+Bytes PortableRecord(std::byte format, const core::Stream& stream) {
+  Bytes record = core::PortableRecord(stream);
+  const auto is_requested = [](const core::PastRewind& rewind) {
+    return rewind.kind == core::RewindKind::kRequested;
+  };
+  // An earlier archive must refuse the record of any other rewind, or it would delete rows.
+  if (format > kSealedFormat || !std::ranges::all_of(stream.epochs.rewinds, is_requested))
+    return record;
+  return old::Encode(ConvertBack(Decode<core::Stream>(record).value()));
 }
 
 std::vector<Bytes> EntriesOfReturnedDisk(ByteView kept, ByteView copy, NodeId node,

@@ -1,7 +1,8 @@
 // Converts a value of the sealed ledger's types to one of today's, by what the two have in common.
 //
 // Fields go by their numbers, and those of a plain struct count from 1. One that the old value
-// lacks keeps its default. One that the new value lacks is dropped, if that has Tags.
+// lacks keeps its default. One that the new value lacks is dropped, if that has Tags. On the way
+// back, any is.
 #pragma once
 
 #include <functional>
@@ -15,16 +16,19 @@ namespace sluice::migration {
 
 namespace old = sluice_ledger4;
 
-// An old value without its type, so that the code is compiled for each type and not for each pair.
-class OldValue {
+enum class Way : std::uint8_t { kForth, kBack };
+
+// A value without its type, so that the code is compiled for each type and not for each pair.
+template <Way kWay>
+class AnyValue {
  public:
   enum class Shape : std::uint8_t { kNumber, kBytes, kList, kOptional, kVariant, kRecord };
   // The number is a field's, or a variant's kind.
-  using Visit = std::function<void(unsigned number, const OldValue& part)>;
+  using Visit = std::function<void(unsigned number, const AnyValue& part)>;
 
   // It refers to `value`.
   template <class T>
-  explicit OldValue(const T& value) : type_(&typeid(T)) {
+  explicit AnyValue(const T& value) : type_(&typeid(T)) {
     if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
       number_ = static_cast<std::uint64_t>(value);
     } else if constexpr (codec::kIs<T, std::chrono::duration>) {
@@ -33,7 +37,7 @@ class OldValue {
       shape_ = Shape::kBytes;
       bytes_ = std::as_bytes(std::span(value));
     } else if constexpr (codec::kIs<T, std::shared_ptr>) {
-      *this = OldValue(*value);
+      *this = AnyValue(*value);
     } else {
       shape_ = ShapeOfWhole<T>();
       parts_ = [&value](const Visit& visit) { VisitParts(value, visit); };
@@ -72,9 +76,9 @@ class OldValue {
   // Fills those of a record's fields whose address is `wanted`.
   template <class T>
   void FillFields(T& record, const auto& wanted) const {
-    parts_([&](unsigned number, const OldValue& part) {
-      bool known = codec::Tagged<T>;
-      VisitFields<codec::Tags, Unsaved>(record, [&](unsigned its_number, auto& field) {
+    parts_([&](unsigned number, const AnyValue& part) {
+      bool known = kWay == Way::kBack || codec::Tagged<T>;
+      VisitFields(record, [&](unsigned its_number, auto& field) {
         if (its_number != number) return;
         known = true;
         if (wanted(&field)) part.Fill(field);
@@ -95,7 +99,7 @@ class OldValue {
   }
 
   // Either ledger has its own Tags and Unsaved.
-  template <template <class> class Tags, template <class...> class Skipped, class T>
+  template <class T>
   static void VisitFields(T& record, const auto& visit) {
     using Record = std::remove_const_t<T>;
     unsigned number = 0;
@@ -104,18 +108,23 @@ class OldValue {
       visit(2, record.second);
     } else if constexpr (codec::FixedArray<Record>) {
       for (auto& item : record) visit(++number, item);
-    } else if constexpr (!requires { typename Tags<Record>::None; }) {
-      Tags<Record>::Visit(record, visit);
+    } else if constexpr (codec::Tagged<Record>) {
+      codec::Tags<Record>::Visit(record, visit);
+    } else if constexpr (old::codec::Tagged<Record>) {
+      old::codec::Tags<Record>::Visit(record, visit);
     } else if constexpr (!std::is_empty_v<Record>) {
       boost::pfr::for_each_field(record, [&]<class Field>(Field& field) {
-        if constexpr (!codec::kIs<std::remove_const_t<Field>, Skipped>) visit(++number, field);
+        using Plain = std::remove_const_t<Field>;
+        if constexpr (!codec::kIs<Plain, Unsaved> && !codec::kIs<Plain, old::Unsaved>) {
+          visit(++number, field);
+        }
       });
     }
   }
 
   template <class T>
   static void VisitParts(const T& whole, const Visit& visit) {
-    const auto part = [&](unsigned number, const auto& value) { visit(number, OldValue(value)); };
+    const auto part = [&](unsigned number, const auto& value) { visit(number, AnyValue(value)); };
     if constexpr (codec::Collection<T>) {
       for (const typename T::value_type& item : whole) part(0, item);
     } else if constexpr (codec::kIs<T, std::optional>) {
@@ -123,7 +132,7 @@ class OldValue {
     } else if constexpr (codec::kIs<T, std::variant>) {
       std::visit([&](const auto& held) { part(whole.index(), held); }, whole);
     } else {
-      VisitFields<old::codec::Tags, old::Unsaved>(whole, part);
+      VisitFields(whole, part);
     }
   }
 
@@ -131,20 +140,21 @@ class OldValue {
   void FillParts(T& whole) const {
     if constexpr (codec::Collection<T>) {
       whole.clear();
-      parts_([&](unsigned /*number*/, const OldValue& item) {
+      parts_([&](unsigned /*number*/, const AnyValue& item) {
         if constexpr (requires { typename T::mapped_type; }) {
-          whole.insert(item.As<std::pair<typename T::key_type, typename T::mapped_type>>());
+          whole.insert(
+              item.template As<std::pair<typename T::key_type, typename T::mapped_type>>());
         } else {
-          whole.insert(whole.end(), item.As<typename T::value_type>());
+          whole.insert(whole.end(), item.template As<typename T::value_type>());
         }
       });
       // The ledger counts its memory as that of decoded vectors.
       if constexpr (requires { whole.shrink_to_fit(); }) whole.shrink_to_fit();
     } else if constexpr (codec::kIs<T, std::optional>) {
       whole.reset();
-      parts_([&](unsigned /*number*/, const OldValue& held) { held.Fill(whole.emplace()); });
+      parts_([&](unsigned /*number*/, const AnyValue& held) { held.Fill(whole.emplace()); });
     } else if constexpr (codec::kIs<T, std::variant>) {
-      parts_([&](unsigned kind, const OldValue& held) {
+      parts_([&](unsigned kind, const AnyValue& held) {
         Expect<T>(kind < std::variant_size_v<T>);
         boost::mp11::mp_with_index<std::variant_size_v<T>>(
             kind, [&](auto index) { held.Fill(whole.template emplace<index>()); });
@@ -169,5 +179,7 @@ class OldValue {
   ByteView bytes_;
   std::function<void(const Visit&)> parts_;
 };
+
+using OldValue = AnyValue<Way::kForth>;
 
 }  // namespace sluice::migration

@@ -59,6 +59,29 @@ struct ImportStream {
   Bytes record;              // See core/streams/portable.h.
   std::vector<Step> steps;   // That are to come.
   bool may_drop_news = false;
+  Step owed_end = 0;        // Until the stream gets there, an export of it is not whole.
+  bool keeps_open = false;  // It opens a closed stream that has had no later step.
+};
+
+// Two names out of kMaxDormantStreams have the same one with a chance of 1 in 10^16.
+struct NameHash {
+  std::uint64_t low = 0;
+  std::uint32_t high = 0;
+  auto operator<=>(const NameHash&) const = default;
+};
+
+// Dormant streams that have one record. Their names are not known.
+struct DormantAlike {
+  Epoch epoch = 0;
+  Bytes record;
+  std::vector<NameHash> names;
+  std::uint64_t source = 0;  // As in ImportStream. Only an import gives it.
+};
+
+// Each of them that is new here takes its record. One that is awake is left to an ImportStream.
+struct ImportDormant {
+  std::vector<DormantAlike> streams;
+  bool may_drop_news = false;
 };
 
 // Declares a step together with its releases. To one that is there already it only adds those.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/terms.h"
@@ -40,6 +41,9 @@ struct Rewind {
   bool keeps_mark = false;    // The run that marked the stream goes on.
   RewindKind kind = RewindKind::kRequested;
   LogIndex looked_at = kWhenApplied;  // It is refused if the stream has been written since.
+  // The lowest of the steps that a restore discards, or finds lost, and cannot bring back.
+  static constexpr std::size_t kMostUnrestored = 256;
+  std::set<Step> unrestored{};
 };
 // Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
 struct Mark {

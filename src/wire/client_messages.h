@@ -58,9 +58,10 @@ struct AcceptLoss {
 struct Request {
   using Growable = void;
   // Commands are answered by an Outcome.
-  using What = std::variant<Ping, Cancel, StreamCommand, Begin, Open, Locate, Survey, Barrier,
-                            Drain, Remove, Disown, Inspect, Observe, ListSteps, ForgetStreams,
-                            ReadStream, CheckLoss, AcceptLoss, SetQuota, ReadHistory, ListStreams>;
+  using What =
+      std::variant<Ping, Cancel, StreamCommand, Begin, Open, Locate, Survey, Barrier, Drain, Remove,
+                   Disown, Inspect, Observe, ListSteps, ForgetStreams, ReadStream, CheckLoss,
+                   AcceptLoss, SetQuota, ReadHistory, ListStreams, ImportDormant>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

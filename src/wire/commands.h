@@ -143,6 +143,7 @@ struct Rewind {
   bool keeps_mark = false;
   core::RewindKind kind = core::RewindKind::kRequested;
   LogIndex looked_at = core::kWhenApplied;
+  std::set<Step> unrestored{};
 };
 struct Mark {
   Bytes note;
@@ -171,6 +172,8 @@ struct ImportStream {
   Bytes record;
   std::vector<Step> steps;
   bool may_drop_news = false;
+  Step owed_end = 0;
+  bool keeps_open = false;
 };
 struct ImportStep {
   Step step = 0;
@@ -229,6 +232,10 @@ struct SetQuota {
   std::string streams;
   Quota quota;
   LogIndex as_of = core::kWhenApplied;
+};
+struct ImportDormant {
+  std::vector<core::DormantAlike> streams;
+  bool may_drop_news = false;
 };
 
 // The answer to each of the above.

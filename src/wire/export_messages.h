@@ -11,11 +11,16 @@
 
 namespace sluice::wire {
 
+// The ledger's format in which this release decodes a stream's record.
+inline constexpr std::byte kRecordFormat{5};
+
 // Answered at once by a StreamImage, which has all that was committed before.
 struct ReadStream {
-  std::string stream;          // If it is empty, the image has only `unlisted`.
+  std::string stream;          // If it is empty, the image has only its lists of streams.
   std::optional<Step> only{};  // Asks for that step alone, without releases or the record.
   core::Landmark seen{};
+  std::optional<std::uint8_t> dormant_page{};  // With no stream: asks for that page alone.
+  std::byte record_format{4};                  // Its sender's kRecordFormat.
 };
 
 struct StepImage {
@@ -31,6 +36,7 @@ struct StepImage {
   bool is_imported = false;
   bool awaits_subscriber = false;
   bool is_of_origin = false;  // As core::ComesByImport says.
+  bool is_lost = false;
 };
 
 struct ClaimImage {
@@ -64,6 +70,10 @@ struct StreamImage {
   bool awaits_writer = false;  // None has gone on since a salvage put the stream in doubt.
   std::optional<core::Epoch> earlier_origin{};  // As `origin_epoch`, from before the last salvage.
   std::optional<Step> read_to{};  // If known: no group has opened or released a step from here on.
+  Step owed_end = 0;              // As in ImportStream.
+  std::vector<std::string> awake{};  // All the streams that are not dormant.
+  std::vector<std::uint8_t> dormant_pages{};
+  std::vector<core::DormantAlike> dormant{};  // Of one page, without the `unlisted`.
 };
 
 }  // namespace sluice::wire

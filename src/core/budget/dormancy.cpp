@@ -88,7 +88,7 @@ void MakeDormant(State& state, const std::string& name) {
   Strip(stream);
   if (OwesNews(stream) || !stream.subscriptions.groups.empty()) stream.dormancy.name = entry->first;
   if (!stream.Unused() || !stream.subscriptions.empty())
-    ChangeDormant(state, [&] { state.dormant.Add(entry->first, Encode(stream)); });
+    ChangeDormant(state, [&] { state.dormant.Add(HashOfName(entry->first), Encode(stream)); });
   state.dormant.added_at = state.index;
   state.streams.erase(entry);
   state.changes->room = true;
@@ -100,7 +100,8 @@ DormantStreams ThoseThatMayGoOn(const DormantStreams& dormant) {
   for (const DormantStreams::Record& record : std::views::values(dormant.records)) {
     const Stream stream = Decode<Stream>(record.encoded).value();
     const bool is_counted_on = !stream.dormancy.name.empty();
-    if (is_counted_on && !stream.closed()) spared.Add(stream.dormancy.name, record.encoded);
+    if (is_counted_on && !stream.closed())
+      spared.Add(HashOfName(stream.dormancy.name), record.encoded);
   }
   return spared;
 }
@@ -127,6 +128,10 @@ void ReckonStream(State& state, const std::string& name, Stream& stream) {
 }
 
 Stream Recall(const State& state, const std::string& name) {
+  return Recall(state, HashOfName(name));
+}
+
+Stream Recall(const State& state, const NameHash& name) {
   const Bytes* record = state.dormant.Find(name);
   if (record == nullptr) {
     const Life life = state.dormant.forgotten_at;
@@ -142,13 +147,17 @@ Stream Recall(const State& state, const std::string& name) {
   return stream;
 }
 
-std::vector<std::string> DormantToExport(const State& state) {
-  std::vector<std::string> names;
-  for (const DormantStreams::Record& record : std::views::values(state.dormant.records)) {
-    std::string name = Decode<Stream>(record.encoded).value().dormancy.name;
-    if (!name.empty()) names.push_back(std::move(name));
+Status AddDormant(State& state, Stream stream, std::span<const NameHash> names) {
+  stream.dormancy.claim_lapsed = true;
+  Strip(stream);
+  const Bytes encoded = Encode(stream);
+  for (const NameHash& name : names) {
+    if (Status room = CheckRoomForName(state); !room) return room;
+    ChangeDormant(state, [&] { state.dormant.Add(name, encoded); });
+    state.disk_due = state.dormant.added_at = state.index;
+    BorrowForDormant(state);
   }
-  return names;
+  return {};
 }
 
 Status MakeRoomForNewStream(State& state, bool dormant) {
@@ -177,7 +186,7 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
 }
 
 void EndDormancy(State& state, const std::string& name) {
-  ChangeDormant(state, [&] { state.dormant.Remove(name); });
+  ChangeDormant(state, [&] { state.dormant.Remove(HashOfName(name)); });
 }
 
 void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite) {

@@ -16,8 +16,9 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 // A stream that is not among the state's: as it was when it went dormant, or else as it would
 // begin.
 [[nodiscard]] Stream Recall(const State& state, const std::string& name);
-// Those that owe news, or have subscribers.
-[[nodiscard]] std::vector<std::string> DormantToExport(const State& state);
+[[nodiscard]] Stream Recall(const State& state, const NameHash& name);
+// Makes finished streams dormant under names that are new, if the ledger can remember more.
+[[nodiscard]] Status AddDormant(State& state, Stream stream, std::span<const NameHash> names);
 // For a stream that has just been added. The streams that finished longest ago go dormant, if they
 // take too much memory. None is ever forgotten, so a name that is not `dormant` is refused once
 // the ledger cannot remember more.

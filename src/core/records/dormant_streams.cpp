@@ -9,13 +9,6 @@
 namespace sluice::core {
 namespace {
 
-using NameHash = DormantStreams::NameHash;
-
-NameHash HashOfName(std::string_view name) {
-  const Digest digest = DigestOf(std::as_bytes(std::span(name)));
-  return {digest.low, static_cast<std::uint32_t>(digest.high)};
-}
-
 std::uint8_t PageOf(const NameHash& name) { return static_cast<std::uint8_t>(name.low); }
 
 auto PlaceIn(const std::vector<DormantStreams::Entry>& page, const NameHash& name) {
@@ -24,8 +17,12 @@ auto PlaceIn(const std::vector<DormantStreams::Entry>& page, const NameHash& nam
 
 }  // namespace
 
-const Bytes* DormantStreams::Find(std::string_view name) const {
-  const NameHash hash = HashOfName(name);
+NameHash HashOfName(std::string_view name) {
+  const Digest digest = DigestOf(std::as_bytes(std::span(name)));
+  return {digest.low, static_cast<std::uint32_t>(digest.high)};
+}
+
+const Bytes* DormantStreams::Find(const NameHash& hash) const {
   const auto page = pages.find(PageOf(hash));
   if (page == pages.end()) return nullptr;
   const auto entry = PlaceIn(page->second, hash);
@@ -33,7 +30,7 @@ const Bytes* DormantStreams::Find(std::string_view name) const {
   return &records.at(entry->record).encoded;
 }
 
-void DormantStreams::Add(std::string_view name, const Bytes& encoded) {
+void DormantStreams::Add(const NameHash& hash, const Bytes& encoded) {
   auto key = static_cast<std::uint32_t>(ChecksumOf(encoded));
   while (records.contains(key) && records.at(key).encoded != encoded) ++key;
   Record& record = records[key];
@@ -41,15 +38,13 @@ void DormantStreams::Add(std::string_view name, const Bytes& encoded) {
     record.encoded = encoded;
     encoded_bytes += encoded.size();
   }
-  const NameHash hash = HashOfName(name);
   std::vector<Entry>& page = pages[PageOf(hash)];
   MakeRoomFor(1, page);
   page.insert(PlaceIn(page, hash), {hash, key});
   ++streams;
 }
 
-void DormantStreams::Remove(std::string_view name) {
-  const NameHash hash = HashOfName(name);
+void DormantStreams::Remove(const NameHash& hash) {
   std::vector<Entry>& page = pages.at(PageOf(hash));
   const auto entry = PlaceIn(page, hash);
   const auto record = records.find(entry->record);

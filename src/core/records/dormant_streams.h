@@ -1,24 +1,19 @@
 // Streams that finished long ago, kept in a few bytes each so that none of their steps comes twice.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <map>
 #include <string_view>
 #include <vector>
 
-#include "base/basics.h"
+#include "protocol/import_commands.h"
 
 namespace sluice::core {
 
+[[nodiscard]] NameHash HashOfName(std::string_view name);
+
 // Each is a name's hash and a record. The members of an ensemble end alike, so they share theirs.
 struct DormantStreams {
-  // Two names out of kMaxDormantStreams have the same one with a chance of 1 in 10^16.
-  struct NameHash {
-    std::uint64_t low = 0;
-    std::uint32_t high = 0;
-    auto operator<=>(const NameHash&) const = default;
-  };
   struct Entry {
     NameHash name;
     std::uint32_t record = 0;
@@ -36,11 +31,12 @@ struct DormantStreams {
   LogIndex added_at = 0;            // The last stream.
   LogIndex forgotten_at = 0;        // All that there were, by an operator.
 
-  [[nodiscard]] const Bytes* Find(std::string_view name) const;
+  [[nodiscard]] const Bytes* Find(const NameHash& hash) const;
+  [[nodiscard]] const Bytes* Find(std::string_view name) const { return Find(HashOfName(name)); }
   // The name must not be there yet.
-  void Add(std::string_view name, const Bytes& encoded);
+  void Add(const NameHash& hash, const Bytes& encoded);
   // The name must be there.
-  void Remove(std::string_view name);
+  void Remove(const NameHash& hash);
 };
 
 }  // namespace sluice::core

@@ -208,8 +208,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
                             stream.writers.former.detached.notes() +
                             stream.writers.former.closed.notes() + stream.history.given_up.size() +
                             stream.history.aborted.size() + stream.epochs.rewinds.size() +
-                            stream.writers.lost.size() + stream.writers.missed.size() +
-                            stream.ending.reopeners.size() + stream.lists.checked_cuts.size();
+                            stream.beginning.unrestored.size() + stream.writers.lost.size() +
+                            stream.writers.missed.size() + stream.ending.reopeners.size() +
+                            stream.lists.checked_cuts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
       kStream + 3 * NameCost(name) + notes * kNote + stream.readers.retired.size() * kNamedNote;

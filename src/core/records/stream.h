@@ -81,6 +81,8 @@ struct PastRewind {
   Token token{};
   RewindKind kind = RewindKind::kRequested;
   std::optional<Step> written_from{};  // As in Beginning, by the next salvage or rewind.
+  bool was_followed = false;           // A writer has declared a step in the attempt that it began.
+  bool was_closed = false;             // Before a restore.
 };
 
 // News that a consumer has been shown, and has yet to confirm.
@@ -198,7 +200,9 @@ struct Beginning {
   // The lowest step that a writer has declared here and no rewind has discarded, since the last
   // salvage, restore or implied rewind. What an archive has from before then is of another history.
   std::optional<Step> written_from{};
-  bool is_resumed = false;  // It was rewound after a salvage, and no writer has gone on yet.
+  bool is_resumed = false;      // It was rewound after a salvage, and no writer has gone on yet.
+  Step owed_end = 0;            // As in ImportStream.
+  std::set<Step> unrestored{};  // As in Rewind, until they are put again or the stream passes them.
 };
 
 // Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.

@@ -184,6 +184,8 @@ struct Tags<core::Stream> {
     field(645, stream.writers.contested);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
+    field(692, stream.beginning.owed_end);
+    field(693, stream.beginning.unrestored);
     field(771, stream.room.largest);
     field(802, stream.room.records);
   }

@@ -99,7 +99,9 @@ Status CheckServed(const Overview& state, const Command& command) {
   const bool gives_up_files = std::holds_alternative<ForgetStreams>(command) ||
                               std::holds_alternative<Drain>(command) ||
                               std::holds_alternative<Remove>(command);
-  return gives_up_files ? Fail(Code::kUnavailable, "{}", WhyWithheld(state)) : Status();
+  const bool may_hide_streams = std::holds_alternative<ImportDormant>(command);
+  return gives_up_files || may_hide_streams ? Fail(Code::kUnavailable, "{}", WhyWithheld(state))
+                                            : Status();
 }
 
 std::string WhyWithheld(const Overview& state) {

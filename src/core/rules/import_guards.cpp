@@ -41,8 +41,8 @@ Breach MissedStep(const Stream& stream, const Stream& record, bool is_repeat) {
   for (const auto& [name, exported] : record.subscriptions.groups) {
     const auto here = stream.subscriptions.groups.find(name);
     const bool is_here = here != stream.subscriptions.groups.end();
-    if (stream.subscriptions.left.contains(name) || (is_here && is_repeat) ||
-        (is_here && here->second.terms.first_step)) {
+    if (exported.terms.max_lag || stream.subscriptions.left.contains(name) ||
+        (is_here && is_repeat) || (is_here && here->second.terms.first_step)) {
       continue;
     }
     const Step end = is_here ? here->second.terms_from : kMaxStep + 1;

@@ -37,21 +37,6 @@ Step EndOf(const ImportStream& import) {
   return import.steps.empty() ? 0 : std::min(std::ranges::max(import.steps), kMaxStep) + 1;
 }
 
-void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {
-  CopyPortable(record, stream);
-  if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
-  if (stream.loss) stream.loss->era = stream.epochs.era;
-  stream.ending.Open();
-  stream.origin = {import.source, stream.epoch()};
-  for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
-  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
-  if (!state.may_lack_streams) return;
-  // Consumers may have read on since the export.
-  NoteUnknownProgress(stream);
-  NoteUnknownGroups(stream);
-  NoteRestoredTo(stream, std::max(stream.End(), EndOf(import)));
-}
-
 void NoteProgress(Stream& stream, const std::string& name, Step reached) {
   const auto group = stream.news.groups.find(name);
   Step& noted = group != stream.news.groups.end() ? group->second.reached
@@ -83,11 +68,16 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 "the nodes' --memory",
                 Quoted(context.name));
   }
-  takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
+  takes ? TakeRecord(state, stream, *record, import) : LearnProgress(stream, *record);
   if (!takes) stream.news.learnt_from = import.source;
   if (!takes && AwaitsWriter(stream) &&
       stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
     NoteRestoredTo(stream, EndOf(import));
+  }
+  stream.beginning.owed_end = import.owed_end;
+  if (import.keeps_open && stream.closed() &&
+      stream.End() <= std::max(EndOf(import), record->End())) {
+    stream.ending.Open();
   }
   ImportWaits(stream, *record, import.steps);
   ImportSubscriptions(context.state, stream, *record, takes);
@@ -111,8 +101,11 @@ Status CheckReleases(const StreamContext& context, const ImportStep& import,
 }
 
 // A group that has another number of ranks here is due the step again, unless it was done.
-GroupReleases ReleasesOf(const ImportStep& import, const StagedStep& staged, std::size_t place) {
+GroupReleases ReleasesOf(const Stream& stream, const ImportStep& import, const StagedStep& staged,
+                         std::size_t place) {
   const GroupProgress& group = staged.holders.groups[place];
+  const auto subscriber = stream.subscriptions.groups.find(group.subscriber);
+  if (subscriber != stream.subscriptions.groups.end() && subscriber->second.has_rejoined) return {};
   const bool declared = group.subscriber.empty();
   const auto found =
       declared ? import.releases.begin() + static_cast<std::ptrdiff_t>(place)
@@ -141,6 +134,16 @@ bool IsDueAgain(const Stream& stream, const StagedStep& staged) {
          FirstDiscardedSince(stream, brought) <= staged.step;
 }
 
+// Narrower terms drop a step that the subscriber has not begun, as they would after the import.
+bool IsStillOwed(const Stream& stream, const StagedStep& staged, const GroupReleases& group) {
+  const auto found = stream.subscriptions.groups.find(group.subscriber);
+  if (found == stream.subscriptions.groups.end() || found->second.has_rejoined ||
+      group.ranks.size() >= group.subscriber_ranks) {
+    return false;
+  }
+  return !group.ranks.empty() || group.deliveries > 0 || staged.step < found->second.terms_from;
+}
+
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
   Declare declare{import.step, {{DigestOfDeclaration(import.declaration), import.declaration}}};
@@ -166,7 +169,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
     }
   }
   for (const GroupReleases& group : import.releases) {
-    if (group.ranks.size() < group.subscriber_ranks) {
+    if (IsStillOwed(stream, staged, group)) {
       KeepForSubscriber(context.state, stream, staged, group.subscriber);
     }
   }
@@ -181,7 +184,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
     if (!import.attempt) NoteProgress(stream, staged.GroupName(group), kMaxStep + 1);
     if (IsDueAgain(stream, staged)) continue;
-    const GroupReleases exported = ReleasesOf(import, staged, group);
+    const GroupReleases exported = ReleasesOf(stream, import, staged, group);
     NoteEarlierDeliveries(context.state, stream, staged, staged.GroupName(group),
                           exported.deliveries);
     if (!exported.gave_up) continue;
@@ -195,7 +198,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
 void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& import) {
   for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
     const std::string& name = staged.GroupName(group);
-    const GroupReleases exported = ReleasesOf(import, staged, group);
+    const GroupReleases exported = ReleasesOf(context.stream, import, staged, group);
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
@@ -287,6 +290,22 @@ Status Apply(StreamContext& context, Epoch epoch, Import& import) {
   if (current && !TookRecordInThisEra(stream)) current = CheckResumed(context.name, stream);
   if (!current) return current;
   return std::visit([&](const auto& action) { return Apply(context, action); }, import.action);
+}
+
+void TakeRecord(const State& state, Stream& stream, const Stream& record,
+                const ImportStream& import) {
+  CopyPortable(record, stream);
+  if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
+  if (stream.loss) stream.loss->era = stream.epochs.era;
+  stream.ending.Open();
+  stream.origin = {import.source, stream.epoch()};
+  for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
+  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
+  if (!state.may_lack_streams) return;
+  // Consumers may have read on since the export.
+  NoteUnknownProgress(stream);
+  NoteUnknownGroups(stream);
+  NoteRestoredTo(stream, std::max(stream.End(), EndOf(import)));
 }
 
 void NoteImported(const Stream& stream, StagedStep& staged) {

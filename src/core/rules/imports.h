@@ -7,6 +7,9 @@ namespace sluice::core {
 
 // `epoch` is the command's.
 [[nodiscard]] Status Apply(StreamContext& context, Epoch epoch, Import& import);
+// For a stream that is new here.
+void TakeRecord(const State& state, Stream& stream, const Stream& record,
+                const ImportStream& import);
 // For a step that has just become complete.
 void NoteImported(const Stream& stream, StagedStep& staged);
 

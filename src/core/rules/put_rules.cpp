@@ -98,7 +98,10 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   if (!room) return room;
   FreeIfOnlyKept(context.state, context.stream, step);  // It may have been skipped meanwhile.
   NoteFirstStep(context.stream, declare.first_step);
-  if (!context.imports) ExtendSubscriptionsTo(context.state, context.stream, step);
+  if (!context.imports) {
+    ExtendSubscriptionsTo(context.state, context.stream, step);
+    NoteWriterWentOn(context.stream);
+  }
   CreateStep(context.state, context.name, step, named.digest, declaration);
   for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
   return {};

@@ -74,11 +74,14 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     Discard(state, state.steps.at(generation));
   }
   if (rewind.first <= stream.beginning.restored_to) stream.beginning.restored_to.reset();
+  stream.beginning.owed_end = std::min(stream.beginning.owed_end, rewind.first);
   for (const auto& [step, generation] : std::map(stream.steps.remembered)) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }
   // A restore undoes nothing but the loss.
   const bool restores = rewind.kind == RewindKind::kRestore;
+  const bool was_closed = restores && (stream.closed() || WasClosedBeforeRestore(stream));
+  NoteUnrestored(stream, rewind);
   restores ? ForgetAllButAbortsFrom(stream, rewind.first) : ForgetEndingsFrom(stream, rewind.first);
   ForgetGiveUpsFrom(stream, rewind.first);
   RewindSubscriptions(stream, rewind.first);
@@ -95,6 +98,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   }
   NoteWhereWritten(stream);
   NoteRewind(stream, rewind);
+  stream.epochs.rewinds.back().was_closed = was_closed;
   if (stream.epochs.rewinds.back().kind != RewindKind::kRequested ||
       rewind.first <= stream.beginning.written_from) {
     stream.beginning.written_from.reset();

@@ -217,6 +217,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     terms.first_step = before->terms.first_step;
     terms.from_oldest = before->terms.from_oldest;
     context.first_step = before->terms_from;
+    if (!subscribe.as_worker && terms == before->terms) groups.at(name).has_default_terms = false;
     if (terms == before->terms && !gains_workers &&
         (subscribe.as_worker || !HasRetirees(stream, name))) {
       Reaffirm(context, name, subscribe.as_of);
@@ -238,8 +239,11 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
 
   GroupSizes& sizes = stream.subscriptions.sizes;
   if (before != nullptr) {
+    next->has_default_terms &= subscribe.as_worker;
     next->resized = before->resized || before->terms.ranks != terms.ranks;
   } else {
+    next->has_default_terms = subscribe.as_worker && terms == Subscription{};
+    next->has_rejoined = sizes.MayHaveHadOther(name, GroupSizes::kNone);
     // While steps declare the group, its readers go by the model's word, and need state nothing.
     next->resized = sizes.MayHaveHadOther(name, terms.ranks) ||
                     (declared == nullptr && WasDeclaredWithOtherRanks(stream, name, terms.ranks));
@@ -391,15 +395,19 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
     if (stream.subscriptions.left.contains(name)) continue;
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
     Subscriber& subscriber = entry->second;
+    const bool takes_terms =
+        std::exchange(subscriber.has_default_terms, false) && exported.terms.ranks == 1;
+    if (takes_terms) subscriber.terms = exported.terms;
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
-      const Step stated = is_new ? kMaxStep : subscriber.terms.first_step.value_or(kMaxStep);
+      const Step stated =
+          is_new || takes_terms ? kMaxStep : subscriber.terms.first_step.value_or(kMaxStep);
       subscriber.first = std::min(exported.first, stated);
       subscriber.terms_from = std::min(exported.terms_from, stated);
       if (!subscriber.workers && subscriber.terms.ranks == 1) subscriber.workers = exported.workers;
     }
-    if (!is_new) continue;
+    if (!is_new && !takes_terms) continue;
     subscriber.changed_at = state.index;
     DealAgain(state, stream, name);
   }

@@ -11,6 +11,14 @@ namespace {
 // As if the stream had been rewound to past its last step: writers may go on, and all is in doubt.
 constexpr Step kNotBegun = kMaxStep + 1;
 
+// The steps from `lost` on are gone, and the stream goes on with `next`.
+void NoteGap(Stream& stream, Step lost, Step next) {
+  const bool untold = stream.loss && stream.loss->Covers(stream.loss->first) &&
+                      !AllKnowOfLoss(stream, *stream.loss);
+  const Step first = untold ? std::min(lost, stream.loss->first) : lost;
+  NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
+}
+
 // For the first step after those that an import brought.
 void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, Step next) {
   if (next < restored_to) return;
@@ -19,10 +27,13 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, 
   // The import may have been cut short, and the last steps may have been aborted.
   const Step end = stream.history.freed.FirstAbsentFrom(std::min(restored_to, stream.End()));
   if (std::min(next, stream.beginning.written_from.value_or(next)) <= end || !in_doubt) return;
-  const bool untold = stream.loss && stream.loss->Covers(stream.loss->first) &&
-                      !AllKnowOfLoss(stream, *stream.loss);
-  const Step first = untold ? std::min(end, stream.loss->first) : end;
-  NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
+  NoteGap(stream, end, next);
+}
+
+void PassUnrestored(Stream& stream, Step next) {
+  std::set<Step>& unrestored = stream.beginning.unrestored;
+  if (!unrestored.empty() && *unrestored.begin() < next) NoteGap(stream, *unrestored.begin(), next);
+  unrestored.erase(unrestored.begin(), unrestored.upper_bound(next));
 }
 
 // The stream's lowest step is `first`.
@@ -45,6 +56,7 @@ void NoteFirstStep(Stream& stream, std::optional<Step> first) {
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
   const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
   if (closed_unused && step) stream.loss->resumed_at = step;
+  PassUnrestored(stream, step.value_or(kNotBegun));
   if (stream.beginning.restored_to) {
     return NoteStepAfterRestore(state, stream, *stream.beginning.restored_to,
                                 step.value_or(kNotBegun));
@@ -85,6 +97,25 @@ void NoteRestoredWhole(Stream& stream, Step end) {
   if (!AwaitsWriter(stream) || stream.loss.value().dropped.End() > end) return;
   stream.beginning.restored_to.reset();
   stream.beginning.is_resumed = false;
+}
+
+void NoteUnrestored(Stream& stream, const Rewind& rewind) {
+  std::set<Step>& unrestored = stream.beginning.unrestored;
+  if (rewind.kind != RewindKind::kRestore) {
+    unrestored.erase(unrestored.lower_bound(rewind.first), unrestored.end());
+    return;
+  }
+  unrestored.insert(rewind.unrestored.begin(), rewind.unrestored.upper_bound(kMaxStep));
+  while (unrestored.size() > Rewind::kMostUnrestored) unrestored.erase(*unrestored.rbegin());
+}
+
+void NoteWriterWentOn(Stream& stream) {
+  if (!stream.epochs.rewinds.empty()) stream.epochs.rewinds.back().was_followed = true;
+}
+
+bool WasClosedBeforeRestore(const Stream& stream) {
+  const std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
+  return !rewinds.empty() && rewinds.back().was_closed && !rewinds.back().was_followed;
 }
 
 }  // namespace sluice::core

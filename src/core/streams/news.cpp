@@ -228,6 +228,7 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
   if (rewinds[0].kind != rewinds[1].kind) rewinds[1].kind = RewindKind::kRequested;
+  rewinds[1].was_followed |= rewinds[0].was_followed;
   rewinds.erase(rewinds.begin());
 }
 

@@ -45,6 +45,7 @@ bool IsSound(const Stream& stream) {
   return stream.epochs.attempt < kAttemptsPerEra &&
          stream.epochs.rewinds.size() <= stream.epochs.attempt &&
          stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
+         stream.beginning.unrestored.size() <= Rewind::kMostUnrestored &&
          stream.history.freed.Sound() && std::ranges::all_of(stream.give_ups.older, sound_untold) &&
          sound_ranks(stream.give_ups.newest) &&
          (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
@@ -81,6 +82,9 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.epochs.attempt = from.epochs.attempt;
   to.epochs.rewinds = from.epochs.rewinds;
   for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
+  to.beginning.unrestored = from.beginning.unrestored;
+  to.beginning.is_resumed = from.beginning.is_resumed;
+  if (to.beginning.is_resumed) to.beginning.restored_to = from.beginning.restored_to;
   to.loss = from.loss;
   if (to.loss) to.loss->era = to.loss->last_epoch = 0;
   to.newest.participants = from.newest.participants;
@@ -123,6 +127,7 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
   portable.waiting = subscriptions.waiting;
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
+    subscriber.has_default_terms = subscriber.has_rejoined = false;
     if (subscriber.workers) subscriber.workers = Workers{};
   }
   ForgetWhenChanged(portable);
@@ -131,8 +136,8 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
 
 bool IsSound(const Subscriptions& portable) {
   return portable.waiting.Sound() && std::ranges::all_of(portable.groups, [](const auto& entry) {
-           const auto& [terms, first, terms_from, changed_at, lag, workers, resized, arrays_seen] =
-               entry.second;
+           const auto& [terms, first, terms_from, changed_at, lag, workers, resized, arrays_seen,
+                        has_default_terms, has_rejoined] = entry.second;
            return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
                   first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
                   std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&

@@ -152,7 +152,8 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
       unsent_bytes_(std::move(unsent_bytes)) {}
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant deadline) {
-  if (std::holds_alternative<core::SetQuota>(command)) {
+  if (std::holds_alternative<core::SetQuota>(command) ||
+      std::holds_alternative<core::ImportDormant>(command)) {
     auto lasting = SubmitToLast(std::move(command), {}, core::Awaits::kStream, deadline);
     co_return co_await lasting;
   }

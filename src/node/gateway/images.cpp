@@ -3,16 +3,21 @@
 #include <ranges>
 
 #include "core/budget/dormancy.h"
+#include "core/catalogs/catalog_rules.h"
 #include "core/recovery/lineage.h"
+#include "core/rules/dormant_moves.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/origin.h"
-#include "core/streams/portable.h"
+#include "migration/migration.h"
 
 namespace sluice::node {
 namespace {
 
-wire::StepImage ImageOf(const core::Stream& stream, const core::StagedStep& staged) {
+static_assert(wire::kRecordFormat == core::kLedgerFormat);
+
+wire::StepImage ImageOf(const core::State& state, const core::Stream& stream,
+                        const core::StagedStep& staged) {
   return {.step = staged.step,
           .put_in = staged.epoch,
           .generation = staged.generation,
@@ -23,7 +28,8 @@ wire::StepImage ImageOf(const core::Stream& stream, const core::StagedStep& stag
           .written_bytes = staged.contents.written_bytes,
           .is_imported = staged.origin.has_value(),
           .awaits_subscriber = staged.holders.awaits_subscriber,
-          .is_of_origin = staged.origin && core::ComesByImport(stream, staged.step)};
+          .is_of_origin = staged.origin && core::ComesByImport(stream, staged.step),
+          .is_lost = staged.storage.lost || core::CatalogIsLost(state, staged)};
 }
 
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
@@ -52,7 +58,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
     const core::StagedStep* staged = state.FindLive(stream, *request.only);
-    if (staged != nullptr) image.steps.push_back(ImageOf(stream, *staged));
+    if (staged != nullptr) image.steps.push_back(ImageOf(state, stream, *staged));
     if (staged == nullptr) staged = state.FindRemembered(stream, *request.only);
     if (staged != nullptr) {
       image.declared = staged->declared;
@@ -63,12 +69,13 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     }
     return image;
   }
-  if (!stream.Unknown()) image.record = core::PortableRecord(stream);
+  if (!stream.Unknown()) image.record = migration::PortableRecord(request.record_format, stream);
+  image.owed_end = stream.beginning.owed_end;
   for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);
-    wire::StepImage& step = image.steps.emplace_back(ImageOf(stream, staged));
+    wire::StepImage& step = image.steps.emplace_back(ImageOf(state, stream, staged));
     for (const core::GroupProgress& group : staged.holders.groups) {
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
       step.releases.back().deliveries =
@@ -82,10 +89,19 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   return image;
 }
 
+wire::StreamImage ListsOfStreams(const core::State& state, const wire::ReadStream& request) {
+  if (request.dormant_page) return {.dormant = core::UnnamedDormant(state, *request.dormant_page)};
+  const auto awake = std::views::keys(state.streams);
+  const auto pages = std::views::keys(state.dormant.pages);
+  return {.unlisted = core::NamedDormant(state),
+          .awake = {awake.begin(), awake.end()},
+          .dormant_pages = {pages.begin(), pages.end()}};
+}
+
 }  // namespace
 
 wire::StreamImage ImageOf(const core::State& state, const wire::ReadStream& request) {
-  if (request.stream.empty()) return {.unlisted = core::DormantToExport(state)};
+  if (request.stream.empty()) return ListsOfStreams(state, request);
   if (const core::Stream* stream = state.FindStream(request.stream)) {
     return ImageOf(state, *stream, request);
   }

@@ -31,7 +31,8 @@ using Counterparts = mp::mp_list<
     std::pair<wire::AbortImport, core::AbortImport>,
     std::pair<wire::CloseImported, core::CloseImported>, std::pair<wire::Barrier, core::Barrier>,
     std::pair<wire::Drain, core::Drain>, std::pair<wire::Remove, core::Remove>,
-    std::pair<wire::ForgetStreams, core::ForgetStreams>, std::pair<wire::SetQuota, core::SetQuota>>;
+    std::pair<wire::ForgetStreams, core::ForgetStreams>, std::pair<wire::SetQuota, core::SetQuota>,
+    std::pair<wire::ImportDormant, core::ImportDormant>>;
 
 template <class Sent>
 using Counterpart = mp::mp_second<mp::mp_map_find<Counterparts, Sent>>;
@@ -68,6 +69,7 @@ core::Command ForLedger(wire::Drain drain) { return Translated(drain); }
 core::Command ForLedger(wire::Remove remove) { return Translated(remove); }
 core::Command ForLedger(wire::ForgetStreams forget) { return Translated(forget); }
 core::Command ForLedger(wire::SetQuota set) { return Translated(set); }
+core::Command ForLedger(wire::ImportDormant import) { return Translated(import); }
 
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.

@@ -13,6 +13,7 @@ namespace sluice::node {
 [[nodiscard]] core::Command ForLedger(wire::Remove remove);
 [[nodiscard]] core::Command ForLedger(wire::ForgetStreams forget);
 [[nodiscard]] core::Command ForLedger(wire::SetQuota set);
+[[nodiscard]] core::Command ForLedger(wire::ImportDormant import);
 
 [[nodiscard]] wire::Outcome ForClient(core::Outcome outcome);
 

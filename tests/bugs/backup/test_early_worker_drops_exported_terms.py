@@ -1,17 +1,8 @@
-"""A worker that starts before the import replaces its group's exported `every` and `max_lag` with
-the defaults.
+"""A worker that starts before the import leaves its group's exported terms as they were."""
 
-Trigger: a chain of jobs whose workers start beside the import, which docs/export.md allows. Nobody
-has given other options. The group then gets every step in place of every second, and with its
-`max_lag` gone it can stall the model.
-Cause: a first worker subscribes with default terms, which src/core/rules/subscriptions.cpp
-(ImportSubscriptions) keeps as if they had been chosen.
-"""
-
-from lab import SLUICE, Lab, declaration, expect, filled, open_bug, wait_until
+from lab import SLUICE, Lab, declaration, expect, filled, wait_until
 
 
-@open_bug("early_worker_drops_exported_terms")
 def test_early_worker_drops_exported_terms(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="job-1")
     first.sluice("subscribe", "s", "plots", "--every", 2).must()

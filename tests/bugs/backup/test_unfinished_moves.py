@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import MIB, SLUICE, Lab, expect, noise, open_bug, run
+from lab import MIB, SLUICE, Lab, expect, noise, run
 from lab.scripted import put_steps, reboot
 
 
@@ -61,9 +61,7 @@ def test_export_hides_unfinished_restore(lab: Lab) -> None:
     expect(exported.code == 1 and "has yet to bring" in exported.err, exported)
 
 
-@open_bug("export_hides_import_stopped_at_gap")
 def test_export_hides_import_stopped_at_gap(lab: Lab, trigger: bool) -> None:
-    """`CheckImported` looks only for an unfinished step, and not at the stream's origin."""
     old, new = lab.up(), lab.up(name="new")
     put_steps(old, range(3))
     old.sluice("export", "--to", "saved").must()
@@ -72,3 +70,14 @@ def test_export_hides_import_stopped_at_gap(lab: Lab, trigger: bool) -> None:
     assert new.sluice("import", "--from", "saved").code == (6 if trigger else 0)
     exported = new.sluice("export", "--to", "next")
     expect((exported.code != 0) == trigger, exported)
+    new.sluice("import", "--from", "saved", "--skip-gaps")
+    new.sluice("export", "--to", "next").must()
+
+
+def test_quota_of_unbegun_stream_vanishes(lab: Lab) -> None:
+    old, new = lab.up(), lab.up(name="new")
+    put_steps(old, range(1))
+    old.sluice("quota", "next-job", "--memory", "5MiB").must()
+    old.sluice("export", "--to", "saved").must()
+    new.sluice("import", "--from", "saved").must()
+    expect([quota["streams"] for quota in new.status()["quotas"]] == ["next-job"], "it is gone")

@@ -1,18 +1,8 @@
-"""A closed stream whose last step is half filled is open after an import, so its readers wait for
-ever, with no error and no end.
+"""A closed stream whose last step is half filled is closed after an import too."""
 
-Trigger: a rank dies in the last step, the job closes the stream and exports it, and the next job
-imports it to finish the analysis. Both commands exit with 3, which docs/slurm.md's script excuses.
-In the old cluster the reader got `incomplete` and then the end. In the new one it gets "not
-declared yet" at every timeout, and `sluice archive` and `sluice work` never end.
-Cause: `StreamImport` in src/archive/import.cpp (Stop) ends the stream's import at the unfinished
-step without calling End, though no step follows.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("unfinished_step_leaves_import_open")
 def test_unfinished_step_leaves_import_open(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="first")
     first.put(0, b"whole")

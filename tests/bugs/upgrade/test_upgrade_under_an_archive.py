@@ -11,7 +11,6 @@ from lab import (
     declaration,
     expect,
     filled,
-    open_bug,
     release,
     run,
     wait_until,
@@ -19,9 +18,7 @@ from lab import (
 from lab.archives import opened
 
 
-@open_bug("upgrade_stops_running_archive")
 def test_upgrade_stops_running_archive(lab: Lab) -> None:
-    """It cannot decode the stream's new record. Nothing is lost, and the new program goes on."""
     old = release("0.4.0") / "bin/sluice"
     cluster = lab.use(LocalCluster(lab.folder / "cluster"))
     run(old, "up", "--dir", cluster.folder, "--memory=64MiB", "--wait", PATIENCE).must()

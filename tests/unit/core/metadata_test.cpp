@@ -151,7 +151,8 @@ TEST(DormantMetadata, CoversTheHeapAndTheSnapshots) {
     if (heap_at_start == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
     core::DormantStreams dormant;
     for (std::size_t stream = 0; stream < 50'000; ++stream) {
-      dormant.Add(std::to_string(stream), Encode(fmt::format("{:100}", stream % kinds)));
+      dormant.Add(core::HashOfName(std::to_string(stream)),
+                  Encode(fmt::format("{:100}", stream % kinds)));
     }
     const std::uint64_t heap = HeapInUse() - heap_at_start;
     EXPECT_GE(core::MetadataOf(dormant), heap + core::kSnapshotCopies * Encode(dormant).size());

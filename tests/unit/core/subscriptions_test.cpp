@@ -9,6 +9,7 @@
 #include "core/budget/dormancy.h"
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
+#include "core/rules/dormant_moves.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/portable.h"
@@ -254,7 +255,7 @@ TEST(SubscriptionsInASmallLedger, OutlastDormancy) {
   for (int other = 0; rig.state().FindStream("ocean") != nullptr; ++other) {
     ASSERT_FALSE(rig.Apply(std::to_string(other), core::CloseStream{}).error);
   }
-  EXPECT_THAT(core::DormantToExport(rig.state()), ElementsAre("ocean"));
+  EXPECT_THAT(core::NamedDormant(rig.state()), ElementsAre("ocean"));
   EXPECT_EQ(ocean.Refusal(late), Code::kUnavailable);
   ASSERT_TRUE(ocean.Puts(0, 4));
   EXPECT_THAT(ocean.ReadAll({"g"}), ElementsAre(0, 2));

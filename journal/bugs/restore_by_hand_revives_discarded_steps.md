@@ -1,0 +1,16 @@
+# restore_by_hand_revives_discarded_steps
+
+**Found by** a model, testing the operator's tools.
+
+**How it showed.** A restore refused since the folder lacked a lost step. The manual's way on, a rewind by hand, then
+served a step that had been replaced, or aborted.
+
+**Cause.** Only a salvage made the import ask whether a writer had gone on, and an ordinary rewind forgets aborts.
+
+**Fix.** Each rewind notes whether a writer followed it. The manual's way on is now `--restore --skip-gaps`, whose
+rewind is a restore's. See [restores with gaps](../restores-with-gaps.md).
+
+**Test.** `test_restore_by_hand_revives_discarded_steps`. Its case of an abort follows the new advice.
+
+**Cost.** A rewind by hand followed by `--restore` still brings an aborted step back. It is the only way to undo an
+abort.
