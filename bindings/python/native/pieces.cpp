@@ -75,6 +75,13 @@ std::vector<std::string> DimsOf(py::handle data, int axes, const std::string& ar
   return names;
 }
 
+bool RepeatsElements(const Py_buffer& buffer) {
+  for (int axis = 0; buffer.len > 0 && axis < buffer.ndim; ++axis) {
+    if (buffer.strides[axis] == 0 && buffer.shape[axis] > 1) return true;
+  }
+  return false;
+}
+
 bool HidesAny(py::handle data) {
   return IsMasked(data, 0) &&
          Call(Import("numpy.ma", "is_masked"), py::make_tuple(data)).cast<bool>();
@@ -120,6 +127,11 @@ py::memoryview ViewOf(py::handle data, P& piece) {
     py::memoryview view = MemoryOf(data, array);
     if (PyMemoryView_GET_BUFFER(view.ptr())->readonly != 0) {
       Raise({Code::kInvalidArgument, fmt::format("the memory for '{}' is read-only", array)});
+    }
+    if (RepeatsElements(*PyMemoryView_GET_BUFFER(view.ptr()))) {
+      Raise(
+          {Code::kInvalidArgument,
+           fmt::format("the memory for '{}' is broadcast along an axis: read into a copy", array)});
     }
     if (HidesAny(data)) {
       Raise({Code::kInvalidArgument,

@@ -39,19 +39,36 @@ time.sleep(600)
 """
 
 
-def test_slurm_chain_cannot_restart_model(lab: Lab, trigger: bool) -> None:
+# It is still putting when it is told to stop.
+SLOW_MODEL = f"""#!{sys.executable}
+import os, signal, time, sluice
+from lab import declaration, filled
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+model = sluice.connect().writer("ocean")
+model.put(0, filled(8), declaration(8))
+open("running", "w").close()
+signal.sigwait([signal.SIGTERM])
+time.sleep(float(os.environ["DELAY"]))
+model.put(1, filled(8), declaration(8))
+"""
+
+
+def write_scripts(model: str) -> None:
     job = example("slurm.md", "--signal=B:USR1").replace(
         "sluice node ", "sluice node --memory 64MiB "
     )
     for name, text in {
         "srun": SRUN,
-        "model": MODEL,
+        "model": model,
         "analysis": "#!/bin/sh\nexec sleep 600\n",
         "job": job,
     }.items():
         Path(name).write_text(text)
         Path(name).chmod(0o755)
 
+
+def test_slurm_chain_cannot_restart_model(lab: Lab, trigger: bool) -> None:
+    write_scripts(MODEL)
     for number in (1, 2):
         saved = ["run-1.0/saved"] if number == 2 else []
         slurm = {
@@ -68,3 +85,15 @@ def test_slurm_chain_cannot_restart_model(lab: Lab, trigger: bool) -> None:
 
     outcome = Path("outcome-2").read_text()
     expect(outcome == "done", f"the second job's model got {outcome}")
+
+
+def test_slurm_export_races_last_put(lab: Lab, trigger: bool) -> None:
+    write_scripts(SLOW_MODEL)
+    slurm = {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "3", "DELAY": str(3 * trigger)}
+    script = lab.spawn(
+        "./job", env=os.environ | slurm | {"PATH": f"{lab.folder}:{os.environ['PATH']}"}
+    )
+    wait_until(Path("running").exists, "the model")
+    script.send_signal(signal.SIGUSR1)
+    script.wait(PATIENCE)
+    expect(Path("run-1.0/saved/ocean/1").exists(), "the export began before the model had ended")

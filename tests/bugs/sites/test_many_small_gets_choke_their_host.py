@@ -10,20 +10,19 @@ KiB each, all is well. A mesh does the same. At 1 Gbit/s, 500 readers of 120 KiB
 import json
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, Network, expect, run
+from lab import MIB, SLUICE, Lab, Network, expect, open_bug, run
 from lab.links import limit_link_to, received_by
 
-HOST, READERS = 30, 256
+HOST = 30
 
 
-def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
+def expect_columns_to_be_read(lab: Lab, readers: int, shape: list[int]) -> None:
     network = Network()
     cluster = lab.nodes(10, network=network)
     cluster.start_all()
     place = network.on(HOST)
     limit_link_to(HOST)
 
-    shape = [400 if trigger else 800, 64 * READERS]
     workload = {
         "name": "columns",
         "values": "noise",
@@ -31,7 +30,7 @@ def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
         "cluster": {"nodes": 10, "memory": "64MiB"},
         "arrays": [{"name": "field", "dtype": "float32", "shape": shape}],
         "producers": {"grid": [64, 1]},
-        "consumers": [{"name": "analysis", "grid": [1, READERS]}],
+        "consumers": [{"name": "analysis", "grid": [1, readers]}],
     }
     Path("columns.json").write_text(json.dumps(workload))
     options = [
@@ -53,3 +52,13 @@ def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
         f"the host received {received_by(HOST) // MIB} MiB for a step of "
         f"{step // MIB} MiB: {bench.err}",
     )
+
+
+def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
+    expect_columns_to_be_read(lab, 256, [400 if trigger else 800, 16384])
+
+
+@open_bug("crowded_host_chokes_its_link")
+def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
+    """A host's queue has 512 seats (src/transfer/flow/board.cpp), and holds no further get back."""
+    expect_columns_to_be_read(lab, 1024 if trigger else 256, [400, 16384])
