@@ -169,7 +169,7 @@ constexpr std::uint64_t kShards = 8;
 
 using RoomSearch = testing::TestWithParam<std::uint64_t>;
 
-TEST_P(RoomSearch, DISABLED_FindsNoNeedlessWaitDeadlockOrOverdraft) {
+TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
   const char* given = std::getenv("SLUICE_ROOM_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::string seeds = given != nullptr ? given : "0-399";
   const std::uint64_t last = std::stoull(seeds.substr(seeds.find('-') + 1));
