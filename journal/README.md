@@ -32,6 +32,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
 | [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
+| [Who gets the ledger's loans](loans.md) | Any needed step borrows, and the loan of the largest catalog that is away is never repaid |
 | [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads. In a tie both replay their disks, or wait |
 | [Commands that arrive late](late-repeats.md) | Each names the state that its client saw |
 | [Commands that act on more than their callers saw](late-commands.md) | Rewinds, declarations and releases name what they saw too, and only a delivered step counts as read |
@@ -45,10 +46,13 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 |---|---|
 | [Which step gets room, and when to spill](admission-and-spill.md) | Whole steps are admitted. The newest are copied to flash early |
 | [A promise whose size is unknown](promised-room.md) | A step's room grows with what its puts cost, and later steps give theirs back |
+| [Needed steps](needed-steps.md) | They wait only for stored bytes and for other streams' floors |
+| [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
 | [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |
 | [Calls that fail or overlap](failed-and-concurrent-calls.md) | A failed open is withdrawn. [Attempts](attempts.md) later changed how readers are told |
 | [Calling a live producer lost](leases.md) | Only silence that the leader could have heard through counts |
+| [What a renewal says](what-a-renewal-says.md) | It lists the client's pins, and an excuse stands until one comes without it |
 | [Renewing a lease through the voters](renewing-through-voters.md) | A rank is blamed only if it had a way to be heard |
 | [One owner for a rank, and one run for a step](one-owner-and-one-run.md) | An open fences earlier writers, and a fenced writer that still calls shows a second copy |
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
@@ -159,6 +163,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
 | [An export carries its stream](stream-records.md) | It saves the stream's record, and an import restores that |
 | [Rewound steps in an export](rewound-steps.md) | They are kept apart until the operator restores or prunes them |
+| [Restores with gaps](restores-with-gaps.md) | A restore's rewind names the steps that it cannot bring back |
+| [Dormant streams in exports](dormant-streams-in-exports.md) | They move by the hashes of their names |
 | [Fortran arrays](fortran-binding.md) | Typed dummy arguments, with strides measured in Fortran |
 | [Python arrays](python-binding.md) | The buffer protocol, with no tie to NumPy's version |
 | [Releasing in Python](releasing-in-python.md) | Only `release()` releases, and a loop that forgets it raises |
@@ -167,6 +173,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [How an export records holes](holes-in-exports.md) | In the form in which the step was put: boxes, and packed runs along a list's own axes |
 | [Which rows of an archive stand](archive-rows-that-stand.md) | The stream's record decides, and rows that are taken back are set aside |
 | [Missing integers in an archive](marks-for-integers.md) | An array gains a mark when it first needs one |
+| [How arrays are stored](stored-forms.md) | One list of marks, and a record of each array's stored type |
 | [Judging an import](judging-imports.md) | Every step is judged before anything changes, and a restore's rewind has a kind of its own |
 | [When an ADIOS2 stream ends](when-an-adios2-stream-ends.md) | What `Close` means for a program that appends |
 
