@@ -2,11 +2,17 @@
 
 import pytest
 
-from lab import MIB, Lab, expect, noise
+from lab import MIB, Lab, expect, noise, open_bug
 
 
 @pytest.mark.parametrize(
-    ("how", "by_hand"), [("replaced", True), ("replaced", False), ("aborted", False)]
+    ("how", "by_hand"),
+    [
+        ("replaced", True),
+        ("replaced", False),
+        ("aborted", False),
+        pytest.param("aborted", True, marks=open_bug("rewind_by_hand_revives_aborted_step")),
+    ],
 )
 def test_restore_by_hand_revives_discarded_steps(
     lab: Lab, trigger: bool, how: str, by_hand: bool
@@ -33,9 +39,9 @@ def test_restore_by_hand_revives_discarded_steps(
     elif trigger:
         cluster.sluice("rewind", "s", 0).must()
         restored = cluster.sluice("import", "--from", "saved", "--restore")
-    assert restored.code == (6 if trigger else 0)
     assert cluster.gives(0, noise(MIB, 0))
     expect(
         3 not in cluster.steps() or not cluster.gives(3, noise(MIB, 3)),
         f"the discarded step 3 is back, after {restored}",
     )
+    assert restored.code == (6 if trigger else 0)
