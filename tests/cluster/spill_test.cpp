@@ -174,7 +174,7 @@ TEST_F(Spill, NeverEvictsAStepThatIsFillingOrBeingRead) {
 
 TEST_F(Spill, MakesRoomOutOfAStepOnlyOnceItsReaderLetsGoOrDies) {
   StartWith();
-  Flow large = NewFlow({.bytes = 32 * kMiB});
+  Flow large = NewFlow({.bytes = 38 * kMiB});  // Two would not fit, even with the reserve.
   Must(large.Produce(0));
   const auto reader = StartRank(large.spec(), 0, {{Verb::kGetNext, 0}, {Verb::kGetNext, 1}});
   AwaitState(large, 0, BufferState::kReading);
