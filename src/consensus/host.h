@@ -31,6 +31,7 @@ struct Roster {
 struct ShownDisk {
   std::uint64_t id = 0;
   Bytes provenance;
+  bool operator==(const ShownDisk&) const = default;
 };
 using Disks = std::map<NodeId, ShownDisk>;
 
@@ -70,10 +71,16 @@ class Host {
   [[nodiscard]] virtual Disk OnDisk() const = 0;
   // Which history its state is of, for another host to judge.
   [[nodiscard]] virtual Bytes Provenance() const { return {}; }
-  // A node whose state is as far as its own but differs, and has more witnesses. Restore then takes
-  // that state.
-  [[nodiscard]] virtual std::optional<NodeId> OutvotedBy(const Disks& /*disks*/) {
+  // A node whose state may have more witnesses than its own, though it is no further.
+  [[nodiscard]] virtual std::optional<NodeId> OutvotedBy(const Disks& /*disks*/,
+                                                         bool /*may_go_back*/) {
     return std::nullopt;
+  }
+  // For a state that a salvage has fetched.
+  virtual void Consider(NodeId /*from*/, ByteView snapshot) { Restore(snapshot); }
+  // Whether it has seen that state of the node, and keeps its own.
+  [[nodiscard]] virtual bool HasRejected(NodeId /*node*/, LogIndex /*applied*/) const {
+    return false;
   }
   // Starts writing the ballot to it.
   virtual void Pledge(std::uint64_t ballot) = 0;

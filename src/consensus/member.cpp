@@ -61,7 +61,7 @@ class RaftMember final : public Member {
     } else if (std::holds_alternative<Fetch>(head)) {
       Send(host_, from, Fetched{host_.Snapshot()});
     } else if (const auto* fetched = std::get_if<Fetched>(&head)) {
-      host_.Restore(fetched->state);
+      host_.Consider(from, fetched->state);
     } else {
       refounding_.OnInquire(from, std::get<Inquire>(head));
     }

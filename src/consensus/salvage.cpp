@@ -94,6 +94,18 @@ void Salvage::FetchFrom(NodeId node) {
   fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
 }
 
+// A further state may name more witnesses, and be in a later era.
+std::optional<NodeId> Salvage::NodeWithBetterState(const Testimonies& all) {
+  std::optional<NodeId> better = host_.OutvotedBy(DisksOf(all), /*may_go_back=*/log_.empty());
+  LogIndex furthest = host_.Applied();
+  for (const Testimony& one : all) {
+    if (one.applied <= furthest || host_.HasRejected(NodeOf(one.seat), one.applied)) continue;
+    furthest = one.applied;
+    better = NodeOf(one.seat);
+  }
+  return better;
+}
+
 std::optional<Snapshot> Salvage::Pursue() {
   lack_ = {};
   CallWitnesses();
@@ -104,21 +116,17 @@ std::optional<Snapshot> Salvage::Pursue() {
   }
   Testimonies all = canvass_.Survey(bystanders_);
   all.insert(all.end(), testimonies.begin(), testimonies.end());
-  const Testimony furthest = std::ranges::max(all, {}, &Testimony::applied);
-  // A further state may name more witnesses, and be in a later era.
-  if (furthest.applied > host_.Applied()) {
-    FetchFrom(NodeOf(furthest.seat));
-    return std::nullopt;
-  }
-  if (const std::optional<NodeId> sounder = host_.OutvotedBy(DisksOf(all))) {
-    FetchFrom(*sounder);
+  if (const std::optional<NodeId> better = NodeWithBetterState(all)) {
+    FetchFrom(*better);
     return std::nullopt;
   }
   if (!HasEnough(testimonies)) return std::nullopt;
 
   const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };
   const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };
-  const Term least = EraStart(host_.Applied()) + (lack_.disks.empty() ? 1 : kErasLeapt) * kEraSpan;
+  // Past a rejected state too, so that its node takes the new one.
+  const Term least = EraStart(std::ranges::max(all, {}, &Testimony::applied).applied) +
+                     (lack_.disks.empty() ? 1 : kErasLeapt) * kEraSpan;
   if (!Proposed() || canvass_.ballot() < least || !std::ranges::all_of(testimonies, willing)) {
     const Term term = std::ranges::max(all, {}, &Testimony::term).term;
     canvass_.Propose(std::max(EraStart(term) + kEraSpan, least));

@@ -60,6 +60,7 @@ class Salvage {
   // Brings `lack_` up to date, and returns whether the salvage may go on.
   [[nodiscard]] bool HasEnough(const Testimonies& testimonies);
   [[nodiscard]] bool Accepted(std::set<NodeId> silent);
+  [[nodiscard]] std::optional<NodeId> NodeWithBetterState(const Testimonies& all);
   void FetchFrom(NodeId node);
   [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);

@@ -114,7 +114,7 @@ ClusterStatus StatusOf(const State& state) {
   if (state.flash_spread != 0 && !SalvageCouldSpareDisks(state)) {
     status.not_durable =
         "so few disks have the ledger that a reboot could spare none; start the nodes that are "
-        "dead, or remove them";
+        "dead, or remove them, and mount any state folder that is absent";
   }
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);

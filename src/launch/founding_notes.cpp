@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <charconv>
+
 #include "wire/settings_file.h"
 
 namespace sluice::launch {
@@ -20,6 +22,7 @@ bool HasRoomBeside(std::filesystem::path note) {
 FoundingNotes::FoundingNotes(const std::filesystem::path& cluster_file, bool is_own,
                              const NodeRecord& record)
     : is_own_(is_own),
+      cluster_file_(cluster_file),
       cluster_id_(record.cluster_id),
       founded_file_(wire::FoundedFileFor(cluster_file)) {
   if (is_own) return;
@@ -42,6 +45,23 @@ node::Past FoundingNotes::Recall(const NodeRecord& record) const {
       .on_disk = ReadLandmark()};
   past.foundings.erase(0);
   return past;
+}
+
+wire::NodeAddresses FoundingNotes::Unlisted(FoundingId founding,
+                                            const wire::NodeAddresses& listed) const {
+  wire::NodeAddresses nodes;
+  const std::string prefix = wire::FoundedFileFor(cluster_file_).filename().native() + '-';
+  for (const std::filesystem::path& note :
+       EntriesStartingWith(founded_file_.parent_path(), prefix)) {
+    const std::string name = note.filename();
+    NodeId node = 0;
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), node);
+    if (founding == 0 || listed.contains(node) || wire::ReadFounding(note, cluster_id_) != founding)
+      continue;
+    const auto record = ReadRecordNote(cluster_file_, node);
+    if (record && !record->removed) nodes[node] = record->control;
+  }
+  return nodes;
 }
 
 void FoundingNotes::NoteServing(FoundingId founding) const {

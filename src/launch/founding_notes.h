@@ -19,6 +19,9 @@ class FoundingNotes {
 
   [[nodiscard]] const std::filesystem::path& founded_file() const { return founded_file_; }
   [[nodiscard]] node::Past Recall(const NodeRecord& record) const;
+  // As in node::Past.
+  [[nodiscard]] wire::NodeAddresses Unlisted(FoundingId founding,
+                                             const wire::NodeAddresses& listed) const;
 
   void NoteServing(FoundingId founding) const;
   // The entry at which this node's disk replaced another. Every sound salvage has that entry, and
@@ -34,6 +37,7 @@ class FoundingNotes {
   [[nodiscard]] wire::FoundingEnd ReadEnd() const;
 
   bool is_own_;
+  std::filesystem::path cluster_file_;
   std::string cluster_id_;
   std::filesystem::path founded_file_;
   std::filesystem::path ended_file_;

@@ -264,6 +264,7 @@ class StagingNode final : public Node {
         if (!message.leaving && MayHaveAnotherHistory()) return;
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
         if (message.term < state().LossAcceptedAt()) return;  // That leader was given up.
+        feed_.AllowForRestore(message);
         keeper_.ExpectLoan(message.lent_bytes);
         replica_checker_.Hear(message);
         replica_checker_.Compare(message.index, message.outcomes_hash);
@@ -482,6 +483,7 @@ class StagingNode final : public Node {
     }
     FollowLeadership();
     if (leader_) leader_->Tick();
+    if (Votes() && feed_.InTouch()) peers_.NoteVoting();
     peers_.Tick();
     feed_.Tick();
     FollowFeed();

@@ -18,6 +18,8 @@ struct Origin {
   FoundingId founding = 0;
   bool used = false;  // By any client.
   GivenUpFoundings given_up{};
+  std::uint32_t ids_known =
+      0;  // If it has given up any: it has never heard of nodes from this id on.
   bool operator==(const Origin&) const = default;
 };
 // First on a connection between nodes, and again when its sender's origin has changed.

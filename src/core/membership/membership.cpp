@@ -41,6 +41,7 @@ void MapChanged(State& state) {
 void Enrol(State& state, NodeInfo info) {
   if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
   Node& node = state.nodes[info.id];
+  node.runs_without_disk = info.disk == kNoDisk;
   // A disk that is absent has not been replaced.
   if (info.disk == kNoDisk && !node.removed) info.disk = node.info.disk;
   PlaceOnHost(state, node, info);

@@ -26,7 +26,8 @@ struct Node {
   LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
   LogIndex removed_at = 0;
   LogIndex disk_since = 0;  // When it came with its present disk in place of another.
-  std::string host_alias;   // Another name of its host, under which that counts as a domain.
+  bool runs_without_disk = false;
+  std::string host_alias;  // Another name of its host, under which that counts as a domain.
   Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the steps that go to flash.
 
   [[nodiscard]] const std::string& host() const {

@@ -103,6 +103,7 @@ struct Tags<core::Node> {
     field(70, node.returned_at);
     field(71, node.disk_since);
     field(600, node.host_alias);
+    field(603, node.runs_without_disk);
   }
 };
 

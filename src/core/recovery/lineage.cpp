@@ -39,8 +39,11 @@ Status Apply(State& state, const Attest& attest) {
   const bool trusted = seen.era == state.era || state.Continues(seen.era);
   // The ledger was put back to before a salvage, or has had another in its place.
   const bool unnoticed = !state.may_lack_streams && !HasPassed(state, seen);
-  const bool later =
-      attest.by_node && seen.era > state.era && (seen.index >= state.index || unnoticed);
+  // A client may be of another founding, or have seen a salvage that reached no disk.
+  const bool credible =
+      attest.by_node || (seen.era < EraAfterLeap(state.era, 0) && seen.index >= kEraSpan &&
+                         seen.on_disk >= EraStart(seen.index));
+  const bool later = credible && seen.era > state.era && (seen.index >= state.index || unnoticed);
   if (later || (trusted && !HasPassed(state, seen))) {
     SkipGenerationsOf(state, seen);
     PutAllInDoubt(state, EraAfter(state, seen));

@@ -91,9 +91,10 @@ bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes) {
 }
 
 bool SalvageCouldSpareDisks(const Overview& state) {
+  const auto is_absent = [](const Node& node) { return node.dead || node.runs_without_disk; };
   std::set<NodeId> unsure;
   for (const Node& node : state.nodes) {
-    if (!node.removed && (node.dead || !HasItsDisk(state, node.info.id, node.info.disk)))
+    if (!node.removed && (is_absent(node) || !HasItsDisk(state, node.info.id, node.info.disk)))
       unsure.insert(node.domain);
   }
   std::set<NodeId> lost;
@@ -103,7 +104,7 @@ bool SalvageCouldSpareDisks(const Overview& state) {
     if (lost.size() < DisksThatMayBeLost(state) && Awaited(state, node) &&
         !unsure.contains(node.domain))
       lost.insert(node.domain);
-    disks[node.info.id] = node.dead || lost.contains(node.domain) ? kNoDisk : node.info.disk;
+    disks[node.info.id] = is_absent(node) || lost.contains(node.domain) ? kNoDisk : node.info.disk;
   }
   return DisksVouch(state, Forgetful(state, disks));
 }

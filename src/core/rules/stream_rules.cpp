@@ -64,8 +64,10 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
                 "rewind to step {} or later, or go on under another name",
                 Quoted(context.name), kMaxGroupsNoted, stream.news.dropped_groups_reached);
   }
-  if (state.may_lack_streams && stream.epochs.attempt == 0 && stream.End() == 0)
+  if (state.may_lack_streams && stream.epochs.attempt == 0 && stream.End() == 0) {
     NoteUnknownGroups(stream);
+    NoteUnknownProgress(stream);  // Of those that have subscribed again.
+  }
   if (rewind.kind == RewindKind::kRequested && !rewind.spares_steps) {
     ClearSuspects(state, stream, rewind.first);
   }

@@ -7,6 +7,7 @@ namespace {
 constexpr std::size_t kWindowBytes = 256 * kKiB;
 
 constexpr Duration kDetourLasts = 10s;
+constexpr Duration kLeaderProvesItself = 3s;
 constexpr Duration kRefetchPeriod = 50ms;
 constexpr Duration kSnapshotPeriod = 1s;
 
@@ -46,13 +47,24 @@ void Feed::Restart() {
   recent_.clear();
   recent_bytes_ = 0;
   // A node without a ledger listens to every founding, and may have heard of another's leader.
-  if (pulse_.founding != state_.founding()) {
-    pulse_ = {};
-    forwarded_ = {};
-    heard_at_ = current_at_ = std::nullopt;
-    catching_up_to_.reset();
-  }
+  if (pulse_.founding != state_.founding()) ForgetLeader();
   NoteProgress(replica_.Applied());
+}
+
+void Feed::AllowForRestore(const wire::Pulse& pulse) {
+  if (pulse.term >= pulse_.term || InTouch() || pulse.founding != pulse_.founding) return;
+  if (pulse.salvaged_into == pulse_.salvaged_into) return;
+  // A pulse may also be late, or of a leader that has yet to step down.
+  const Instant now = self_.loop.Now();
+  if (lower_term_.first != pulse.term) lower_term_ = {pulse.term, now};
+  if (now - lower_term_.second >= kLeaderProvesItself) ForgetLeader();
+}
+
+void Feed::ForgetLeader() {
+  pulse_ = {};
+  forwarded_ = {};
+  heard_at_ = current_at_ = std::nullopt;
+  catching_up_to_.reset();
 }
 
 void Feed::GoBack() {

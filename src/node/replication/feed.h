@@ -49,6 +49,9 @@ class Feed {
   void Restart();
   // The same, if that may be behind where it was.
   void GoBack();
+  // Before a pulse is received. Terms count anew in a cluster that was put back, so a node that has
+  // lost its leader listens to one of another salvage, as it would after a restart.
+  void AllowForRestore(const wire::Pulse& pulse);
   // On the leader, about every 50 ms.
   void Pulse(std::uint64_t term, const wire::Shunning& shunning, wire::Lifeline lifeline = {},
              std::vector<NodeId> unheard = {});
@@ -77,6 +80,7 @@ class Feed {
   [[nodiscard]] bool Lately(std::optional<Instant> moment) const;
   [[nodiscard]] NodeId BestUpstream() const;
   void Detour(std::uint64_t detours);
+  void ForgetLeader();
   void Replant();
   void Subscribe(bool missed_some);
   void NoteProgress(LogIndex applied);
@@ -87,6 +91,8 @@ class Feed {
   Peers& peers_;
   consensus::Host& replica_;
 
+  std::pair<std::uint64_t, Instant>
+      lower_term_;     // Of another salvage, and when it was first heard.
   wire::Pulse pulse_;  // The newest.
   std::optional<Instant> heard_at_;
   std::optional<Instant> current_at_;

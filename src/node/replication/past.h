@@ -1,9 +1,11 @@
 // What is known of a cluster's past without its ledger, and decides whether empty nodes found it.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/era.h"
+#include "base/striping.h"
 #include "protocol/history_commands.h"
 #include "wire/founding_end.h"
 
@@ -20,6 +22,7 @@ struct Past {
   bool has_left = false;       // An earlier process was removed from this cluster, and so saw it.
   FoundingId last_served = 0;  // By the record beside the cluster file alone.
   core::Landmark on_disk{};    // Of that founding, by the same record. Usually empty.
+  std::map<NodeId, Address> unlisted{};  // Those whose notes show that they have joined it.
 };
 
 }  // namespace sluice::node

@@ -245,7 +245,8 @@ void Peers::Overhear(NodeId node, const Address& address) {
 }
 
 wire::Origin Peers::origin() const {
-  return {founding(), state_.metadata_bytes > 0, state_.given_up};
+  return {founding(), state_.metadata_bytes > 0, state_.given_up,
+          static_cast<std::uint32_t>(state_.given_up.empty() ? 0 : state_.nodes.size())};
 }
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
@@ -254,7 +255,11 @@ bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
   if (theirs.founding == own || state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 ||
       own == 0)
     return true;
-  if (const auto ours = theirs.given_up.find(own); ours != theirs.given_up.end()) {
+  // Nobody has consented to the loss of a cluster that serves on nodes unknown to them.
+  const bool overlooked =
+      state_.other_foundings.contains(theirs.founding) ||
+      (self_.id() >= theirs.ids_known && voted_at_ > self_.loop.Now() - kForeignerLasts);
+  if (const auto ours = theirs.given_up.find(own); ours != theirs.given_up.end() && !overlooked) {
     given_up_.insert(*ours);
     return true;
   }

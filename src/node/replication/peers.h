@@ -49,6 +49,8 @@ class Peers {
   };
   // While it has no ledger: the founding that its fragments are of.
   void SpeakFor(FoundingId founding) { of_fragments_ = founding; }
+  // At each tick in which it is a voter that has a leader.
+  void NoteVoting() { voted_at_ = self_.loop.Now(); }
   // Those heard in the last few seconds.
   [[nodiscard]] const std::map<NodeId, Foreigner>& foreigners() const { return foreigners_; }
 
@@ -87,6 +89,7 @@ class Peers {
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;
   std::map<NodeId, Foreigner> foreigners_;
+  std::optional<Instant> voted_at_;
   FoundingId of_fragments_ = 0;
   GivenUpFoundings given_up_;  // Only those that this node has had.
   Obstacles obstacles_{self_};

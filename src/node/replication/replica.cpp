@@ -12,10 +12,6 @@
 namespace sluice::node {
 namespace {
 
-Lineage LineageOf(const consensus::ShownDisk& disk) {
-  return Decode<Lineage>(disk.provenance).value_or(Lineage());
-}
-
 // A node that has since served a founding of which the state knows nothing has had its folder given
 // up, though that may be the very one that the state lists.
 bool IsBarred(const core::Overview& state, const consensus::ShownDisk& disk) {
@@ -25,12 +21,6 @@ bool IsBarred(const core::Overview& state, const consensus::ShownDisk& disk) {
 
 bool HasWithheldSteps(const core::Overview& state, const consensus::ShownDisk& disk) {
   return state.withheld && state.withheld->disks.contains(disk.id);
-}
-
-// Only folders that were put back or replaced can be, or those that release 0.3.0 went on without.
-bool IsOfAnotherHistory(const core::Overview& state, const consensus::ShownDisk& disk) {
-  const Lineage lineage = LineageOf(disk);
-  return lineage.founding == state.founding() && !core::HasPassed(state, lineage.landmark);
 }
 
 core::DiskIds IdsOf(const core::Overview& state, const consensus::Disks& disks,
@@ -70,7 +60,8 @@ void Replica::Restore(ByteView snapshot) {
     feed_.Restart();
     return hooks_.on_jumped(Jump::kSkipped);
   }
-  const Result<bool> restored = CheckIsKin(snapshot).and_then([&] { return Take(snapshot); });
+  const Result<bool> restored =
+      CheckIsKin(snapshot).and_then([&] { return ledger_.Restore(snapshot); });
   if (!restored && !std::exchange(unreadable_, restored.error())) {
     spdlog::error("cannot read the ledger: {}", restored.error().message);
   }
@@ -79,34 +70,14 @@ void Replica::Restore(ByteView snapshot) {
   hooks_.on_jumped(Jump::kCopied);
 }
 
-Result<bool> Replica::Take(ByteView snapshot) {
-  if (sounder_.index != state().index || sounder_.hash != ChecksumOf(snapshot)) {
-    return ledger_.Restore(snapshot);
-  }
-  spdlog::error("this node's ledger differs from the others' at entry {}; taking theirs",
-                state().index);
-  hashed_ = std::exchange(sounder_, {});
-  return ledger_.Replace(snapshot).map([] { return true; });
-}
-
-const HashedState& Replica::Hashed() {
-  if (hashed_.index != state().index) hashed_ = {state().index, ChecksumOf(Snapshot())};
-  return hashed_;
-}
-
-std::optional<NodeId> Replica::OutvotedBy(const consensus::Disks& disks) {
-  std::map<std::uint64_t, std::vector<NodeId>> witnesses;
-  for (const auto& [node, disk] : disks) {
-    const HashedState shown = LineageOf(disk).witnessed;
-    if (shown.index == state().index) witnesses[shown.hash].push_back(node);
-  }
-  const auto commonest = std::ranges::max_element(
-      witnesses, {}, [](const auto& entry) { return entry.second.size(); });
-  if (commonest == witnesses.end()) return std::nullopt;
-  const auto& [hash, nodes] = *commonest;
-  if (nodes.size() < 2 || nodes.size() <= witnesses[Hashed().hash].size()) return std::nullopt;
-  sounder_ = {state().index, hash};
-  return nodes[self_.loop.Random() % nodes.size()];
+// An answer may come late, when the salvage is over.
+void Replica::Consider(NodeId from, ByteView snapshot) {
+  using Verdict = CopyChoice::Verdict;
+  const Verdict verdict = InTouch() ? Verdict::kTakeIfFurther : choice_.Judge(from, snapshot);
+  if (verdict == Verdict::kTakeIfFurther) return Restore(snapshot);
+  if (verdict == Verdict::kReject || !ledger_.Replace(snapshot)) return;
+  feed_.Restart();
+  hooks_.on_jumped(Jump::kCopied);
 }
 
 // Peers vet each other, but the log in memory may have been written beside another folder.
@@ -129,7 +100,11 @@ void Replica::NoteFolder(const Past& past) {
       past.last_served == state().founding() && !core::HasPassed(state(), past.on_disk);
   folder_ = {state().founding(), past.last_served,
              replaced ? past.on_disk : core::LandmarkOnDisk(state())};
-  if (!hooks_.is_copy()) folder_->witnessed = Hashed();
+  if (!hooks_.is_copy()) folder_->witnessed = choice_.Hashed();
+  for (const auto& [node, address] : past.unlisted) {
+    unlisted_.insert(node);
+    peers_.Overhear(node, address);
+  }
 }
 
 // The state may since have been replaced by one that a salvage has fetched.
@@ -153,6 +128,8 @@ bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
   const bool left_behind = core::MayHaveBeenLeftBehind(state(), ids);
   const std::set<NodeId> forgetful = core::Forgetful(state(), ids);
   const bool vouch = core::DisksVouch(state(), forgetful);
+  const auto has_answered = [&](NodeId node) { return ids.contains(node); };
+  if (!vouch && !std::ranges::all_of(LaterJoiners(), has_answered)) return true;
   return std::ranges::any_of(state().nodes, [&](const core::Node& node) {
     if (node.removed || ids.contains(node.info.id)) return false;
     if (!HasLeftSince(node))
@@ -200,12 +177,21 @@ bool Replica::HasLeftSince(const core::Node& node) const {
   return joined_before && !listed.empty() && !listed.contains(node.info.id);
 }
 
+std::set<NodeId> Replica::LaterJoiners() const {
+  std::set<NodeId> nodes = unlisted_;
+  for (const core::Node& node : state().nodes) nodes.erase(node.info.id);
+  return nodes;
+}
+
 consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
                                      std::span<const ByteView> unapplied) {
   has_only_withheld_steps_ = HasOnlyWithheldSteps(unapplied);
   consensus::Roster roster{.others = peers_.Acquaintances()};
   for (const NodeId node : members) roster.living[node] = kNoNode;
   for (const auto& [node, address] : self_.cluster.Contacts()) roster.living[node] = kNoNode;
+  for (const NodeId node : LaterJoiners()) {
+    if (!roster.living.contains(node)) roster.dead.insert(node);
+  }
   for (const core::Node& node :
        unapplied.empty() ? state().nodes : std::vector(CopyWith(unapplied).state().nodes)) {
     const NodeId id = node.info.id;

@@ -5,25 +5,13 @@
 #include <optional>
 
 #include "core/ledger.h"
+#include "node/replication/copy_choice.h"
 #include "node/replication/feed.h"
 #include "node/replication/impasse.h"
 #include "node/replication/past.h"
 #include "node/replication/place_in_line.h"
 
 namespace sluice::node {
-
-struct HashedState {
-  LogIndex index = 0;
-  std::uint64_t hash = 0;
-};
-
-// Which history a node's copy of the ledger is of.
-struct Lineage {
-  FoundingId founding = 0;
-  FoundingId last_served = 0;
-  core::Landmark landmark;
-  HashedState witnessed{};  // Empty if its state is a copy of another's.
-};
 
 class Replica final : public consensus::Host {
  public:
@@ -59,7 +47,14 @@ class Replica final : public consensus::Host {
   [[nodiscard]] std::size_t PlaceOf(NodeId self) override { return place_.In(state(), self); }
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
   [[nodiscard]] Bytes Provenance() const override;
-  [[nodiscard]] std::optional<NodeId> OutvotedBy(const consensus::Disks& disks) override;
+  [[nodiscard]] std::optional<NodeId> OutvotedBy(const consensus::Disks& disks,
+                                                 bool may_go_back) override {
+    return choice_.OutvotedBy(disks, may_go_back);
+  }
+  [[nodiscard]] bool HasRejected(NodeId node, LogIndex applied) const override {
+    return choice_.HasRejected(node, applied);
+  }
+  void Consider(NodeId from, ByteView snapshot) override;
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
   [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
@@ -77,15 +72,14 @@ class Replica final : public consensus::Host {
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
   // Whether a node that the state lists is known to have been removed after it.
   [[nodiscard]] bool HasLeftSince(const core::Node& node) const;
+  // Those that have left notes, and that the state has never heard of. They may be serving.
+  [[nodiscard]] std::set<NodeId> LaterJoiners() const;
   // Whether the `missing` disks only stood in for true folders that are back, and hold no step.
   [[nodiscard]] bool LacksOnlyIdleStandIns(const consensus::Disks& disks,
                                            std::set<NodeId> missing) const;
   [[nodiscard]] bool HasOnlyWithheldSteps(std::span<const ByteView> unapplied) const;
   // Fails if the snapshot is of a founding that has nothing to do with the folder's.
   [[nodiscard]] Status CheckIsKin(ByteView snapshot) const;
-  // As core::Ledger::Restore, but it also takes the `sounder_` state.
-  [[nodiscard]] Result<bool> Take(ByteView snapshot);
-  [[nodiscard]] const HashedState& Hashed();
   [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
 
   const Self& self_;
@@ -95,8 +89,8 @@ class Replica final : public consensus::Host {
   const Impasse& impasse_;
   Hooks hooks_;
   std::optional<Lineage> folder_;
-  HashedState hashed_;                    // Its state, when that was last hashed,
-  HashedState sounder_;                   // and one that is to replace it.
+  CopyChoice choice_{self_.id(), ledger_};
+  std::set<NodeId> unlisted_;             // As in Past.
   bool has_only_withheld_steps_ = false;  // As of the last roster.
   PlaceInLine place_;
   std::optional<Error> unreadable_;
