@@ -15,7 +15,7 @@ and [a repair that waits in vain](bugs/repair_waits_for_step_that_cannot_fit.md)
 | Seed | What happened |
 |---|---|
 | 19659, 27046 | [A dropped step stayed with its worker](bugs/dropped_step_stays_with_its_worker.md) |
-| 43856 | Six nodes stayed `recovering`, so the cluster never became protected again. It was not traced |
+| 43856 | Six nodes stayed `recovering`, so the cluster never became protected again. It was [traced later](three-stalled-seeds.md) |
 | 37154 | A salvage lost every step that named a group. Its reader was told of the loss and the rewind. The stream then closed with no new step, and the reader got `invalid_argument` for an unknown group, where `end_of_stream` was right |
 
 For the last, a stream that has lost steps could stop judging groups' names. But a misspelt group would then read nothing and end as if all were well, which is worse than a loud error. The ledger would have to keep the names through a salvage.

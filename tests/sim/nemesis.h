@@ -36,7 +36,7 @@ class Nemesis {
   // One or more reboots of all hosts, with some devices mounted late each time.
   struct LateBoot {
     bool operator_accepts = false;
-    bool first = true;
+    bool may_have_stand_ins = true;
     Machine* spared = nullptr;              // Its state folder is always there.
     Victims dead{};                         // They went down well before the others.
     Victims ahead{};                        // Their disks alone have the last entries.

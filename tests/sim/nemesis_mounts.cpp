@@ -2,6 +2,7 @@
 // accepted loss may cost a step on flash.
 #include <spdlog/spdlog.h>
 
+#include "core/ledger.h"
 #include "sim/nemesis.h"
 
 namespace sluice::sim {
@@ -23,6 +24,12 @@ Paths AnyUnmounted(Rng& rng) {
                            {.state = kBare},
                            {.flash = kBare},
                            {.flash = Leads::kToEmptyFolder}});
+}
+
+// A salvage does without that node's folder, so its stand-in would count beside another.
+bool KnowsOfADeadNode(const Machine& machine) {
+  const auto is_dead = [](const core::Node& node) { return node.dead && !node.removed; };
+  return machine.node && std::ranges::any_of(machine.node->ledger().state().nodes, is_dead);
 }
 
 }  // namespace
@@ -73,6 +80,7 @@ Script Nemesis::BootBeforeMounts() {
     boot.spared = voters.front();
   }
   co_await FallBehind(boot);
+  boot.may_have_stand_ins = std::ranges::none_of(cluster_.machines(), KnowsOfADeadNode);
 
   report_.Count("fault: hosts boot before their mounts");
   checker_.AllowSalvage(true);
@@ -156,7 +164,8 @@ Script Nemesis::BootOnce(LateBoot& boot) {
 
 void Nemesis::ChooseLateMounts(LateBoot& boot) {
   // Stand-ins that came in turn would each count, and then be hidden: more losses than are covered.
-  const bool stand_ins = std::exchange(boot.first, false) && boot.dead.empty() && rng_.Percent(35);
+  const bool stand_ins =
+      std::exchange(boot.may_have_stand_ins, false) && boot.dead.empty() && rng_.Percent(35);
   const Victims ahead = std::exchange(boot.ahead, {});
   for (Machine* machine : ahead.empty() ? OnSomeHosts() : ahead) {
     Paths paths = stand_ins ? Paths{.state = Leads::kToEmptyFolder} : AnyUnmounted(rng_);

@@ -36,20 +36,37 @@ Script Operator::Drain(NodeId node) {
   co_return {};
 }
 
-Script Operator::Forget() { return Insist("forget", &client::Session::ForgetStreams); }
-
-Script Operator::AcceptLoss() { return Insist("accept loss", &client::Session::AcceptLoss); }
-
-Script Operator::Insist(const char* what, Order order) {
-  const auto give = [&](client::Tries& tries) { return (caller_.session().*order)(tries); };
-  Status done;
-  // A consent is refused if a fault hid the loss as it began. This operator still means it.
-  do {
-    done = co_await caller_.Try<void>(what, give, kPatience);
-  } while (caller_.Again(done, false) || (!done && done.error().code == Code::kConflict &&
-                                          order == &client::Session::AcceptLoss));
+Script Operator::Forget() {
+  const Status done = co_await Insist("forget", &client::Session::ForgetStreams);
   caller_.Expect(done);
   co_return {};
+}
+
+// A consent is refused if a fault hid the loss as it began. This operator then looks again, and
+// repeats it only for the loss that it had meant.
+Script Operator::AcceptLoss() {
+  constexpr int kMostRefusals = 2;
+  const LossAtStake meant = loss_seen_;
+  const auto has_verdict = [](const ClusterStatus& status) {
+    return status.has_quorum || status.loss_at_stake != LossAtStake::kNothing;
+  };
+  for (int refusals = 0;; ++refusals) {
+    const Status done = co_await Insist("accept loss", &client::Session::AcceptLoss);
+    const bool refused = !done && done.error().code == Code::kConflict;
+    if (refused) co_await AwaitStatus("what is at stake", has_verdict);
+    if (refused && loss_seen_ <= meant && refusals < kMostRefusals) continue;
+    caller_.Expect(done);
+    co_return {};
+  }
+}
+
+io::Coroutine<Status> Operator::Insist(const char* what, Order order) {
+  const auto give = [&](client::Tries& tries) { return (caller_.session().*order)(tries); };
+  Status done;
+  do {
+    done = co_await caller_.Try<void>(what, give, kPatience);
+  } while (caller_.Again(done, false));
+  co_return done;
 }
 
 Script Operator::Remove(NodeId node) {
@@ -103,6 +120,7 @@ Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterS
   while (true) {
     const Result<ClusterStatus> status =
         co_await caller_.Try<ClusterStatus>("status", ask, kPatience);
+    if (status) loss_seen_ = status->loss_at_stake;
     if (status && good(*status)) break;
     if (status || status.error().code != Code::kCancelled) {
       awaiting_ = fmt::format("{} ({})", what, status ? Summary(*status) : status.error().message);

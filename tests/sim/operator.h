@@ -29,12 +29,13 @@ class Operator {
   using Order = client::Session::Steps<void> (client::Session::*)(client::Tries&);
 
   // These two try until the answer is final.
-  Script Insist(const char* what, Order order);
+  io::Coroutine<Status> Insist(const char* what, Order order);
   io::Coroutine<Status> Administer(const char* what, std::string stream,
                                    wire::StreamCommand::Action action);
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);
 
   Caller caller_;
+  LossAtStake loss_seen_ = LossAtStake::kNothing;  // In the last status.
   std::string awaiting_;
 };
 
