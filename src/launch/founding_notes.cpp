@@ -47,19 +47,19 @@ node::Past FoundingNotes::Recall(const NodeRecord& record) const {
   return past;
 }
 
-wire::NodeAddresses FoundingNotes::Unlisted(FoundingId founding,
-                                            const wire::NodeAddresses& listed) const {
-  wire::NodeAddresses nodes;
+std::map<FoundingId, wire::NodeAddresses> FoundingNotes::Unlisted(
+    const wire::NodeAddresses& listed) const {
+  std::map<FoundingId, wire::NodeAddresses> nodes;
   const std::string prefix = wire::FoundedFileFor(cluster_file_).filename().native() + '-';
   for (const std::filesystem::path& note :
        EntriesStartingWith(founded_file_.parent_path(), prefix)) {
     const std::string name = note.filename();
     NodeId node = 0;
     std::from_chars(name.data() + prefix.size(), name.data() + name.size(), node);
-    if (founding == 0 || listed.contains(node) || wire::ReadFounding(note, cluster_id_) != founding)
-      continue;
+    if (listed.contains(node)) continue;
     const auto record = ReadRecordNote(cluster_file_, node);
-    if (record && !record->removed) nodes[node] = record->control;
+    if (record && !record->removed)
+      nodes[wire::ReadFounding(note, cluster_id_)][node] = record->control;
   }
   return nodes;
 }

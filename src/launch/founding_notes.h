@@ -20,8 +20,8 @@ class FoundingNotes {
   [[nodiscard]] const std::filesystem::path& founded_file() const { return founded_file_; }
   [[nodiscard]] node::Past Recall(const NodeRecord& record) const;
   // As in node::Past.
-  [[nodiscard]] wire::NodeAddresses Unlisted(FoundingId founding,
-                                             const wire::NodeAddresses& listed) const;
+  [[nodiscard]] std::map<FoundingId, wire::NodeAddresses> Unlisted(
+      const wire::NodeAddresses& listed) const;
 
   void NoteServing(FoundingId founding) const;
   // The entry at which this node's disk replaced another. Every sound salvage has that entry, and

@@ -495,7 +495,7 @@ class NodeProcess {
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     config.past = Notes().Recall(record_);
-    config.past.unlisted = Notes().Unlisted(config.past.last_served, cluster_.Contacts());
+    config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
     config.state_dir = folder_.path();
     config.cards = OfferedCards();

@@ -101,7 +101,8 @@ void Replica::NoteFolder(const Past& past) {
   folder_ = {state().founding(), past.last_served,
              replaced ? past.on_disk : core::LandmarkOnDisk(state())};
   if (!hooks_.is_copy()) folder_->witnessed = choice_.Hashed();
-  for (const auto& [node, address] : past.unlisted) {
+  if (state().index == 0 || !past.unlisted.contains(state().founding())) return;
+  for (const auto& [node, address] : past.unlisted.at(state().founding())) {
     unlisted_.insert(node);
     peers_.Overhear(node, address);
   }

@@ -21,7 +21,9 @@ def restore_beside_paused_node(lab: Lab, trigger: bool) -> Nodes:
     for node in RESTORED:
         shell(f"cp -a {cluster.state_folder(node)} backup-{node}")
     for _ in range(2):
-        (cluster.power_off if trigger else cluster.kill)(*THREE)
+        cluster.kill(*THREE)
+        if trigger:
+            cluster.power_off(*THREE)
         cluster.start_all()
     put_backlog(cluster)
 

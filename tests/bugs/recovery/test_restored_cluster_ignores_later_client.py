@@ -20,7 +20,9 @@ def test_restored_cluster_ignores_later_client(lab: Lab, trigger: bool) -> None:
     for node in THREE:
         shell(f"cp -a {cluster.state_folder(node)} backup-{node}")
     for _ in range(5):
-        (cluster.power_off if trigger else cluster.kill)(*THREE)
+        cluster.kill(*THREE)
+        if trigger:
+            cluster.power_off(*THREE)
         cluster.start_all()
     for step in range(3):
         cluster.put(step, b"unread")

@@ -32,6 +32,7 @@ def test_stale_copy_gives_up_serving_quorum(lab: Lab, trigger: bool, shared_note
     assert eventually(lambda: any(devices.disks[0].rglob("ledger.copy")))
     if trigger:
         cluster.power_off(0)
+        (cluster.folder / "cluster.founded-0").unlink(missing_ok=True)  # As if it had no time.
     folder = (
         cluster.folder if shared_notes else shutil.copytree(cluster.folder, lab.folder / "rack")
     )
