@@ -135,6 +135,10 @@ Status WriteRecordFile(const fs::path& path, const NodeRecord& record) {
 
 }  // namespace
 
+bool NodeRecord::MayAwaitMount(const fs::path& folder, const std::string& mount_point) const {
+  return machine == HostName() || MountPointOf(folder) == mount_point;
+}
+
 bool NodeRecord::LacksFlashDevice() const {
   return LacksItsDevice(flash_folder, flash_mount, flash_root);
 }
@@ -385,7 +389,7 @@ std::optional<fs::path> NodeFolder::Original() const {
 }
 
 bool NodeFolder::IsUnmounted(const NodeRecord& last) const {
-  if (last.machine != HostName() || last.home != path_) return false;
+  if (last.home != path_ || !last.MayAwaitMount(path_, last.home_mount)) return false;
   if (!LacksItsDevice(path_, last.home_mount, last.home_root)) return false;
   // An earlier start may have left one beneath the mount point, of which the device's is a copy.
   const auto found = Read();

@@ -69,6 +69,9 @@ struct NodeRecord {
   [[nodiscard]] bool DescendsFrom(FoundingId earlier) const {
     return succeeded.contains(earlier) && !unrelated.contains(earlier);
   }
+  // Another host may never have had that mount. A new container has another name, but its volumes.
+  [[nodiscard]] bool MayAwaitMount(const std::filesystem::path& folder,
+                                   const std::string& mount_point) const;
   [[nodiscard]] bool LacksFlashDevice() const;
   // `flash_folder` leads to that folder, and not to an older copy beneath an absent device.
   [[nodiscard]] bool FindsItsFlash() const;

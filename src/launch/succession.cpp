@@ -56,7 +56,8 @@ class Succession {
           if (!flash.Exists() && IsCovered(flash.path, record_.flash_mount)) {
             record_.missing_flash.insert(flash.path);
           }
-          if (resumes && last_->machine != HostName()) record_.flash_mount.clear();
+          if (resumes && !last_->MayAwaitMount(flash.path, record_.flash_mount))
+            record_.flash_mount.clear();
           // Beside the record, it has moved with it.
           if (!flash.path.empty() && flash.path.parent_path() == record_.home) {
             record_.flash_folder = folder_.path() / fs::path(record_.flash_folder).filename();
@@ -270,7 +271,8 @@ class Succession {
 
   void RecallFlashOutOfSight() {
     const auto note = cluster_ ? NoteOf(options_, *cluster_) : std::nullopt;
-    if (!note || note->machine != HostName() || note->left_nothing) return;
+    if (!note || !note->MayAwaitMount(note->flash_folder, note->flash_mount) || note->left_nothing)
+      return;
     const bool covered =
         record_.flash_folder.empty() && IsCovered(note->flash_folder, note->flash_mount);
     if (!covered && !note->AwaitsFlashDevice()) return;

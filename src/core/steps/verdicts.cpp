@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/steps/group_ranks.h"
 #include "core/streams/give_ups.h"
+#include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
 #include "protocol/declaration.h"
@@ -165,7 +166,7 @@ bool IsLostToObserver(const Stream& stream, std::optional<std::pair<Epoch, Step>
   const auto [step, epoch] = *stream.history.lost_to_observers;
   const bool rewound = stream.epochs.attempt > AttemptOf(epoch) &&
                        FirstDiscardedSince(stream, AttemptOf(epoch)) <= step;
-  return step + 1 == stream.End() && !rewound && after < std::pair(epoch, step);
+  return !FirstReleasedFrom(stream, step + 1) && !rewound && after < std::pair(epoch, step);
 }
 
 bool GaveUp(const StagedStep* staged, const Consumer& consumer) {
@@ -335,7 +336,7 @@ Result<const StagedStep*> NewestToObserve(const State& state, const std::string&
   if (coming != nullptr) return coming;
   if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
   if (IsLostToObserver(stream, after)) {
-    const Step step = stream.End() - 1;
+    const Step step = stream.history.lost_to_observers.value().first;
     return Fail({Code::kDataLost,
                  fmt::format("{} stayed only for observers, and was lost with a majority of the "
                              "ledger's voters; try again once the stream has another step",
