@@ -9,7 +9,7 @@ had finished. It cut off chunks and the log, and put old metadata back.
 
 **Fix.** See [the fence](../archive-rows-that-stand.md#the-fence).
 
-**Test.** `test_paused_archive_writes_late`.
+**Test.** `test_paused_archive_writes_late` and `test_paused_part_writes_late`.
 
 **Cost.** Each start copies the log and the chunks that are still growing, and each file that is written takes up to
 three reads of a small one.

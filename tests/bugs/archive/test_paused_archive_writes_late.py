@@ -4,6 +4,9 @@ import os
 import signal
 from pathlib import Path
 
+import numpy as np
+
+import sluice
 from lab import PATIENCE, SLUICE, Lab, expect, run, wait_until
 from lab.archives import await_release, opened
 from lab.models import put
@@ -26,9 +29,8 @@ def values_in(folder: str) -> object:
         return error
 
 
-def test_paused_archive_writes_late(lab: Lab, trigger: bool) -> None:
-    cluster = lab.up("--nodes", 3)
-    client = cluster.connect()
+def prepare_hosts(lab: Lab) -> list[str]:
+    """Gives the words that make a command ready to be paused."""
     for name in "shared", "host0", "host1":
         Path(name).mkdir()
     for host in "host0", "host1":
@@ -43,11 +45,17 @@ def test_paused_archive_writes_late(lab: Lab, trigger: bool) -> None:
     wait_until(lambda: os.path.ismount("host0") and os.path.ismount("host1"), "the mounts")
     source = Path(__file__).with_name("pause_in_write.cpp")
     run("c++", "-shared", "-fPIC", source, "-o", "pause.so").must()
+    return ["env", f"LD_PRELOAD={lab.folder}/pause.so"]
+
+
+def test_paused_archive_writes_late(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    pausing = prepare_hosts(lab)
 
     def command(group: str, host: int) -> list[object]:
         return [SLUICE, "archive", "s", "--to", f"host{host}/in-{group}", "--group", group]
 
-    pausing = ["env", f"LD_PRELOAD={lab.folder}/pause.so"]
     old = [lab.spawn(*pausing, f"PAUSE_IN={CASES[group]}", *command(group, 0)) for group in CASES]
     writer, groups = client.writer("s"), dict.fromkeys(CASES, 1)
     for step in range(3):
@@ -71,3 +79,30 @@ def test_paused_archive_writes_late(lab: Lab, trigger: bool) -> None:
     spoilt = {group: got for group, got in shown.items() if got != [[list(range(12))] * 2] * 2}
     spoilt |= {group: again.err for group in CASES if (again := run(*command(group, 1))).code}
     expect(not spoilt, spoilt)
+
+
+def test_paused_part_writes_late(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    pausing = prepare_hosts(lab)
+
+    def part(number: int, host: int) -> list[object]:
+        return [SLUICE, "archive", "s", "--to", f"host{host}/out", "--part", f"{number}/2"]
+
+    first = lab.spawn(*part(0, 1))
+    old = lab.spawn(*pausing, "PAUSE_IN=/b/", *part(1, 0))
+    arrays = [sluice.Array(name, "float64", 2**16) for name in "ab"]  # One for each part.
+    layout, writer = sluice.Declaration(arrays, consumers={"archive": 1}), client.writer("s")
+    for step in range(8):
+        if step == 3:
+            Path(f"pause-{old.pid}").touch()
+        writer.put(step, dict.fromkeys("ab", np.full(2**16, float(step))), layout)
+        if step == 3:
+            wait_until(lambda: ") T " in Path(f"/proc/{old.pid}/stat").read_text(), "the pause")
+            lab.spawn(*part(1, 1))
+        await_release(client)
+    writer.close()
+    assert first.wait(PATIENCE) == 0
+    old.send_signal(signal.SIGCONT if trigger else signal.SIGKILL)
+    old.wait(PATIENCE)
+    got = opened("shared/out").b.values[:, 0].tolist()
+    expect(got == list(range(8)), f"the store has {got}")
