@@ -1,15 +1,17 @@
 # relaunched_stage_strands_sealed_step
 
-**Found by** a model, testing the clients.
+**Open in part.** **Found by** a model, testing the clients.
 
 **How it showed.** A stage of two ranks read, put and released. It lost a rank and was launched again. Both parts of its step were acknowledged and its input was freed, but the step never opened. No release had this.
 
 **Cause.** A new run had to [repeat the dead one's puts](mistyped_rewind_mixes_two_runs.md). The rank that had finished had released its input, and could not.
 
-**Fix.** A rank that goes on to a later step, or closes, adopts the part that it had sealed. A run with other values would have put that step, and been refused, which ends all adoption for the step. An operator can also accept a rank's part, with an empty seal.
+**Fix.** A rank that goes on to a later step adopts the part that it had sealed. A run with other values would have put that step, and been refused, which ends all adoption for the step. An operator can also accept a rank's part, with an empty seal.
+
+At first a close adopted too. But a rank may close after an error of its own, before it has put, and a mixed step then opened.
 
 Taking a release in another stream as the sign was weighed. It would pass any model that reads its forcing and is restarted without a rewind.
 
-**Cost.** A stage in a cycle, whose next input needs this very step, still waits for the operator unless its launches have one `$SLUICE_RUN`. A rank that closes after an error of its own, before it has put, lets a mixed step open.
+**Cost.** A stage's last step, or one that its next input needs, still waits for the operator unless its launches have one `$SLUICE_RUN`.
 
 **Tests.** `test_relaunched_stage_strands_sealed_step`.

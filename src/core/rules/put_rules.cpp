@@ -474,12 +474,11 @@ void NoteNotCrashed(StreamContext& context, Rank rank) {
   }
 }
 
-void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author,
-                  std::optional<Step> next) {
+void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author, Step next) {
   const Stream& stream = context.stream;
-  if (next && stream.disk.out_of_order_at != 0) return;
+  if (stream.disk.out_of_order_at != 0) return;
   const std::set<Step>& unfinished = stream.steps.unfinished;
-  for (auto step = unfinished.begin(); step != unfinished.end() && (!next || *step < *next);) {
+  for (auto step = unfinished.begin(); step != unfinished.end() && *step < next;) {
     const Step number = *step;
     StagedStep& staged = *context.state.FindLive(stream, number);
     const std::string run(RunThatCounts(stream, staged, rank, author));

@@ -117,7 +117,6 @@ Status Advance(StreamContext& context, WriterLease lease, const SetWriter& chang
   lease.state = change.state;
   SetLease(stream, rank, lease);
   if (change.state == Attachment::kClosed) {
-    NoteGoneOnTo(context, rank, {lease.tenure}, std::nullopt);
     stream.ending.OnWriterClosed();
     if (Status closed = CloseIfAllHave(context); !closed) return closed;
   }

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, run
+from lab import Lab, declaration, error_of, expect, filled, open_bug, run
 from lab.adios import ENVIRONMENT, PREFIX
 
 STAGE = """
@@ -28,7 +28,9 @@ with client.writer("out", rank) as writer:
 """
 
 
+@open_bug("relaunched_stage_strands_sealed_step")
 def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
+    """The step is the last, so its rank goes on to no other, and an operator must accept it."""
     mpiexec = PREFIX / "bin/mpiexec"
     if not mpiexec.exists():
         pytest.skip("there is no mpiexec")
@@ -91,4 +93,4 @@ def test_a_rank_adopts_its_part_unless_it_has_other_values(
         assert cluster.status()["buffers"][0]["state"] != "ready"
         cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
     opens = cluster.status()["buffers"][0]["state"] == "ready"
-    expect(opens == (way == "operator" or not differs), cluster.status())
+    expect(opens == (way == "operator" or (way != "close" and not differs)), cluster.status())
