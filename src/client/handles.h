@@ -136,7 +136,7 @@ class Call {
   }
   Status Retry(Timeout timeout) requires std::is_void_v<T> {
     const bool interrupted = !AwaitEnd();
-    if (interrupted || slot_->result) return slot_->result;
+    if (Status first = Show(); interrupted || first) return first;
     if (!hooks_.buffer || !hooks_.buffer->copied()) {
       return Fail(Code::kInvalidArgument,
                   "this call has no whole copy of its arrays to retry from, so start it anew: {}",

@@ -302,6 +302,10 @@ Session::Steps<Session::StepPtr> Session::OpenAhead(Tries& tries, ReaderPtr read
     if (place.MustWait() || reader->rewind->untaken()) {
       const Timeout left = std::max(tries.Left(), kLeastWaitForTurn - tries.Spent());
       if (left <= Timeout()) {
+        // Its caller may never wait in time, and takes the results of Next in order.
+        if (!step && !place.MustWait() && reader->rewind->offered()) {
+          co_return Fail(reader->rewind->Hand());
+        }
         co_return Fail(Code::kNotYet, "{}",
                        place.MustWait()
                            ? "an earlier Next of this reader is still waiting for a step"
