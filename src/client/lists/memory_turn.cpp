@@ -1,8 +1,23 @@
 #include "client/lists/memory_turn.h"
 
 #include <algorithm>
+#include <mutex>
 
 namespace sluice::client {
+namespace {
+
+struct ProcessLine {
+  std::mutex mutex;
+  MemoryTurn::Line turns;
+};
+
+// Never destroyed, since gets may run while the process exits.
+ProcessLine& LineOfProcess() {
+  static auto* const line = new ProcessLine;
+  return *line;
+}
+
+}  // namespace
 
 // The pieces have not been checked yet. One that is unsound fails when its turn has come.
 MemoryTurn::MemoryTurn(io::Loop& loop, Line& line, Tries& tries, std::span<const Target> pieces)
@@ -20,11 +35,19 @@ MemoryTurn::MemoryTurn(io::Loop& loop, Line& line, Tries& tries, std::span<const
     }
   }
   std::ranges::sort(spans_);
-  place_ = line_.insert(line_.end(), this);
+  Line places(2, this);  // Nothing may throw once it is in a line.
+  ProcessLine& all = LineOfProcess();
+  const std::lock_guard lock(all.mutex);
+  line_.splice(line_.end(), places, place_ = places.begin());
+  all.turns.splice(all.turns.end(), places, place_in_process_ = places.begin());
 }
 
 MemoryTurn::~MemoryTurn() {
   line_.erase(place_);
+  {
+    const std::lock_guard lock(LineOfProcess().mutex);
+    LineOfProcess().turns.erase(place_in_process_);
+  }
   for (auto& wake : waiters_) {
     io::Survive([&] { loop_.Post([wake = std::move(wake)] { wake(true); }); });
   }
@@ -39,7 +62,19 @@ io::Coroutine<bool> MemoryTurn::Await() {
     loop_.After(5s, [wake = changed.Setter()] { wake(false); });
     co_await changed;
   }
+  while (IsBehindAnotherClient()) {
+    auto moment = io::Sleep(loop_, 1ms);
+    co_await moment;
+  }
   co_return true;
+}
+
+bool MemoryTurn::IsBehindAnotherClient() const {
+  ProcessLine& all = LineOfProcess();
+  const std::lock_guard lock(all.mutex);
+  return std::any_of(all.turns.begin(), place_in_process_, [this](const MemoryTurn* older) {
+    return &older->line_ != &line_ && older->process_ == process_ && Overlaps(*older);
+  });
 }
 
 MemoryTurn* MemoryTurn::NewestInTheWay() const {

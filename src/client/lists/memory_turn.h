@@ -1,6 +1,8 @@
 // A get from index lists uses its targets as scratch space. So gets that may share memory, as tiles
-// with halos do, take turns.
+// with halos do, take turns, also among the clients of one process.
 #pragma once
+
+#include <unistd.h>
 
 #include <list>
 #include <span>
@@ -27,6 +29,7 @@ class MemoryTurn {
   using Span = std::pair<std::uintptr_t, std::uintptr_t>;
 
   [[nodiscard]] MemoryTurn* NewestInTheWay() const;
+  [[nodiscard]] bool IsBehindAnotherClient() const;
   [[nodiscard]] bool Overlaps(const MemoryTurn& other) const;
 
   io::Loop& loop_;
@@ -34,6 +37,8 @@ class MemoryTurn {
   Tries& tries_;
   std::vector<Span> spans_;  // From each piece's lowest address to past its highest, in order.
   Line::iterator place_;
+  Line::iterator place_in_process_;
+  pid_t process_ = getpid();  // A forked child inherits its parent's line.
   std::vector<std::function<void(bool)>> waiters_;
 };
 
