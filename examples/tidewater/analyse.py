@@ -66,7 +66,8 @@ def analyse(folder: Path, ranks: int, rank: int) -> None:
         participants=ranks,
         consumers={"report": 1},
     )
-    with client.writer("summary", rank) as writer:
+    # The name lets a second launch finish what the first began.
+    with client.writer("summary", rank, run="analysis") as writer:
         writer.put(0, band, layout, start=(rows.start, 0))
 
     if rank == 0:
