@@ -12,7 +12,7 @@ int main(int /*count*/, char** words) {
   const sluice::Client client = sluice::Client::Connect({}).value();
   const sluice::Reader reader = client.OpenReader("s", "g", 0).value();
   if (!reader.Next().value().Release()) return 1;
-  std::cout << "read" << std::endl;
+  std::cout << "read\n" << std::flush;
   std::cin.get();
 
   for (int rounds = std::stoi(words[1]); rounds > 0; --rounds) {

@@ -12,7 +12,7 @@ from lab import Lab, declaration, error_of, expect, filled
 def test_retry_leaves_corrected_put_cancelled(lab: Lab, trigger: bool) -> None:
     writer = lab.up().connect().writer("s")
     too_long = writer.start_put(0, filled(9), declaration(8), buffer=9)
-    refusal = error_of(too_long.retry if trigger else too_long.wait)
+    refusal = error_of(lambda: too_long.retry() if trigger else too_long.wait())
     assert isinstance(refusal, sluice.errors.InvalidArgumentError)
     assert "outside its shape" in str(refusal)
 
