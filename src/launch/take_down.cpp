@@ -11,6 +11,7 @@
 #include "launch/rest.h"
 #include "launch/turn.h"
 #include "node/daemon.h"
+#include "wire/settings_file.h"
 
 namespace sluice::launch {
 namespace {

@@ -194,12 +194,14 @@ bool Awaited(const Overview& state, const Node& node) {
 
 void NoteNewDisk(const Overview& state, Node& node) {
   node.on_disk = 0;
+  if (node.disk_since <= state.on_disk) node.counted_disk = node.info.disk;
   if (node.info.disk != 0) node.disk_since = state.index;
 }
 
 bool OnlyNoteShowsNewDisk(const Overview& state, const Node& node) {
   const auto replaced = [&](const Node& one) {
-    return one.disk_since > std::max(state.on_disk, state.LossAcceptedAt());
+    return one.disk_since > std::max(state.on_disk, state.LossAcceptedAt()) &&
+           one.info.disk != one.counted_disk;
   };
   if (!replaced(node)) return false;
   std::set<NodeId> others;

@@ -25,7 +25,8 @@ struct Node {
   LogIndex returned_at = 0;  // After its last death that reached disk.
   LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
   LogIndex removed_at = 0;
-  LogIndex disk_since = 0;  // When it came with its present disk in place of another.
+  LogIndex disk_since = 0;         // When it came with its present disk in place of another.
+  std::uint64_t counted_disk = 0;  // Until that is on disk: the one that the disks still count on.
   bool runs_without_disk = false;
   std::string host_alias;  // Another name of its host, under which that counts as a domain.
   Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the steps that go to flash.

@@ -104,6 +104,7 @@ struct Tags<core::Node> {
     field(71, node.disk_since);
     field(600, node.host_alias);
     field(603, node.runs_without_disk);
+    field(604, node.counted_disk);
   }
 };
 
