@@ -43,7 +43,7 @@ such a reader from a writer that keeps as many steps unfinished, and only the se
 |---|---|
 | Add it to the size of the window's steps | Not built. The stream's own data would fill that room, quotas would count it, and a guess would hold up a declared window |
 | Keep it lent, as for a catalog | Not built. Two streams of one model that each need most of it could not take turns |
-| **A sum of its own, which backlogs, new streams and second steps leave** | It binds no needed step of a running stream |
+| **A sum of its own, which backlogs, new streams and second steps leave** | It binds no step in a running stream's floor |
 
 ## A call that the ledger refuses
 

@@ -356,8 +356,9 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) co
     return std::max<std::int64_t>(left_alone(sums) - own - had_first, 0);
   };
   const std::int64_t others =
-      of_others(all_) +
-      (due && !holder.is_new ? 0 : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
+      of_others(all_) + ((due || declared) && !holder.is_new
+                             ? 0
+                             : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
   std::int64_t most =
       free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {
