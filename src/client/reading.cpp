@@ -617,7 +617,7 @@ void Session::NoteTaken(ReaderState& reader, const Error& error) {
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   if (unseen) {
     StepState& step = **unseen;
-    if (step.epoch == reader.heard.value().epoch) {
+    if (reader.heard && step.epoch == reader.heard->epoch) {
       reader.known_to = std::max(reader.known_to, step.pin.step + 1);
     }
     if (step.first_open) ForgetOpened(reader, step.pin.step, step.epoch);
