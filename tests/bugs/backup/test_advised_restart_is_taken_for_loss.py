@@ -1,0 +1,59 @@
+"""The model restarts at the step that a restore names, and a loss is reported all the same.
+
+Promise (docs/export.md, Restoring steps; O30): consumers get `data_lost` only if the model goes on
+with a later number than the message names. An export that saves every step exits with 0.
+"""
+
+from lab import Lab, LocalCluster, error_of, expect, open_bug
+from lab.models import put
+from lab.scripted import reboot
+from sluice.errors import DataLostError
+
+
+def restore_three_of_five(lab: Lab, stride: int) -> LocalCluster:
+    cluster = lab.up("--nodes", 3)
+    model = cluster.connect().writer("s")
+    put(model, 0, stride, 2 * stride, consumers={"g": 1})
+    cluster.sluice("export", "--to", "saved").must()
+    put(model, 3 * stride, 4 * stride, consumers={"g": 1})
+    model.detach()
+    reboot(cluster)
+    restored = cluster.sluice("import", "--from", "saved", "--restore")
+    assert f"from step {3 * stride} on" in restored.err, restored
+    return cluster
+
+
+@open_bug("restore_calls_skipped_numbers_lost")
+def test_restore_calls_skipped_numbers_lost(lab: Lab, trigger: bool) -> None:
+    """The reader gets `data_lost` from step 21 on, though every step is there.
+
+    Trigger: the model puts every tenth number.
+    Cause: `NoteStepAfterRestore` in src/core/streams/beginnings.cpp wants the number after the last
+    restored step, while the import names the first step that was lost.
+    """
+    stride = 10 if trigger else 1
+    client = restore_three_of_five(lab, stride).connect()
+    client.rewind("s", 3 * stride)
+    with client.writer("s") as model:
+        put(model, 3 * stride, 4 * stride, consumers={"g": 1})
+    news = error_of(client.reader("s", "g").next)
+    expect(not isinstance(news, DataLostError), news)
+
+
+@open_bug("export_fails_while_model_makes_up_loss")
+def test_export_fails_while_model_makes_up_loss(lab: Lab, trigger: bool) -> None:
+    """Exports, and imports of them, exit with 6 until the model has put every lost step again.
+
+    Trigger: the model goes on at the named step with no rewind of its own, as the restore made one.
+    Cause: `CheckNoLoss` in src/archive/stream_record.cpp fails for any step in `unrestored`, which
+    keeps the steps ahead of the model.
+    """
+    cluster = restore_three_of_five(lab, 1)
+    if not trigger:
+        cluster.sluice("rewind", "s", 3).must()
+    model = cluster.connect().writer("s")
+    put(model, 3, consumers={"g": 1})
+    model.detach()
+    exported = cluster.sluice("export", "--to", "saved")
+    imported = lab.up("--nodes", 3, name="job-2").sluice("import", "--from", "saved")
+    expect(exported.code == imported.code == 0, f"{exported}, and {imported}")

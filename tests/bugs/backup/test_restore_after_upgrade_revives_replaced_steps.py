@@ -1,0 +1,46 @@
+"""After an upgrade, `--restore --skip-gaps` exits with 0 and serves steps that were replaced.
+
+Promise (D7, docs/internals/export.md): a rewound step never comes back unasked. If a writer went on
+after its rewind, the import needs `--of-attempt`, and consumers are told of a step that is lost.
+Trigger: the model restarted from a checkpoint while the nodes still ran release 0.4.0.
+Cause: the migration leaves `PastRewind::was_followed` false, so `Objection` in
+src/archive/verdicts.cpp takes it that no writer went on. The old step 2 then takes the lost one off
+the list of unrestored steps.
+"""
+
+import signal
+
+from lab import MIB, PATIENCE, Lab, LocalCluster, expect, noise, open_bug, release, run
+
+
+def upgrade(cluster: LocalCluster) -> None:
+    cluster.kill(how=signal.SIGTERM)
+    cluster.up()
+    cluster.await_protected()
+
+
+@open_bug("restore_after_upgrade_revives_replaced_steps")
+def test_restore_after_upgrade_revives_replaced_steps(lab: Lab, trigger: bool) -> None:
+    old = release("0.4.0") / "bin/sluice"
+    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
+    run(
+        old, "up", "--dir", cluster.folder, "--nodes=5", "--memory=64MiB", "--wait", PATIENCE
+    ).must()
+    for step in range(4):
+        cluster.put(step, noise(MIB, step))
+    run(old, "export", "--cluster", cluster.folder, "--to", "saved").must()
+    if not trigger:
+        upgrade(cluster)
+    cluster.sluice("rewind", "s", 2).must()
+    cluster.put(2, noise(MIB, 102), "--attempt", 1)
+    if trigger:
+        upgrade(cluster)
+
+    cluster.reboot(*cluster.two_holders())
+    cluster.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+    assert cluster.sluice("import", "--from", "saved", "--restore").code == 6
+    restored = cluster.sluice("import", "--from", "saved", "--restore", "--skip-gaps")
+    expect(
+        2 not in cluster.steps() or not cluster.gives(2, noise(MIB, 2)),
+        f"the replaced step 2 is back, after {restored}",
+    )

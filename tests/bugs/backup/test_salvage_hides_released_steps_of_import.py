@@ -1,0 +1,33 @@
+"""In the next job, a restore after a reboot says that the folder lacks a step that it has.
+
+Promise (O49, docs/export.md): a restore rewinds if the folder has a sound copy of every live or
+released step that the rewind would discard. Only what is gone is called lost.
+Trigger: all hosts of the cluster that imported the folder reboot. If only two do, the same restore
+puts all four steps. The advice, `--skip-gaps`, leaves step 2 out and gives consumers `data_lost`.
+Cause: `SharesHistory` in src/archive/restore.cpp goes by the image's `origin_source`, which
+src/node/gateway/images.cpp leaves out after a salvage, so the index's released steps are ignored.
+"""
+
+from lab import MIB, Lab, expect, noise, open_bug
+from lab.scripted import reboot
+
+
+@open_bug("salvage_hides_released_steps_of_import")
+def test_salvage_hides_released_steps_of_import(lab: Lab, trigger: bool) -> None:
+    first = lab.up("--nodes", 3, name="job-1")
+    for step in range(4):
+        first.put(step, noise(MIB, step))
+    first.sluice("export", "--to", "saved").must()
+    assert first.gives(2, noise(MIB, 2))
+    first.release(2).must()
+    first.sluice("export", "--to", "saved").must()
+
+    second = lab.up("--nodes", 5, name="job-2")
+    second.sluice("import", "--from", "saved").must()
+    if trigger:
+        reboot(second)
+    else:
+        second.reboot(*second.two_holders())
+        second.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+    restored = second.sluice("import", "--from", "saved", "--restore")
+    expect(restored.code == 0 and second.steps() == [0, 1, 2, 3], restored)

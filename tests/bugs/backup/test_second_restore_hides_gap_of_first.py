@@ -1,0 +1,44 @@
+"""After a second restore, consumers end cleanly without a step that the first could not bring.
+
+Promise (D5, docs/export.md): after `--restore --skip-gaps`, consumers get `data_lost` unless the
+model restarts at the missing step or before it.
+Trigger: the restored steps are lost and restored again before the consumer has read on.
+Cause: `PassUnrestored` in src/core/streams/beginnings.cpp takes the step off the list as it notes
+the loss. The second restore rewinds to before that loss, which cancels its news as a model's
+restart would, and does not list the step again, since it is neither live nor freed.
+"""
+
+from lab import MIB, Lab, expect, noise, open_bug
+
+
+@open_bug("second_restore_hides_gap_of_first")
+def test_second_restore_hides_gap_of_first(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 5)
+    for step in range(4):
+        cluster.put(step, noise(MIB, step))
+    cluster.sluice("close", "s").must()
+    assert cluster.gives(2, noise(MIB, 2))
+    cluster.release(2).must()
+    cluster.sluice("export", "--to", "saved").must()
+
+    codes = []
+    for _ in range(2 if trigger else 1):
+        cluster.await_protected()
+        cluster.reboot(*cluster.two_holders())
+        cluster.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+        restored = cluster.sluice("import", "--from", "saved", "--restore", "--skip-gaps")
+        assert "Rewound" in restored.text, restored
+        codes.append(restored.code)
+
+    results, told = {2}, False
+    while (answer := cluster.sluice("next", "s", "--consumer", 0, "--wait", 10)).code in (0, 5, 6):
+        if answer.code == 0:
+            results.add(int(answer.text))
+            cluster.release(int(answer.text)).must()
+            continue
+        if answer.code == 5:
+            results = {kept for kept in results if kept < int(answer.text)}
+        told |= answer.code == 6
+        cluster.sluice("confirm", "s", "--consumer", 0).must()
+    assert results == {0, 1, 3}
+    expect(told, f"the restores exited with {codes}, and the consumer ended with {answer}")
