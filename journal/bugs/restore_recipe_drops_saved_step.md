@@ -7,7 +7,7 @@ the folder lacked it. A rewind by hand then made the consumer discard its result
 
 **Cause.** An export dropped a freed step from its index, though the files stayed.
 
-**Fix.** The index keeps such steps in a list of their own. A restore counts on them, and puts back those that a rewind
+**Fix.** The index keeps such steps in a list of their own. A restore counts on them, and puts back those that its rewind
 has made due again. See [restores with gaps](../restores-with-gaps.md).
 
 **Test.** `test_restore_recipe_drops_saved_step`.

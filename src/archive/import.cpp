@@ -378,6 +378,11 @@ class Importer {
     const Timeout patience = context_.options.patience;
     for (wire::ImportDormant& command : DormantToImport(index_, context_.cluster)) {
       command.may_drop_news = choices_.skip_gaps;
+      for (core::DormantAlike& alike : command.streams) {
+        core::Stream record = core::OpenRecord(alike.record).value();
+        if (choices_.keep_open) record.ending.Open();
+        alike.record = core::PortableRecord(record);
+      }
       Status taken =
           launch::Retry(patience, [&] { return context_.calls.Import(command, patience); });
       if (taken) continue;

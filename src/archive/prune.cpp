@@ -13,15 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Only restores have rewound it, and it is still to be put back.
 bool AwaitsRestore(const Index::Rewound& old, const core::Epochs& epochs) {
-  core::Attempt began = epochs.attempt - epochs.rewinds.size();
-  const auto discards = [&](const core::PastRewind& rewind) {
-    return ++began > old.entry.attempt && rewind.first <= old.step &&
-           rewind.kind != core::RewindKind::kRestore;
-  };
   return old.fate == Index::Rewound::Fate::kAwaitsChoice &&
-         std::ranges::none_of(epochs.rewinds, discards);
+         !WasDiscarded(old.step, old.entry.attempt.value_or(0), epochs);
 }
 
 Status PruneStream(const fs::path& folder, const std::string& name, Index::Stream& saved,

@@ -87,8 +87,10 @@ std::vector<Step> ReleasedAndRewound(const Lineage& lineage) {
   std::vector<Step> steps;
   if (!SharesHistory(lineage)) return steps;
   for (const Step step : std::views::keys(saved.released)) {
-    if (WasRewound(step, {.attempt = saved.record.epochs.attempt}, now.record))
+    if (WasRewound(step, {.attempt = saved.record.epochs.attempt}, now.record) &&
+        !WasDiscarded(step, saved.record.epochs.attempt, now.record.epochs)) {
       steps.push_back(step);
+    }
   }
   return steps;
 }

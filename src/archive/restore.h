@@ -7,7 +7,7 @@
 
 namespace sluice::archive {
 
-// The saved steps that had been released by the last export, and that a rewind has discarded since.
+// The saved steps that had been released by the last export, and that a restore has rewound since.
 [[nodiscard]] std::vector<Step> ReleasedAndRewound(const Lineage& lineage);
 
 // Rewinds the stream to `lost`, or else to the first saved step that the cluster neither has nor

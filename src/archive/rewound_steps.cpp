@@ -37,6 +37,9 @@ void SetRewoundApart(Index::Stream& saved, Step end, const core::Stream& record)
     }
     return true;
   };
+  std::erase_if(saved.released, [&](const auto& numbered) {
+    return WasDiscarded(numbered.first, saved.record.epochs.attempt, record.epochs);
+  });
   std::erase_if(saved.released, set_apart);
   std::erase_if(saved.steps, set_apart);
 }
@@ -62,6 +65,13 @@ bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
 bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
   const core::Attempt attempt = entry.attempt.value_or(0);
   return attempt < record.epochs.attempt && core::FirstDiscardedSince(record, attempt) <= step;
+}
+
+bool WasDiscarded(Step step, core::Attempt attempt, const core::Epochs& epochs) {
+  core::Attempt began = epochs.attempt - epochs.rewinds.size();
+  return std::ranges::any_of(epochs.rewinds, [&](const core::PastRewind& rewind) {
+    return ++began > attempt && rewind.first <= step && rewind.kind != core::RewindKind::kRestore;
+  });
 }
 
 bool OutlastedRestore(const core::Stream& record, Step step) {

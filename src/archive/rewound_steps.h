@@ -14,6 +14,9 @@ namespace sluice::archive {
 // Whether a rewind that `record` has, and `entry` came before, reaches the step.
 [[nodiscard]] bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record);
 
+// Whether a rewind that came after `attempt`, and was no restore's, reaches the step.
+[[nodiscard]] bool WasDiscarded(Step step, core::Attempt attempt, const core::Epochs& epochs);
+
 // A restore's rewind keeps aborts, so such a number is in use although no writer has gone on.
 [[nodiscard]] bool OutlastedRestore(const core::Stream& record, Step step);
 

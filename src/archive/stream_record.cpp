@@ -83,7 +83,9 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
 }
 
 Status CheckNoLoss(const Index::Stream& saved) {
-  if (const std::set<Step>& unrestored = saved.record.beginning.unrestored; !unrestored.empty()) {
+  const std::set<Step>& unrestored = saved.record.beginning.unrestored;
+  const std::vector<core::PastRewind>& rewinds = saved.record.epochs.rewinds;
+  if (!unrestored.empty() && (rewinds.empty() || !rewinds.back().was_followed)) {
     return Fail(Code::kDataLost,
                 "step {} was lost, and no restore has brought it back. Restart the model there, or "
                 "its consumers are told of the loss",

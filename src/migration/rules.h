@@ -19,7 +19,12 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
-inline const std::initializer_list<StreamRule> kStreamRules{};
+// Nothing says that no writer went on after them.
+inline void TakeRewindsForFollowed(const old::core::Stream& /*was*/, core::Stream& stream) {
+  for (core::PastRewind& rewind : stream.epochs.rewinds) rewind.was_followed = true;
+}
+
+inline const std::initializer_list<StreamRule> kStreamRules{TakeRewindsForFollowed};
 inline const std::initializer_list<StateRule> kStateRules{};
 
 }  // namespace sluice::migration

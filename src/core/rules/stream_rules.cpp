@@ -71,12 +71,13 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   if (rewind.kind == RewindKind::kRequested && !rewind.spares_steps) {
     ClearSuspects(state, stream, rewind.first);
   }
+  const Step owed_end = std::min(stream.beginning.owed_end, rewind.first);
+  stream.beginning.owed_end = stream.End() < owed_end ? owed_end : 0;
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
     if (step < rewind.first) continue;
     Discard(state, state.steps.at(generation));
   }
   if (rewind.first <= stream.beginning.restored_to) stream.beginning.restored_to.reset();
-  stream.beginning.owed_end = std::min(stream.beginning.owed_end, rewind.first);
   for (const auto& [step, generation] : std::map(stream.steps.remembered)) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }

@@ -105,6 +105,10 @@ void NoteUnrestored(Stream& stream, const Rewind& rewind) {
     unrestored.erase(unrestored.lower_bound(rewind.first), unrestored.end());
     return;
   }
+  // The rewind ends the news of a gap that an earlier restore has left.
+  const std::optional<Loss>& gap = stream.loss;
+  if (gap && gap->resumed_at > gap->first && gap->first >= rewind.first)
+    unrestored.insert(gap->first);
   unrestored.insert(rewind.unrestored.begin(), rewind.unrestored.upper_bound(kMaxStep));
   while (unrestored.size() > Rewind::kMostUnrestored) unrestored.erase(*unrestored.rbegin());
 }

@@ -40,14 +40,8 @@ def test_restore_calls_skipped_numbers_lost(lab: Lab, trigger: bool) -> None:
     expect(not isinstance(news, DataLostError), news)
 
 
-@open_bug("export_fails_while_model_makes_up_loss")
 def test_export_fails_while_model_makes_up_loss(lab: Lab, trigger: bool) -> None:
-    """Exports, and imports of them, exit with 6 until the model has put every lost step again.
-
-    Trigger: the model goes on at the named step with no rewind of its own, as the restore made one.
-    Cause: `CheckNoLoss` in src/archive/stream_record.cpp fails for any step in `unrestored`, which
-    keeps the steps ahead of the model.
-    """
+    """The model goes on at the named step, with no rewind of its own."""
     cluster = restore_three_of_five(lab, 1)
     if not trigger:
         cluster.sluice("rewind", "s", 3).must()

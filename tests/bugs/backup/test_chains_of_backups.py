@@ -75,8 +75,7 @@ class Chain:
                 try:
                     step = reader.next()
                 except RewoundError as news:
-                    assert news.step is not None
-                    for number in [number for number in results if number >= news.step]:
+                    for number in [number for number in results if number >= (news.step or 0)]:
                         del results[number]
                     continue
                 except EndOfStreamError:

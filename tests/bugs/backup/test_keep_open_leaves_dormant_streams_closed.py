@@ -1,20 +1,12 @@
-"""After `import --keep-open`, the readers of many members of an ensemble get `end_of_stream`.
-
-Promise (O48, docs/export.md): with `--keep-open`, a stream that was closed is open, so that its
-consumers wait for the model that goes on with it.
-Trigger: the first job finished so many streams that some are dormant.
-Cause: `ImportDormant` has no `keeps_open`, and its rule in src/core/rules/dormant_moves.cpp closes
-every stream whose record is closed.
-"""
+"""`import --keep-open` opens the dormant members of an ensemble too."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.models import put
 from sluice.errors import EndOfStreamError, NotYetError
 
 
-@open_bug("keep_open_leaves_dormant_streams_closed")
 def test_keep_open_leaves_dormant_streams_closed(lab: Lab, trigger: bool) -> None:
     members = [f"member-{number}" for number in range(400 if trigger else 40)]
     first = lab.up("--nodes", 3, name="job-1")

@@ -36,7 +36,7 @@ def test_dead_early_writer_blocks_import(lab: Lab, trigger: bool) -> None:
 def test_monitor_blocks_late_import(lab: Lab, trigger: bool) -> None:
     """An exported subscriber that may skip steps has no claim on one that was freed here."""
     first = lab.up("--nodes", 3, name="first")
-    terms = ["--arrays", "rare"] if trigger else ["--every", 100]
+    terms = ["--arrays", "rare"] if trigger else ["--every", "100"]
     first.sluice("subscribe", "s", "monitor", "--max-lag", 1, *terms).must()
     with first.connect().writer("s") as model:
         put(model, *range(4), consumers={"g": 1})

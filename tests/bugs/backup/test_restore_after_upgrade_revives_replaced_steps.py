@@ -1,16 +1,8 @@
-"""After an upgrade, `--restore --skip-gaps` exits with 0 and serves steps that were replaced.
-
-Promise (D7, docs/internals/export.md): a rewound step never comes back unasked. If a writer went on
-after its rewind, the import needs `--of-attempt`, and consumers are told of a step that is lost.
-Trigger: the model restarted from a checkpoint while the nodes still ran release 0.4.0.
-Cause: the migration leaves `PastRewind::was_followed` false, so `Objection` in
-src/archive/verdicts.cpp takes it that no writer went on. The old step 2 then takes the lost one off
-the list of unrestored steps.
-"""
+"""A restore serves no step that a writer replaced while the nodes still ran release 0.4.0."""
 
 import signal
 
-from lab import MIB, PATIENCE, Lab, LocalCluster, expect, noise, open_bug, release, run
+from lab import MIB, PATIENCE, Lab, LocalCluster, expect, noise, release, run
 
 
 def upgrade(cluster: LocalCluster) -> None:
@@ -19,7 +11,6 @@ def upgrade(cluster: LocalCluster) -> None:
     cluster.await_protected()
 
 
-@open_bug("restore_after_upgrade_revives_replaced_steps")
 def test_restore_after_upgrade_revives_replaced_steps(lab: Lab, trigger: bool) -> None:
     old = release("0.4.0") / "bin/sluice"
     cluster = lab.use(LocalCluster(lab.folder / "cluster"))

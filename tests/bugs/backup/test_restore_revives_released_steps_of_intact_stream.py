@@ -1,24 +1,12 @@
-"""Restoring one stream puts released and rewound steps into another, which had lost nothing.
-
-Promise (D7, O31): a step that was released or rewound never comes back. A restore puts a freed step
-only if a rewind has made it due again, which a model's restart does not: the model makes it anew.
-Trigger: the backup has noted that all steps of "t" were released. Its model then restarts at step
-2, and two hosts reboot before the next backup.
-- If the model has put nothing yet, the restore exits with 0, the reader gets the old steps 2 to 5,
-  and the running model's put fails with `conflict`.
-- If it has put steps 2 and 3, the restore exits with 1 and advises `--skip-gaps`, with no word of
-  mixing. The reader then gets the old steps 4 and 5 after the new ones.
-Cause: `ReleasedAndRewound` in src/archive/restore.cpp counts every rewind, not only a restore's.
-"""
+"""A restore puts no released step back that the model has rewound, and is making anew."""
 
 import pytest
 
-from lab import MIB, Lab, error_of, expect, noise, open_bug
+from lab import MIB, Lab, error_of, expect, noise
 from lab.models import put
 from sluice.errors import RewoundError
 
 
-@open_bug("restore_revives_released_steps_of_intact_stream")
 @pytest.mark.parametrize("made_again", [(), (2, 3)], ids=["none", "two"])
 def test_restore_revives_released_steps_of_intact_stream(
     lab: Lab, trigger: bool, made_again: tuple[int, ...]

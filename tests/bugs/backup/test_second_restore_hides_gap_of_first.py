@@ -1,17 +1,8 @@
-"""After a second restore, consumers end cleanly without a step that the first could not bring.
+"""Consumers hear of a step that a restore could not bring, also after a second restore."""
 
-Promise (D5, docs/export.md): after `--restore --skip-gaps`, consumers get `data_lost` unless the
-model restarts at the missing step or before it.
-Trigger: the restored steps are lost and restored again before the consumer has read on.
-Cause: `PassUnrestored` in src/core/streams/beginnings.cpp takes the step off the list as it notes
-the loss. The second restore rewinds to before that loss, which cancels its news as a model's
-restart would, and does not list the step again, since it is neither live nor freed.
-"""
-
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("second_restore_hides_gap_of_first")
 def test_second_restore_hides_gap_of_first(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5)
     for step in range(4):
