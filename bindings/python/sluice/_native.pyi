@@ -28,7 +28,12 @@ class PendingPut:
 
 class Writer:
     def await_declaration(
-        self, step: int, timeout: _Seconds, array: Callable[..., object], make: Callable[..., _Made], /
+        self,
+        step: int,
+        timeout: _Seconds,
+        array: Callable[..., object],
+        make: Callable[..., _Made],
+        /,
     ) -> _Made: ...
     def put(
         self,
