@@ -243,6 +243,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     core::Ledger untouched(migration::Open);
     ASSERT_TRUE(Must(untouched.Restore(old.Snapshot())));
     const core::State& state = untouched.state();
+    EXPECT_EQ(ledger.state().steps.size(), state.steps.size());
     const std::size_t withheld_before = withheld;
     for (const auto& [generation, was] : old.state().buffers) {
       if (old.state().FindStream(was.stream)->withheld_at != 0) {
@@ -263,6 +264,13 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       ExpectSamePlacements(is, was);
       ExpectSameGroups(is, was);
       ExpectSameStage(is.flash, was);
+      const core::StagedStep& after = ledger.state().steps.at(Generation(generation));
+      EXPECT_EQ(std::tie(after.stream, after.step, after.epoch, after.contents.written_bytes,
+                         after.sealed.members),
+                std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
+      ExpectSamePlacements(after, was);
+      ExpectSameGroups(after, was);
+      EXPECT_EQ(after.flash.sent(), is.flash.sent());
       on_flash += is.flash.sent() ? 1 : 0;
     }
     EXPECT_EQ(state.steps.size() + withheld - withheld_before, old.state().buffers.size());
@@ -271,6 +279,10 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
       const auto was = in_use != nullptr ? *in_use : v3::Recall(old.state(), name);
+      const core::Stream* const awake = ledger.state().FindStream(name);
+      const core::Stream after = awake != nullptr ? *awake : core::Recall(ledger.state(), name);
+      EXPECT_EQ(after.epoch(), was.epoch()) << name;
+      EXPECT_EQ(after.news.groups.size(), was.groups.size()) << name;
       const core::Stream* const kept = state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;

@@ -139,7 +139,8 @@ TEST(Promise, AlsoBehindRanksThatRunSideBySide) {
 }
 
 // The others seal a step of over half of memory, and run ahead through smaller ones.
-Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint32_t puts_per_rank) {
+Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint32_t puts_per_rank,
+                              std::uint64_t piece = kTiny) {
   Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
   Declaration first = Patient(bytes, participants);
   first.puts_per_rank = puts_per_rank;
@@ -150,10 +151,10 @@ Status LateRankMakesSmallPuts(Rank participants, std::uint64_t bytes, std::uint3
   for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, participants);
   RunUntil(rig, early, 10);
 
-  ranks[0].piece_bytes = kTiny;
+  ranks[0].piece_bytes = piece;
   Status fits;
   while (fits && ranks[0].step == 0) {
-    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kTiny);
+    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), piece);
     if (fits && !ranks[0].TryPut(rig)) return Fail(Code::kBackpressure, "it waits");
   }
   EXPECT_TRUE(Fits(rig));
@@ -167,6 +168,7 @@ TEST(Promise, ElseItMustDeclareThem) {
   for (const Rank participants : {2, 4}) {
     for (std::uint64_t bytes = 60 * kMiB; bytes <= 132 * kMiB; bytes += 8 * kMiB) {
       SCOPED_TRACE(testing::Message() << participants << " ranks, " << bytes / kMiB << " MiB");
+      EXPECT_TRUE(LateRankMakesSmallPuts(participants, bytes, 0, kSmall));
       if (const Status undeclared = LateRankMakesSmallPuts(participants, bytes, 0); !undeclared) {
         EXPECT_THAT(undeclared.error().message, testing::HasSubstr("Declare puts_per_rank"));
         ++told;
@@ -532,6 +534,13 @@ TEST(Promise, RoomIsWhatClientsCanFill) {
     rig.Apply(larger);
   }
   EXPECT_EQ(core::EmptyRoom(rig.state()).all, even);
+  for (NodeId node = 2; node < 6; ++node) {  // Clients are then told to make narrower ones.
+    core::Join larger = rig.Restart(node);
+    larger.node.memory_bytes *= 4;
+    rig.Apply(larger);
+  }
+  EXPECT_GT(core::EmptyRoom(rig.state()).all, 2 * even);
+  EXPECT_EQ(core::PolicyInUse(rig.state()).data, 4);
 }
 
 TEST(Size, DoesNotDependOnNodeIds) {

@@ -197,6 +197,7 @@ TEST(RepairRoom, LeavesAStepThatWaitsItsRoomBesideASmallHost) {
 TEST(RepairRoom, IsWhatTheSmallestHostsAllowWhereEveryStripeMayNeedThem) {
   EXPECT_EQ(BacklogRoom({80, 80, 80, 80, 80, 80}), 5 * 79);
   EXPECT_EQ(BacklogRoom({160, 160, 80, 80, 80, 80}), 5 * 79);
+  EXPECT_EQ(BacklogRoom({160, 160, 160, 160, 80, 80}), 631);  // Narrower stripes do without them.
 }
 
 TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
@@ -217,6 +218,20 @@ TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
   for (Step step = 0; step < 3; ++step) {
     rig.Apply("s", DeclareOf(step, declaration));
     EXPECT_TRUE(rig.Find("s", step)->has_room()) << step;
+  }
+}
+
+TEST(RepairRoom, BesideAMuchSmallerHostIsEnoughForAFullBacklog) {
+  Rig rig({.nodes = 4, .memory_bytes = 256 * kMiB});
+  core::Join small{rig.state().nodes[0].info};
+  small.node.id = 4;
+  small.node.host = "small";
+  small.node.memory_bytes = 96 * kMiB;
+  ASSERT_FALSE(rig.Apply(small).error);
+  // Each step stores 180 MiB and reserves 240, and the survivors of a loss have 864.
+  for (Step step = 0; step < 4; ++step) {
+    rig.Apply("s", DeclareOf(step, StepOf(120 * kMiB, 1)));
+    EXPECT_EQ(rig.Find("s", step)->has_room(), step < 3) << step;
   }
 }
 
