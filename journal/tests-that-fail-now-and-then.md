@@ -95,6 +95,7 @@ So load alone found nothing, and stalls found eleven. Nearly every failure had o
 | The same backlog fitting twice | `BadFlash.WhenFull*` | It must, unless a node was shunned, and then two thirds must. I first allowed a ninth less, which is the ratio of 3+1 to 2+1, and 1 run of 6 still failed |
 | No node being shunned at some moment | `freed_step_holds_observer` | It pauses any node that is not |
 | The first wait being the one for a full ledger | `Admission.ALatePutOfManyBoxes*` | It fills until the status gives that reason |
+| A put having 400 kB in flight | `queued_link_blames_healthy_node` | The test adds datagrams until the queue is that long |
 | Releases not having reached disk | `rewind_after_salvage` | A full disk keeps them from it |
 | An admitted put finding room | `dead_node_stalls_fitting_step` | Unchanged. It is right, and [the product is not](bugs/shunned_node_strands_admitted_put.md) |
 
