@@ -32,3 +32,10 @@ still cheap. The reader itself has had a clean end by then, and nothing can take
 Take two models whose calls are the same up to their first `Close`. One then computes and appends. The other waits for
 its reader to end. The reader's `BeginStep` has seen the same in both, so an answer fails the first and a wait hangs the
 second. BP5 answers `EndOfStream` there too. `test_adios2_first_close_ends_reader` shows that, and that the model is told.
+
+## A step of attributes alone was tried, and undone
+
+BP5 makes a step for a stream that is closed without one, which keeps its attributes. The plugin did so too for a while.
+But a program that makes an empty stream and then appends had its outputs numbered from 1, so its unchanged `FirstStep`
+discarded a good one (`test_adios2_empty_open_shifts_outputs`). That is worse than the dropped attributes, which stay
+an open bug. Putting that step only as the held stream ends might serve both, and was not tried.

@@ -184,12 +184,10 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
-  const bool has_put = has_sent_ || any[0] > 0;
-  const bool has_only_attributes = any[1] > 0 && any[2] == 0;
-  began_ = any[0] > 0 || (!has_sent_ && (has_only_attributes || (any[1] > 0 && run_.step == 0)));
+  began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
-  // A program that has put none of its variables is about to append them.
-  const bool may_append = run_.came_back || (!has_put && !has_only_attributes);
+  // A program that only makes an empty stream is about to append to it.
+  const bool may_append = run_.came_back || !has_sent_;
   if (settings_.stream_end == StreamEnd::kExit ||
       (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
     return HoldStream(stream_, settings_, ranks_.rank(), writer_);

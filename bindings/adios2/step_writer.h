@@ -35,7 +35,7 @@ class StepWriter {
   // Before a step ends, so that a misspelt name in KeepBits is found before anything is rounded.
   void NoteVariables(const std::function<bool(const std::string&)>& is_defined);
   void EndStep(std::vector<Attribute> attributes);
-  // Ends the step if any rank is in one. Attributes alone make a first step, as with BP5.
+  // Ends the step if any rank is in one. A program without variables gets one for its attributes.
   // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 

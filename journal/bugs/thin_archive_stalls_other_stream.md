@@ -7,7 +7,7 @@ came to step 24.
 
 **Cause.** They yielded only to a waiting step of their own stream.
 
-**Fix.** They yield to any step that waits for room.
+**Fix.** They yield to any step that waits for memory.
 
 **Test.** `test_thin_archive_stalls_other_stream`.
 

@@ -89,7 +89,6 @@ void Write(const Program& program) {
     engine.EndStep();
   }
   engine.Close();
-  io.RemoveAllAttributes();  // They would make a step.
   idle.Close();
 }
 

@@ -71,7 +71,7 @@ class Client:
         stream's very first step, which tells a new stream from a lost one after a disaster.
         """
         native = self._handle.get().open_writer(stream, participant, run, first_step, timeout)
-        return Writer(Handle(native, f"writer {participant} of stream '{stream}'"))
+        return Writer(Handle(native, f"writer {participant} of stream '{stream}'"), participant)
 
     def reader(
         self, stream: str, group: str, rank: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import enum
 import math
+import operator
 import threading
 import time
 import weakref
@@ -75,8 +76,9 @@ class Writer:
     producer was lost, so a crash is never taken for the end of the stream.
     """
 
-    def __init__(self, handle: Handle[_native.Writer]) -> None:
+    def __init__(self, handle: Handle[_native.Writer], participant: int) -> None:
         self._handle = handle
+        self._participant = participant
         self._pending: list[PendingPut] = []
         self._buffered: weakref.WeakSet[PendingPut] = weakref.WeakSet()
         self._coordinates = Coordinates()
@@ -179,6 +181,9 @@ class Writer:
         timeout: float | None,
     ) -> Sequence[_native.Piece]:
         sources = flatten(pieces, start)
+        if self._participant != 0 or not hasattr(step, "__index__"):  # The put refuses such a step.
+            return sources
+        step = operator.index(step)
         may_be_alone = start is None and (declaration is None or declaration.participants == 1)
         offered = coordinates_of(pieces) if may_be_alone else {}
         if not seal:

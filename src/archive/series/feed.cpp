@@ -84,7 +84,8 @@ Status Feed::YieldToModel() {
       if (buffer.wait_cause == WaitCause::kNothing) continue;
       if (buffer.stream == recipe_.stream)
         return ReleaseAll(probation_.value().YieldTo(buffer.step));
-      is_short = is_short || buffer.wait_cause != WaitCause::kQueueLimit;
+      is_short = is_short || buffer.wait_cause == WaitCause::kMemory ||
+                 buffer.wait_cause == WaitCause::kLedger;
     }
     return is_short ? ReleaseAll(probation_.value().YieldTo(0)) : Status();
   });

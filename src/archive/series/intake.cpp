@@ -4,7 +4,6 @@
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
-#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "geometry/box.h"
@@ -121,8 +120,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
-    const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step ||
-                             (catalog.recipe.Reduces() && ValidRange::Of(spec));
+    const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
     series.form = ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans()),
                                 catalog.mark);
     series.tile = TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);

@@ -84,7 +84,8 @@ class IntegerMarker {
   // True if the series has changed.
   Result<bool> Update() {
     if (series_.form.fill.empty()) {
-      return MissesSome() ? GiveMark().map([] { return true; }) : false;
+      Result<bool> misses = MissesSome() ? true : MayLeaveValidRange();
+      return misses.value_or(false) ? GiveMark().map([] { return true; }) : misses;
     }
     if (series_.hides_mark || !MayHideMark()) return false;
     return NoteSteps().map([&] { return series_.hides_mark = held_.pass_doubles(); });
@@ -102,11 +103,27 @@ class IntegerMarker {
     return (shows_absence && series_.since != catalog_.first_step) ||
            std::ranges::any_of(steps_, [&](const SourceStep& step) {
              const std::optional<std::size_t> array = step.Find(series_.declared.name);
-             if (!array) return shows_absence;
-             const ArraySpec& spec = step.manifest().declaration.arrays[*array];
-             return step.manifest().HasHoles(*array) ||
-                    (catalog_.recipe.Reduces() && ValidRange::Of(spec));
+             return array ? step.manifest().HasHoles(*array) : shows_absence;
            });
+  }
+
+  // Statistics know nothing of `_Unsigned`.
+  Result<bool> MayLeaveValidRange() {
+    for (SourceStep& step : steps_) {
+      const std::optional<std::size_t> array = step.Find(series_.declared.name);
+      if (!array || !catalog_.recipe.Reduces()) continue;
+      const ArraySpec& spec = step.manifest().declaration.arrays[*array];
+      const std::optional<ValidRange> valid = ValidRange::Of(spec);
+      if (!valid) continue;
+      if (packing::TypeAsRead(spec) != spec.dtype) return true;
+      const Result<Statistics> found = step.GetStatistics(client_, spec.name);
+      if (!found) return Fail(found.error());
+      const DType wide = spec.dtype == DType::kUint64 ? spec.dtype : DType::kInt64;
+      if (!valid->Covers(packing::RealOf(wide, FillValue(found->integer_minimum)),
+                         packing::RealOf(wide, FillValue(found->integer_maximum))))
+        return true;
+    }
+    return false;
   }
 
   Status GiveMark() {

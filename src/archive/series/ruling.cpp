@@ -203,6 +203,12 @@ class Court {
                               name, LastStanding());
       return {};
     }
+    // A restore has undone the rewind that discarded it.
+    const auto own_export = source_.exports.find(view_.image.origin_source);
+    if (live.is_of_origin && own_export != source_.exports.end() &&
+        step.step >= own_export->second) {
+      own_export->second = kNoStep;
+    }
     ruling_.fresh.push_back(step);
     return is_next ? Status() : Replace(step.step);
   }

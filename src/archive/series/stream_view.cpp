@@ -52,6 +52,8 @@ std::optional<Step> StreamView::FirstWritten() const {
     return was_left || live->is_imported;
   };
   std::optional<Step> first = image.written_from;
+  const auto goes_past_it = [&](const core::PastRewind& rewind) { return rewind.first > first; };
+  if (std::ranges::none_of(record.epochs.rewinds, goes_past_it)) return first;
   while (first && is_void(*first)) first = FirstUsedFrom(*first + 1);
   return first;
 }

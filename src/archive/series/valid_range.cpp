@@ -59,9 +59,11 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
     given = {OnlyNumberOr(array, "valid_min", -kNoBound),
              OnlyNumberOr(array, "valid_max", kNoBound)};
   }
-  ValidRange range{kNoBound, -kNoBound};
+  ValidRange range;
   const auto admit = [&](long double least, long double most) {
-    if (least <= most) range = {std::min(range.least, least), std::max(range.most, most)};
+    if (!(least <= most)) return;
+    range.readings.emplace_back(std::min(least, AsRounded(array, least)),
+                                std::max(most, AsRounded(array, most)));
   };
   admit(given[0], given[1]);
   admit(WithSignAsRead(array, given[0]), WithSignAsRead(array, given[1]));
@@ -74,16 +76,21 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
     for (long double& bound : given) bound = (bound - offset) / scale;
     is_integer ? admit(std::floor(given[0]), std::ceil(given[1])) : admit(given[0], given[1]);
   }
-  admit(AsRounded(array, range.least), AsRounded(array, range.most));
-  const bool admits_all = range.least == -kNoBound && range.most == kNoBound;
-  return admits_all || range.least > range.most ? std::nullopt : std::optional(range);
+  const bool says_nothing = range.readings.empty() || range.Covers(-kNoBound, kNoBound);
+  return says_nothing ? std::nullopt : std::optional(range);
+}
+
+bool ValidRange::Covers(long double least, long double most) const {
+  return std::ranges::any_of(readings, [&](const auto& reading) {
+    return reading.first <= least && most <= reading.second;
+  });
 }
 
 void ValidRange::MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const {
   packing::WithRealType(dtype, [&]<class T> {
     for (std::size_t at = 0; at < elements.size(); at += sizeof(T)) {
       const long double value = packing::Load<T>(&elements[at]);
-      if (value < least || value > most) std::ranges::copy(mark, &elements[at]);
+      if (!std::isnan(value) && !Covers(value, value)) std::ranges::copy(mark, &elements[at]);
     }
   });
 }

@@ -11,11 +11,11 @@ namespace sluice::archive {
 
 // Of stored numbers, with the sign that readers give them.
 struct ValidRange {
-  long double least = 0;
-  long double most = 0;
+  std::vector<std::pair<long double, long double>> readings;  // The least and the most of each.
 
   // Where the attributes can be read in two ways, a value is valid if it is so in either.
   [[nodiscard]] static std::optional<ValidRange> Of(const ArraySpec& array);
+  [[nodiscard]] bool Covers(long double least, long double most) const;
   // Puts `mark` in place of the others.
   void MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const;
 };

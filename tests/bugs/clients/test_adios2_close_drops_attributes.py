@@ -1,8 +1,15 @@
-"""An ADIOS2 output of only attributes is a step, as with BP5, also if its IO has variables."""
+"""An ADIOS2 output of only attributes is dropped by a `Close` that succeeds, if its IO has any
+variable defined.
+
+Trigger: a model writes its settings as attributes to a stream of their own (Open, DefineAttribute,
+Close), through an IO in which its fields are defined too. BP5 makes one step with the attributes.
+The plugin puts nothing.
+Cause: `Close` in bindings/adios2/step_writer.cpp makes that step only if no rank has a variable.
+"""
 
 from pathlib import Path
 
-from lab import Lab, Outcome, expect, run
+from lab import Lab, Outcome, expect, open_bug, run
 from lab.adios import ENVIRONMENT, PREFIX
 
 
@@ -22,6 +29,7 @@ def fussy_writer(lab: Lab, engine: str, case: str) -> Outcome:
     return run(program, engine, case, env=ENVIRONMENT)
 
 
+@open_bug("adios2_close_drops_attributes")
 def test_adios2_close_drops_attributes(lab: Lab, trigger: bool) -> None:
     lab.up()
     case = "unused-variable" if trigger else "plain"
