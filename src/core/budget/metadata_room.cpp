@@ -304,12 +304,8 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
     return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
                 stream.writers.leases.size());
   }
-  const bool awaited =
-      !unfinished.empty() && stream.writers.leases.size() < stream.newest.participants;
-  const auto borrower = awaited || StreamsAreFew(state) || stream.history.freed_steps > 0 ||
-                                !stream.steps.live.empty()
-                            ? std::optional(next)
-                            : std::nullopt;
+  const bool awaited = stream.writers.leases.size() < stream.newest.participants;
+  const auto borrower = awaited || StreamsAreFew(state) ? std::optional(next) : std::nullopt;
   const auto over = [&] {
     return Excess(state.metadata_bytes + kLeasePageMetadata, MetadataBudget(state));
   };
