@@ -108,6 +108,9 @@ using MetadataCount = testing::TestWithParam<Habit>;
 
 TEST_P(MetadataCount, CoversTheHeapAndTheSnapshots) {
   Rig rig({.nodes = 9, .memory_bytes = kGiB << 10U, .ledger_bytes = 4 * kGiB});
+  // The nodes' own records do not grow with use, and are no part of the count.
+  ASSERT_EQ(rig.state().metadata_bytes, 0);
+  const std::uint64_t of_nodes = Encode(rig.state().nodes).size();
   const std::uint64_t heap_at_start = HeapInUse();
   if (heap_at_start == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
   for (std::size_t stream = 0; stream < GetParam().streams; ++stream) {
@@ -121,7 +124,7 @@ TEST_P(MetadataCount, CoversTheHeapAndTheSnapshots) {
   ASSERT_TRUE(Must(replica.Restore(snapshot)));
   const std::uint64_t heap = std::max(grown, HeapInUse() - heap_before_restore);
 
-  const std::uint64_t real = heap + core::kSnapshotCopies * snapshot.size();
+  const std::uint64_t real = heap + core::kSnapshotCopies * (snapshot.size() - of_nodes);
   EXPECT_GE(rig.state().metadata_bytes, real);
   EXPECT_LE(rig.state().metadata_bytes, 3 * real);
 }
