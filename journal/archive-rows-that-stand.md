@@ -64,6 +64,7 @@ if it is still a given file.
 
 Releasing held steps once the model really waits for room looks safe, but with a queue limit or large steps every model soon waits. A mistyped name and a monthly array cannot be told apart, so the archive waits and says why,
 and `--trust-filters` settles it. `--every` has a case that can be told: steps before the stream's first multiple prove nothing, and the waiting put shows the next number.
+But they do not prove the value right either, so they are [saved before they are released](bugs/mistyped_every_frees_first_steps.md).
 
 ## How it was checked
 

@@ -11,4 +11,4 @@ came to step 24.
 
 **Test.** `test_thin_archive_stalls_other_stream`.
 
-**Cost.** Another job's wait also frees the steps before a mistyped multiple.
+**Cost.** Another job's wait also freed the steps before a mistyped multiple, until those were [saved first](mistyped_every_frees_first_steps.md).

@@ -24,6 +24,19 @@ constexpr Timeout kStalledPause = 200ms;
 // Between looks at whether the model waits for the room of steps that are held.
 constexpr Timeout kYieldPause = 1s;
 
+// The stream's first step that waits for room. 0 if something else does, such as another stream of
+// the model, which says nothing of this one's next step.
+std::optional<Step> FindWaiting(const ClusterStatus& status, const std::string& stream) {
+  bool is_short = !status.ledger_full.empty();
+  for (const BufferStatus& buffer : status.buffers) {
+    if (buffer.wait_cause == WaitCause::kNothing) continue;
+    if (buffer.stream == stream) return buffer.step;
+    is_short = is_short || buffer.wait_cause == WaitCause::kMemory ||
+               buffer.wait_cause == WaitCause::kLedger;
+  }
+  return is_short ? std::optional<Step>(0) : std::nullopt;
+}
+
 }  // namespace
 
 // The cluster would free the steps that a mistyped filter leaves out. So the subscription names no
@@ -62,7 +75,7 @@ Status Feed::Confirm() {
 }
 
 Status Feed::Release(const Steps& steps) {
-  for (const LiveStep& step : steps) probation_.value().Hold(step.step);
+  for (const LiveStep& step : steps) probation_.value().Hold(step);
   return ReleaseAll(probation_.value().TakeCleared()).and_then([&] {
     const bool may_thin = probation_.value().IsOver() && !may_meet_backlog_;
     return asked_every_ != recipe_.every && may_thin ? Subscribe(recipe_.every) : Status();
@@ -75,20 +88,24 @@ Status Feed::ReleaseAll(const std::vector<Step>& steps) const {
   });
 }
 
-Status Feed::YieldToModel() {
-  if (!probation_.value().MayYield()) return {};
-  return client_.GetStatus(options_.patience).and_then([&](const ClusterStatus& status) {
-    // The model may wait in another stream, which says nothing of this one's next step.
-    bool is_short = !status.ledger_full.empty();
-    for (const BufferStatus& buffer : status.buffers) {
-      if (buffer.wait_cause == WaitCause::kNothing) continue;
-      if (buffer.stream == recipe_.stream)
-        return ReleaseAll(probation_.value().YieldTo(buffer.step));
-      is_short = is_short || buffer.wait_cause == WaitCause::kMemory ||
-                 buffer.wait_cause == WaitCause::kLedger;
-    }
-    return is_short ? ReleaseAll(probation_.value().YieldTo(0)) : Status();
+Result<Timeout> Feed::YieldToModel() {
+  using Clock = std::chrono::steady_clock;
+  Probation& probation = probation_.value();
+  if (probation.IsEveryRight()) return shelf_.Clear().map([&] { return options_.patience; });
+  if (!probation.MayYield()) return options_.patience;
+  if (Clock::now() < next_look_) return kYieldPause;
+  const auto waiting = client_.GetStatus(options_.patience).map([&](const ClusterStatus& status) {
+    return FindWaiting(status, recipe_.stream);
   });
+  if (!waiting) return Fail(waiting.error());
+  // It stops in between, since the room may be enough by then, or the multiple may have come.
+  for (next_look_ = Clock::now() + kYieldPause; Clock::now() < next_look_;) {
+    const std::optional<LiveStep> step = *waiting ? probation.YieldTo(**waiting) : std::nullopt;
+    if (!step) return kYieldPause;
+    const Status gone = shelf_.Keep(*step).and_then([&] { return ReleaseAll({step->step}); });
+    if (!gone) return Fail(gone.error());
+  }
+  return kBacklogTimeout;
 }
 
 // Where steps may leave no row, or the model may name the group in only some, a gap in the log
@@ -120,8 +137,9 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
 void Feed::AccountFrom(Step first) { accounted_to_ = first; }
 
 Result<Feed::News> Feed::Await(std::size_t most) {
-  Result<OpenStep> first =
-      reader_.value().Next(probation_.value().MayYield() ? kYieldPause : options_.patience);
+  const Result<Timeout> patience = YieldToModel();
+  if (!patience) return Fail(patience.error());
+  Result<OpenStep> first = reader_.value().Next(*patience);
   if (!first) return Interpret(first.error());
   last_told_.clear();
   return Gather(std::move(*first), most);
@@ -137,18 +155,21 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
   Steps steps;
   std::uint64_t bytes = 0;
   OpenStep step = std::move(first);
-  for (;;) {
+  for (std::size_t met = 1;; ++met) {
+    const LiveStep live{recipe_.stream, step.step(), step.fingerprint()};
     Status status = RetireOtherRanks(step.declaration());
     const std::uint64_t weight = WeightOf(step);
     if (status) status = CheckForBacklog(step, weight > 0);
-    if (weight > 0) steps.push_back({recipe_.stream, step.step(), step.fingerprint()});
+    if (weight > 0) steps.push_back(live);
     came_.Add(step.step());
     probation_.value().Meet(step.step(), step.declaration());
-    if (weight == 0) probation_.value().Hold(step.step());
+    if (weight == 0) probation_.value().Hold(live);
     if (status) status = ReleaseAll(probation_.value().TakeCleared());
     if (!status) return Fail(status.error());
+    // A round looks at all live steps, so those that are only passed over must share rounds too.
+    const bool passes_on = asked_every_ == 1 && met < most;
     const bool more = std::any_of(std::ranges::upper_bound(*complete, step.step()), complete->end(),
-                                  [&](Step later) { return recipe_.Takes(later); });
+                                  [&](Step later) { return passes_on || recipe_.Takes(later); });
     bytes += weight;
     if (!more || steps.size() == most || bytes >= enough) break;
     Result<OpenStep> next = reader_.value().Next(kBacklogTimeout);
@@ -214,7 +235,7 @@ Result<Feed::News> Feed::Interpret(const Error& error) {
     case Code::kEndOfStream:
       return Ended{};
     case Code::kNotYet:
-      return YieldToModel().map([] { return News(); });
+      return News();
     case Code::kUnavailable:  // The wait may only have ended during an election.
       return client::ArchiveCalls(client_)
           .Read({recipe_.stream, 0}, options_.patience)

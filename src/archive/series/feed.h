@@ -7,6 +7,7 @@
 #include "archive/live_step.h"
 #include "archive/series/follow.h"
 #include "archive/series/probation.h"
+#include "archive/series/shelf.h"
 #include "archive/series/stream_view.h"
 
 namespace sluice::archive {
@@ -20,14 +21,15 @@ class Feed {
   };
   using News = std::variant<Steps, Rewound, Ended>;
 
-  Feed(const Recipe& recipe, const FollowChoices& choices, const Client& client,
-       const Options& options, Crew& crew)
+  Feed(const std::filesystem::path& folder, const Recipe& recipe, const FollowChoices& choices,
+       const Client& client, const Options& options, Crew& crew)
       : recipe_(recipe),
         choices_(choices),
         group_(choices.group),
         client_(client),
         options_(options),
-        crew_(crew) {}
+        crew_(crew),
+        shelf_(folder, recipe, client, options) {}
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join(const Catalog& catalog, const StreamView& view);
@@ -49,7 +51,8 @@ class Feed {
  private:
   [[nodiscard]] Status Subscribe(std::uint64_t every);
   [[nodiscard]] Status ReleaseAll(const std::vector<Step>& steps) const;
-  [[nodiscard]] Status YieldToModel();
+  // Gives how long the archive may then wait for a step.
+  [[nodiscard]] Result<Timeout> YieldToModel();
   [[nodiscard]] Result<News> Gather(OpenStep first, std::size_t most);
   [[nodiscard]] Result<News> Interpret(const Error& error);
   [[nodiscard]] Result<News> MeetUnfinished(const Error& error);
@@ -67,6 +70,8 @@ class Feed {
   std::optional<Reader> reader_;
   Rank ranks_ = 1;  // Of the group, as far as they have been dealt with.
   std::optional<Probation> probation_;
+  Shelf shelf_;
+  Instant next_look_{};  // At whether the held steps are in the way.
   bool may_meet_backlog_ = false;
   std::uint64_t asked_every_ = 1;
   std::optional<Step> subscribed_from_;  // None if only the model's declarations name the group.

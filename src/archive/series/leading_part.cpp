@@ -35,7 +35,7 @@ class LeadingPart {
         crew_(options),
         store_({folder, folder_id, options, orders_, crew_, choices.restart_points,
                 choices.exact_integers}),
-        feed_(recipe, choices, connected.client, options, crew_) {}
+        feed_(folder, recipe, choices, connected.client, options, crew_) {}
 
   Status Run() {
     const Result<StreamView> view = tenure_.AwaitVacancy(choices_.take_over);

@@ -1,5 +1,7 @@
 #include "archive/series/probation.h"
 
+#include <ranges>
+
 #include "base/text.h"
 #include "protocol/declaration.h"
 
@@ -27,19 +29,21 @@ void Probation::Meet(Step step, const Declaration& declaration) {
   }
 }
 
-std::vector<Step> Probation::TakeCleared() { return IsOver() ? TakeHeld() : std::vector<Step>(); }
-
-std::vector<Step> Probation::YieldTo(Step waiting) {
-  return PassesMultiple(std::max(waiting, *held_.rbegin())) ? std::vector<Step>() : TakeHeld();
+std::vector<Step> Probation::TakeCleared() {
+  if (!IsOver()) return {};
+  const auto held = std::exchange(held_, {});
+  const auto steps = std::views::keys(held);
+  return {steps.begin(), steps.end()};
 }
 
-std::vector<Step> Probation::TakeHeld() {
-  const std::set<Step> held = std::exchange(held_, {});
-  return {held.begin(), held.end()};
+std::optional<LiveStep> Probation::YieldTo(Step waiting) {
+  if (!MayYield() || PassesMultiple(std::max(waiting, held_.rbegin()->first))) return std::nullopt;
+  const auto oldest = held_.extract(held_.begin());
+  return LiveStep{recipe_.stream, oldest.key(), oldest.mapped()};
 }
 
 bool Probation::PassesMultiple(Step step) {
-  const Step multiple = RoundUp(*held_.begin(), recipe_.every);
+  const Step multiple = RoundUp(held_.begin()->first, recipe_.every);
   if (step <= multiple || recipe_.Takes(step)) return false;
   if (!std::exchange(has_told_of_every_, true)) {
     options_.tell(fmt::format(

@@ -2,9 +2,11 @@
 // would lose what was meant. This keeps the steps that wait for such a match.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "archive/crew.h"
+#include "archive/live_step.h"
 #include "archive/series/catalog.h"
 
 namespace sluice::archive {
@@ -16,28 +18,28 @@ class Probation {
 
   // For every step that comes.
   void Meet(Step step, const Declaration& declaration);
+  [[nodiscard]] bool IsEveryRight() const { return is_every_right_; }
   [[nodiscard]] bool IsOver() const { return is_every_right_ && unmet_.empty(); }
 
   // For a step that the archive is done with.
-  void Hold(Step step) { held_.insert(step); }
+  void Hold(const LiveStep& step) { held_[step.step] = step.fingerprint; }
   [[nodiscard]] std::vector<Step> TakeCleared();
   // They will come again.
   void Forget() { held_.clear(); }
 
   // Steps that only precede the stream's first multiple of --every show no mistake. If the model
-  // waits for room for `waiting`, and that shows none either, they may go.
+  // waits for room for `waiting`, and that shows none either, the oldest may go to the shelf.
   [[nodiscard]] bool MayYield() const { return !is_every_right_ && !held_.empty(); }
-  [[nodiscard]] std::vector<Step> YieldTo(Step waiting);
+  [[nodiscard]] std::optional<LiveStep> YieldTo(Step waiting);
 
  private:
-  [[nodiscard]] std::vector<Step> TakeHeld();
   [[nodiscard]] bool PassesMultiple(Step step);
 
   const Recipe recipe_;
   const Options& options_;
   bool is_every_right_;
   std::set<std::string> unmet_;
-  std::set<Step> held_;
+  std::map<Step, std::uint64_t> held_;  // With their fingerprints.
   bool has_told_of_every_ = false;
   bool has_told_of_arrays_ = false;
 };

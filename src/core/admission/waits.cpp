@@ -89,7 +89,9 @@ std::string WhyLedgerIsFull(const State& state) {
   const auto held = [&](const auto& stream) {
     return NextStepAwaitsMetadata(state, stream.first, stream.second);
   };
-  if (!NewStreamsAwaitMetadata(state) && std::ranges::none_of(state.streams, held)) return "";
+  const bool has_refused = state.refused != Refused::kNothing && !state.steps.empty();
+  if (!has_refused && !NewStreamsAwaitMetadata(state) && std::ranges::none_of(state.streams, held))
+    return "";
   std::vector<Holder> holders;
   for (const auto& [name, stream] : state.streams) {
     Holder& holder = holders.emplace_back(Holder{0, name, &stream});

@@ -41,7 +41,8 @@ class Waits {
 };
 
 // As ClusterStatus::ledger_full. A step that the ledger has refused leaves no record, so this goes
-// by whether a stream's next step would be, if it is like its newest.
+// by whether any has been since a step last left, or a stream's next would be if it is like its
+// newest.
 [[nodiscard]] std::string WhyLedgerIsFull(const State& state);
 
 // For its readers: that it waits for room, or else as WhyUnsealed.

@@ -8,6 +8,7 @@ from lab.models import put
 def test_thin_archive_fills_ledger(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     cluster.sluice("subscribe", "s", "archive", "--from-oldest").must()
+    lab.tmpfs("out", "256M")  # Some 1,800 steps are saved there, each with its syncs.
     archiver = start_archive(lab, "--every", 5000, *([] if trigger else ["--trust-filters"]))
     model = cluster.connect().writer("s", timeout=30)
 
