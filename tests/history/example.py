@@ -41,6 +41,7 @@ class History:
         self.ends: dict[str, float] = {}  # of processes that do not last
         self.unwatched: set[str] = set()  # Their ends are only when their deaths were noticed.
         self.unsampled: set[int] = set()
+        self.unanswered: set[int] = set()
         self.stalls: list[tuple[float, float]] = []
         self.cuts: list[tuple[float, float, int]] = []  # and the host that is cut off
         self.notes: list[Event] = []
@@ -84,6 +85,9 @@ class History:
         for start, stop in self.stalls:
             log.append({"type": "stall", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
         for second in sorted(set(range(LAST_SECOND + 1)) - self.unsampled):
+            if second in self.unanswered:
+                log.append({"type": "no_status", "ns": ns(machine, second + 0.5)})
+                continue
             log.append({"type": "status", "ns": ns(machine, second + 0.5)})
             log[-1] |= {"quorum": second not in self.without_quorum}
             node = self.node | self.node_changes.get(second, {})

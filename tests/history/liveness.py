@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby, pairwise
 from math import inf
+from operator import itemgetter
 
 from .order import Moment
 from .record import Call, Event, Process, Rank, Record
@@ -25,6 +26,10 @@ def is_healthy(status: Event) -> bool:
 def is_empty(status: Event) -> bool:
     used = any(node["memory_used"] or node["flash_used"] for node in status["nodes"])
     return not used and not status["buffers"]
+
+
+def leaders_of(status: Event) -> list[int]:
+    return [node["pid"] for node in status["nodes"] if node["leader"]]
 
 
 def span_of(call: Call) -> Interval:
@@ -61,16 +66,21 @@ def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
 
 def lateness(call: Call) -> float:
     timeout: float = call.details["timeout_ms"] / 1000
-    return longest_wait(call.process, span_of(call)) - timeout
+    start, end = span_of(call)
+    with_a_core = end - start - min(call.starved, MOST_STALL_SECONDS)
+    return min(longest_wait(call.process, (start, end)), with_a_core) - timeout
 
 
 def stretches(
-    record: Record, machine: int, look: Callable[[Event], object]
+    record: Record,
+    machine: int,
+    look: Callable[[Event], object],
+    is_well: Callable[[Event], bool] = is_healthy,
 ) -> Iterator[tuple[object, Interval]]:
-    """When close samples of a healthy cluster all looked the same, and how."""
+    """When close samples of a cluster that was well all looked the same, and how."""
 
     def view(sample: Event) -> object:
-        return sample["type"] == "status" and is_healthy(sample) and look(sample)
+        return sample["type"] == "status" and is_well(sample) and look(sample)
 
     samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
     for seen, run in groupby(samples, view):
@@ -88,6 +98,11 @@ def troubled_times(record: Record, machine: int) -> list[Interval]:
         return [(node["pid"], node["leader"]) for node in status["nodes"]]
 
     return gaps((-inf, inf), [stretch for _, stretch in stretches(record, machine, processes)])
+
+
+def terms(record: Record, machine: int) -> list[Interval]:
+    """When one leader had a quorum, whatever else was wrong."""
+    return [term for _, term in stretches(record, machine, leaders_of, itemgetter("quorum"))]
 
 
 def waits(record: Record) -> Iterator[tuple[Call, int]]:

@@ -7,10 +7,12 @@ from statistics import median
 from .liveness import (
     SLACK_SECONDS,
     Interval,
+    gaps,
     is_healthy,
     longest_wait,
     span_of,
     stretches,
+    terms,
     troubled_times,
 )
 from .record import Event, Process, Record
@@ -20,23 +22,24 @@ LARGE_PUT_BYTES = 1 << 20  # It fills a whole stripe.
 FEWEST_LARGE_STEPS = 5
 PADDING = 1.15  # for checksums, headers and each put's last, narrower stripe
 FENCED_SECONDS = 2.0  # of silence, after which a fenced writer counts as dead
-MOST_OVERDUE_SECONDS = 6.0  # that elections may add to this, as to other leases
 
 
-def takeover(record: Record, process: Process, troubled: list[Interval]) -> list[Interval]:
+def takeover(record: Record, process: Process) -> list[Interval]:
     """When a restarted producer waits to learn whether the process that it fenced is alive.
 
-    A new leader has not heard that silence, so trouble during the wait starts it again.
+    Only a leader can hear that silence. It adds up across terms, and nothing starts it again.
     """
     others = (other for other in record.processes.values() if other is not process)
     opens = [call for call in record.calls if call.process is process and call.op == "attach"]
     start, end = next((span_of(call) for call in opens if call.ok), (-inf, -inf))
     restarted = any(other.rank == process.rank and other.last_alive < start for other in others)
-    latest = end + MOST_OVERDUE_SECONDS
-    for trouble_start, trouble_end in sorted(troubled):
-        if trouble_start < end + FENCED_SECONDS:
-            end = min(max(end, trouble_end), latest)
-    return [(start, end + FENCED_SECONDS)] if restarted else []
+    if not restarted:
+        return []
+    due = end + FENCED_SECONDS
+    for fell, rose in gaps((end, inf), terms(record, process.machine)):
+        if fell < due:
+            due += rose - fell
+    return [(start, due)]
 
 
 def late_ranks_find_their_room(record: Record) -> Iterator[str]:
@@ -51,8 +54,7 @@ def late_ranks_find_their_room(record: Record) -> Iterator[str]:
         if stream.fine or stream.swapped:
             continue
         if any(record.done_before(other, put) for other in record.beside(put, "put")):
-            trouble = troubled[put.process.machine]
-            excused = [*trouble, *takeover(record, put.process, trouble)]
+            excused = [*troubled[put.process.machine], *takeover(record, put.process)]
             if (held := longest_wait(put.process, (start, end), excused)) > SLACK_SECONDS:
                 yield f"{put}, after {held:.1f} s, though the step had room"
 

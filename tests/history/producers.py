@@ -6,7 +6,16 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from .liveness import SLACK_SECONDS, Interval, gaps, longest_wait, span_of, troubled_times, waits
+from .liveness import (
+    SLACK_SECONDS,
+    Interval,
+    gaps,
+    leaders_of,
+    longest_wait,
+    span_of,
+    troubled_times,
+    waits,
+)
 from .order import Moment
 from .record import Call, Rank, Record, Stream
 from .safety import given_up, parts_of, unsealed
@@ -27,11 +36,18 @@ def named_ranks(call: Call) -> set[int]:
 
 
 def outages(record: Record, machine: int) -> Iterator[Interval]:
-    """From each sample with a quorum to the next, if one between them had none."""
+    """From each sample with a quorum to the next, if there was none between them.
+
+    One poll with no answer may only have been slow, unless a fault or an election came with it.
+    """
+    faults = [moment.seconds for moment, _ in record.events("fault") if moment.machine == machine]
     samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
     served = [(place, each["ns"] / 1e9) for place, each in enumerate(samples) if each.get("quorum")]
     for (place, start), (following, end) in pairwise(served):
-        if following > place + 1:
+        between = [each["type"] for each in samples[place + 1 : following]]
+        struck = any(start - SLACK_SECONDS <= fault <= end for fault in faults)
+        elected = leaders_of(samples[place]) != leaders_of(samples[following])
+        if between and (between != ["no_status"] or struck or elected):
             yield start, end
 
 

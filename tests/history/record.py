@@ -116,6 +116,12 @@ class Call:
         return self.code == "ok"
 
     @property
+    def starved(self) -> float:
+        """For how many of its seconds a thread of its process could have run, but had no core."""
+        before = self.details.get("invoke_starved_ms", 0)
+        return float(self.details.get("return_starved_ms", before) - before) / 1000
+
+    @property
     def may_take_effect(self) -> bool:
         return self.ok or self.code in RETRYABLE or self.code == NO_ANSWER
 

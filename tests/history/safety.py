@@ -26,9 +26,38 @@ FINAL_ANSWERS: dict[str, Set[str]] = {
 
 
 def answers_are_allowed(record: Record) -> Iterator[str]:
+    told: set[str] = set()
     for call in record.calls:
-        if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
+        if _doubts_an_empty_stream(record, call) and call.process.name not in told:
+            told.add(call.process.name)
+        elif call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
             yield str(call)
+
+
+def _doubts_an_empty_stream(record: Record, call: Call) -> bool:
+    """After a salvage, a stream that closes with no step looks like one whose steps were lost."""
+    if call.code != "data_lost" or call.op not in OPENS:
+        return False
+    return (
+        any("voters" in disaster["loses"] for _, disaster in record.events("disaster"))
+        and _may_be_closed(record, call)
+        and _may_be_empty(record, call.rank.stream)
+    )
+
+
+def _may_be_empty(record: Record, stream: str) -> bool:
+    puts = (put for step in record.steps(stream) for put in record.on_step(stream, step, "put"))
+    return not any(put.ok for put in puts)
+
+
+def _may_be_closed(record: Record, call: Call) -> bool:
+    """Only a step tells the cluster how many participants there are."""
+    stream = call.rank.stream
+    closes = record.on_step(stream, None, "close")
+    closed = {close.rank for close in closes if record.may_explain(close, call)}
+    if len(closed) == record.streams[stream].participants:
+        return True
+    return bool(closed) and _may_be_empty(record, stream)
 
 
 def retryable_errors_come_at_the_timeout(record: Record) -> Iterator[str]:
@@ -259,9 +288,7 @@ def errors_have_a_cause(record: Record) -> Iterator[str]:
             if not given_up(record, call, call.step) and not unsealed(record, stream, puts):
                 yield f"{call}, after every seal was acknowledged"
         elif call.code == "end_of_stream":
-            closes = record.on_step(stream, None, "close")
-            closed = {close.rank for close in closes if record.may_explain(close, call)}
-            if len(closed) < record.streams[stream].participants:
+            if not _may_be_closed(record, call):
                 yield f"{call}, before every participant closed"
             if any(put.ok for put in record.beside(call, "put")):
                 yield f"{call}, though the step has an acknowledged put"

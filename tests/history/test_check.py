@@ -227,6 +227,14 @@ class CheckTest(DoctoredHistory):
         self.calls["slow"]["took"] = 12
         self.assert_violates()
 
+    def test_a_wait_for_a_core_excuses_only_its_own_time(self) -> None:
+        self.calls["c0 end"] |= {"timeout_ms": 10, "took": 5, "return_starved_ms": 9000}
+        self.calls["c0 end"]["invoke_starved_ms"] = 7500
+        self.history.stalls = [(50, 51.5)]
+        self.assert_violates("calls_keep_their_timeouts")
+        self.calls["c0 end"]["invoke_starved_ms"] = 6500
+        self.assert_violates()
+
     def test_call_that_never_returns(self) -> None:
         self.calls["c0 end"] |= {"timeout_ms": 10, "code": "no_answer"}
         self.history.exit_codes["c0"] = -9

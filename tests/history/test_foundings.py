@@ -14,6 +14,19 @@ class FoundingsTest(DoctoredHistory):
         self.note("disaster", 54, loses=["voters", "disks"])
         self.assert_violates()
 
+    def test_a_stream_is_doubted_once_and_only_if_it_closed_empty_after_a_salvage(self) -> None:
+        self.history.call("doubt", "c0", "next", 45, "data_lost", step=2)
+        self.note("disaster", 0, loses=["voters"])
+        self.assert_violates("answers_are_allowed")
+        self.history.buffers.clear()
+        self.history.calls = {name: call for name, call in self.calls.items() if call["at"] >= 40}
+        self.assert_violates("something_was_read")
+        self.history.notes[0]["loses"] = []
+        self.assert_violates("something_was_read", "answers_are_allowed")
+        self.history.notes[0]["loses"] = ["voters"]
+        self.history.call("again", "c0", "next", 46, "data_lost", step=2)
+        self.assert_violates("something_was_read", "answers_are_allowed")
+
     def test_earlier_founding_returns(self) -> None:
         self.history.foundings = {55: "new"}
         self.note("disaster", 53, loses=["voters", "disks"])

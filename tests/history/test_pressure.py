@@ -30,13 +30,14 @@ class PressureTest(DoctoredHistory):
                     record.processes["earlier"] = replace(record.processes["p1"], last_alive=0)
                 assert bool(list(late_ranks_find_their_room(record))) == held
 
-    def test_trouble_prolongs_that_wait_only_so_far(self) -> None:
+    def test_only_time_without_a_leader_prolongs_that_wait(self) -> None:
         self.hold_the_late_rank()
         self.history.call("open", "p1", "attach", 1)
-        for last_trouble, held in ((2, False), (9, True)):
-            with self.subTest(last_trouble=last_trouble):
-                self.history.unprotected = set(range(2, last_trouble + 1))
-                self.calls["last seal"] |= {"took": last_trouble + 4, "timeout_ms": 20000}
+        self.history.unprotected = {2}
+        for leaderless, took, held in ((True, 6.7, False), (True, 7.1, True), (False, 6.7, True)):
+            with self.subTest(leaderless=leaderless, took=took):
+                self.history.without_quorum = {2} if leaderless else set()
+                self.calls["last seal"] |= {"took": took, "timeout_ms": 20000}
                 record = self.history.record()
                 record.processes["earlier"] = replace(record.processes["p1"], last_alive=0)
                 assert bool(list(late_ranks_find_their_room(record))) == held

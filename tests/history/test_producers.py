@@ -89,6 +89,10 @@ class LostProducerTest(DoctoredHistory):
         self.assert_violates("only_silent_producers_are_lost")
         self.history.without_quorum = {35, 36, 37}
         self.assert_violates()
+        self.history.without_quorum, self.history.unanswered = set(), {36}
+        self.assert_violates("only_silent_producers_are_lost")
+        self.history.unanswered = {36, 37}
+        self.assert_violates()
 
     def test_an_outage_silences_no_producer(self) -> None:
         del self.history.ends["p1"]

@@ -1,5 +1,6 @@
 // A consumer that sometimes lags, reads twice, and gives an incomplete step up.
 #include <algorithm>
+#include <utility>
 
 #include "block.h"
 #include "rank.h"
@@ -93,6 +94,8 @@ class Consumer {
         if (!Failed(given_up, Code::kConflict)) return given_up;
         last_released_.reset();  // The group has begun to read it after all.
       }
+    } else if (error.code == Code::kDataLost && !std::exchange(told_of_loss_, true)) {
+      return {};  // The checker judges it.
     } else if (error.code != Code::kProducerLost) {
       return tl::unexpected(error);
     }
@@ -182,6 +185,7 @@ class Consumer {
 
   Process& process_;
   Reader reader_;
+  bool told_of_loss_ = false;
   std::optional<Step> last_released_;
 };
 

@@ -27,8 +27,7 @@ class Producer {
   Status Run() {
     if (Status attached = Attach(); !attached) return attached;
     const Step first = options().first_step & ~Step{options().stream.swapped};
-    // Even one that starts late puts a step. After a loss, a stream with none would be in doubt.
-    for (Step turn = first; turn == 0 || !process_.WindingDown(); ++turn) {
+    for (Step turn = first; !process_.WindingDown(); ++turn) {
       if (process_.Unlucky(150)) process_.Sleep(200, 2500);
       // It only computes, but for longer than a lease lasts.
       if (options().stream.mortal && process_.Unlucky(60)) process_.Sleep(4000, 5000);

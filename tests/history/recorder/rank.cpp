@@ -3,6 +3,8 @@
 #include <iostream>
 #include <thread>
 
+#include "starvation.h"
+
 namespace sluice::history {
 
 std::int64_t MonotonicNs() {
@@ -30,6 +32,7 @@ void Process::RecordInvocation(std::string_view op, Timeout timeout, Json detail
 void Process::Record(std::string_view type, Json event) {
   event["type"] = type;
   event.emplace("ns", MonotonicNs());
+  event[std::string(type) + "_starved_ms"] = TimeStarved().count();
   std::cout << event << '\n' << std::flush;
 }
 
