@@ -13,4 +13,8 @@ The round then closed with one witness and the node that had copied it, and the 
 **A wrong guess.** I first took the sound node to have started late, blamed the test, and made it start the two witnesses before the third. That can never work, since a refounding waits for all three.
 Thirty-two trials with the logs kept took a minute, and should have come first.
 
-**What is left.** A voter that is away for a whole round has no say in it. The manual's limits state that.
+**A second form.** With control threads held for up to 0.7 s, no tie arose in 2 of 34 runs. A round lasts a second, and by the code a voter that missed all of it had no say.
+One witness and its copy now wait until as many nodes are dead as voters are absent. `HashVotes.OneWitnessAndItsCopyWaitForAVoterThatIsNotDead` tests that.
+Those two runs kept no logs, and 24 more under stalls of 0.4 s all had their tie, so the cause is inferred.
+
+**What is left.** A dead voter has no say, as the manual's limits state. The ledger does not know who votes, so any dead node passes for the absent voter.

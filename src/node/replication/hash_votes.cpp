@@ -35,7 +35,7 @@ bool HashesDiffer(std::span<const core::StateHash> votes) {
   return CountWitnesses(votes).size() > 1;
 }
 
-HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over) {
+HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over, std::size_t dead) {
   if (votes.empty() || votes.size() <= votes.back().voters / 2) return {};
   const std::size_t voters = votes.back().voters;
   const auto witnesses = CountWitnesses(votes);
@@ -48,7 +48,8 @@ HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over) {
   if (std::ranges::count(std::views::values(witnesses), most) > 1 || (contested && most < 2)) {
     return {.tied = true};
   }
-  if (most > voters / 2 || over || votes.size() >= voters) return {hash};
+  if (most > voters / 2 || votes.size() >= voters) return {hash};
+  if (over && (most >= 2 || votes.size() + dead >= voters)) return {hash};
   return {};
 }
 

@@ -23,6 +23,8 @@ struct HashVerdict {
 // A replica that was copied from another only repeats that one's word, so it is no witness. The
 // state with most witnesses is right: at once if those are most voters, and otherwise when most
 // have voted and the vote is `over`. It takes two witnesses if any vote differs, or is disputed.
-[[nodiscard]] HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over);
+// It also does while an absent voter may only be late: while fewer nodes are `dead` than absent.
+[[nodiscard]] HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over,
+                                      std::size_t dead);
 
 }  // namespace sluice::node

@@ -133,7 +133,8 @@ void ReplicaChecker::Count(const core::StateHash& vote) {
 
 void ReplicaChecker::Judge(bool over) {
   if (!round_) return;
-  const auto [right_hash, tied] = JudgeHashes(round_->votes, over);
+  const auto dead = std::ranges::count(ledger_.state().nodes, NodeState::kDead, &core::Node::state);
+  const auto [right_hash, tied] = JudgeHashes(round_->votes, over, dead);
   if (tied) NoteTie();
   if (!right_hash) return;
   if (doubted_at_ < round_->index) doubted_at_.reset();

@@ -249,20 +249,29 @@ TEST_P(Tie, IsNotSettledByConsentWhileEveryPartyRuns) {
 TEST(HashVotes, OneWitnessDoesNotOutvoteACopyOfAnotherState) {
   using Standing = core::StateHash::Standing;
   std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kOwn}, {1, 1, 8, 3, Standing::kCopied}};
-  EXPECT_TRUE(node::JudgeHashes(votes, true).tied);
+  EXPECT_TRUE(node::JudgeHashes(votes, true, 1).tied);
   votes[1].hash = 7;
-  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 7);
+  EXPECT_EQ(node::JudgeHashes(votes, true, 1).right_hash, 7);
+}
+
+TEST(HashVotes, OneWitnessAndItsCopyWaitForAVoterThatIsNotDead) {
+  using Standing = core::StateHash::Standing;
+  std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kOwn}, {1, 1, 7, 3, Standing::kCopied}};
+  const node::HashVerdict verdict = node::JudgeHashes(votes, true, 0);
+  EXPECT_FALSE(verdict.right_hash || verdict.tied);
+  votes[1].standing = Standing::kOwn;
+  EXPECT_EQ(node::JudgeHashes(votes, true, 0).right_hash, 7);
 }
 
 TEST(HashVotes, AStateThatSkippedEntriesStandsOnlyIfNoWholeOneDoes) {
   using Standing = core::StateHash::Standing;
   std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kSkipped},
                                      {1, 1, 8, 3, Standing::kSkipped}};
-  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 7);
+  EXPECT_EQ(node::JudgeHashes(votes, true, 1).right_hash, 7);
   votes[1].standing = Standing::kOwn;
-  EXPECT_EQ(node::JudgeHashes(votes, true).right_hash, 8);
+  EXPECT_EQ(node::JudgeHashes(votes, true, 1).right_hash, 8);
   votes[1].standing = Standing::kDisputed;
-  EXPECT_TRUE(node::JudgeHashes(votes, true).tied);
+  EXPECT_TRUE(node::JudgeHashes(votes, true, 1).tied);
 }
 
 TEST(ReplicaChecker, AnIdleClusterStopsComparing) {
