@@ -8,6 +8,8 @@
 
 **Fix.** Each start raises a number in an attribute of the flash folder, and then in the node's record. An older folder does not end the wait.
 
+**A second form** failed that test under stalls. A folder with no founding passed for a copy without attributes, but a node that is stopped just after the founding leaves one too. Where a folder has its number, that now decides.
+
 **Test.** `test_copy_beneath_flash_mount_gives_data_lost`.
 
 **Cost.** On a file system with no extended attributes, the covered folder still passes.

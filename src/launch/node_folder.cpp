@@ -148,7 +148,8 @@ bool NodeRecord::FindsItsFlash() const {
   if (!flash.Exists() || !LacksFlashDevice()) return flash.Exists();
   if (flash.path.parent_path() == home && NodeFolder(home).IsUnmounted(*this)) return false;
   // A copy by hand may bring no attributes. Release 0.4.0 counted no starts.
-  return flash.Founding() == 0 || (flash_starts != 0 && flash.Starts() >= flash_starts) ||
+  const bool is_counted = flash_starts != 0 && flash.Starts() != 0;
+  return (is_counted ? flash.Starts() >= flash_starts : flash.Founding() == 0) ||
          (flash_mark != 0 && HasSpillFileMarked(flash.path, flash_mark));
 }
 
