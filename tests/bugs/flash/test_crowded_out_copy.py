@@ -4,7 +4,8 @@ from functools import partial
 
 import numpy as np
 
-from lab import MIB, Lab, Status, declaration, error_of, expect, noise
+from lab import MIB, Lab, declaration, error_of, expect, noise
+from lab.flash import await_spills
 
 NODES = 8
 HOSTS = 4
@@ -22,13 +23,11 @@ def test_crowded_out_copy_called_lost(lab: Lab) -> None:
         writer.put(step, {"a": np.frombuffer(noise(SIZE, step), np.uint8)}, declaration(SIZE))
     writer.close()
 
-    def on_flash(status: Status) -> list[int]:
-        return [step["step"] for step in status["buffers"] if step["flash_bytes"] >= SIZE * 3 // 2]
-
     def await_repair(node: int) -> None:
         cluster.await_status(lambda now: now["nodes"][node]["state"] == "dead" and now["protected"])
 
-    kept = on_flash(cluster.await_status(lambda status: len(on_flash(status)) >= 40))
+    cluster.await_status(lambda now: any(node["flash_used"] > 16 * MIB for node in now["nodes"]))
+    kept = [step["step"] for step in await_spills(cluster)["buffers"] if step["durable"]]
     cluster.power_off(2)
     await_repair(2)
     cluster.wipe(4)

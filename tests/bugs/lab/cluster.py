@@ -1,6 +1,7 @@
 """A cluster as its users and its operator see it."""
 
 import json
+import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -10,6 +11,7 @@ from lab.waiting import PATIENCE, eventually
 from sluice import Client, connect
 
 Status: TypeAlias = dict[str, Any]  # What `sluice status --json` prints.
+ELECTION_SECONDS = 5
 
 
 class Cluster:
@@ -48,7 +50,15 @@ class Cluster:
         return seen[0]
 
     def status(self) -> Status:
-        return self.await_status(lambda _: True)
+        """Outwaits an election, during which a status names no voters and may be stale."""
+        first = self.await_status(lambda _: True)
+        late = time.monotonic() + ELECTION_SECONDS
+
+        def is_settled(status: Status) -> bool:
+            has_leader = any(node["leader"] for node in status["nodes"])
+            return has_leader or bool(status["missing_nodes"]) or time.monotonic() > late
+
+        return first if is_settled(first) else self.await_status(is_settled)
 
     def await_protected(self, nodes: int | None = None) -> Status:
         """With `nodes`, also until that many are up."""

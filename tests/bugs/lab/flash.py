@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from lab.cluster import Cluster
+from lab.cluster import Cluster, Status
 from lab.lab import Lab
 from lab.nodes import Nodes
 from lab.steps import MIB, declaration, filled, noise
@@ -20,6 +20,23 @@ def durable_steps(cluster: Cluster) -> list[int]:
     return [step["step"] for step in cluster.status()["buffers"] if step["durable"]]
 
 
+def await_spills(cluster: Cluster) -> Status:
+    """Until all steps but the oldest are durable, or else until flash has taken no more for 5 s.
+
+    A power cut during a spill would leave that step lost, and so the cluster unprotected.
+    """
+    seen_at: dict[tuple[int, int], float] = {}
+
+    def have_ended(status: Status) -> bool:
+        steps, now = status["buffers"], time.monotonic()
+        spilled = sum(step["flash_bytes"] for step in steps)
+        durable = sum(step["flash_bytes"] for step in steps if step["durable"])
+        all_there = spilled == durable and all(step["durable"] for step in steps[1:])
+        return durable > 0 and (all_there or now > seen_at.setdefault((spilled, durable), now) + 5)
+
+    return cluster.await_status(have_ended)
+
+
 def put_backlog(cluster: Cluster, steps: range | None = None, durable: int = 4) -> list[int]:
     """Fills the memory of 64 MiB nodes. Returns the durable steps, once there are that many."""
     backlog = steps or range(5 * len(cluster.status()["nodes"]))
@@ -28,6 +45,7 @@ def put_backlog(cluster: Cluster, steps: range | None = None, durable: int = 4) 
     cluster.await_status(
         lambda now: sum(s["durable"] and s["step"] in backlog for s in now["buffers"]) >= durable
     )
+    await_spills(cluster)
     cluster.await_protected()
     return [step for step in durable_steps(cluster) if step in backlog]
 

@@ -118,5 +118,6 @@ def start_on_host(lab: Lab, name: str, log: Path, *options: object) -> "subproce
     """Runs `sluice node` with no --host, on a machine of that name."""
     renamed = ["unshare", "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "-"]
     with log.open("ab") as out:
-        words = [*renamed, SLUICE, "node", "--memory", "64MiB", "--threads", 1, *options]
+        memory = [] if "--memory" in options else ["--memory", "64MiB"]
+        words = [*renamed, SLUICE, "node", *memory, "--threads", 1, *options]
         return lab.spawn(*words, stderr=out, start_new_session=True)

@@ -1,5 +1,6 @@
 // Preloaded, this makes every thread late now and then, as an overloaded machine does. About once
-// in $STALL_EVERY_MS, one that has waited sleeps on for up to $STALL_MS. See ../README.md.
+// in $STALL_EVERY_MS, one that has waited sleeps on for up to $STALL_MS. Each sync also takes up
+// to $STALL_SYNC_MS, as on a busy disk. See ../README.md.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -9,7 +10,10 @@
 #include <time.h>
 #include <unistd.h>
 
-static long up_to(const char* variable) { return arc4random_uniform(atoi(getenv(variable))); }
+static long up_to(const char* variable) {
+  const char* most = getenv(variable);
+  return most ? arc4random_uniform(atoi(most)) : 0;
+}
 
 static int late(int result) {
   static _Thread_local long due_ms;
@@ -19,7 +23,7 @@ static int late(int result) {
   const long now_ms = now.tv_sec * 1000 + now.tv_nsec / 1000000;
   if (now_ms >= due_ms) {
     const long stall_ms = due_ms == 0 ? 0 : up_to("STALL_MS");
-    usleep(1000 * stall_ms);
+    if (stall_ms > 0) usleep(1000 * stall_ms);
     due_ms = now_ms + stall_ms + 2 * up_to("STALL_EVERY_MS");
   }
   errno = error;
@@ -36,5 +40,10 @@ int poll(struct pollfd* files, nfds_t count, int timeout) {
   return late(NEXT(poll)(files, count, timeout));
 }
 
-int fsync(int file) { return late(NEXT(fsync)(file)); }
-int fdatasync(int file) { return late(NEXT(fdatasync)(file)); }
+static int slowly(int (*sync)(int), int file) {
+  usleep(1000 * up_to("STALL_SYNC_MS"));
+  return late(sync(file));
+}
+
+int fsync(int file) { return slowly(NEXT(fsync), file); }
+int fdatasync(int file) { return slowly(NEXT(fdatasync), file); }

@@ -40,7 +40,7 @@ def test_container_takes_unmounted_volume_for_new(lab: Lab, trigger: bool) -> No
     for step in range(12):
         put = cluster.try_put(step, content(step), wait=15 if trigger else PATIENCE)
         if trigger and put.code == TRY_AGAIN:  # To wait for the devices is right.
-            assert step >= 8  # So many fit in memory.
+            assert step >= 5  # So many fit in memory, even if they all leave a node out.
             assert all("volume" in node["folder_trouble"] for node in cluster.status()["nodes"])
             break
         put.must()

@@ -34,7 +34,8 @@ def test_named_address_splits_host(lab: Lab, trigger: bool) -> None:
 
     def start(node: int, machine: int, name: str) -> "subprocess.Popen[bytes]":
         place = ["--state-dir", lab.folder / f"state-{node}", "--interface", NUMBERS[machine]]
-        return start_on_host(lab, name, log, "--cluster", cluster.file, "--id", node, *place)
+        room = ["--memory", "96MiB"]  # The steps fit in narrow stripes too.
+        return start_on_host(lab, name, log, "--cluster", cluster.file, "--id", node, *place, *room)
 
     nodes = [start(node, node, NAMES[node]) for node in THREE]
     cluster.await_protected(3)

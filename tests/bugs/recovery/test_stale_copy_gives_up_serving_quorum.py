@@ -33,9 +33,9 @@ def test_stale_copy_gives_up_serving_quorum(lab: Lab, trigger: bool, shared_note
     if trigger:
         cluster.power_off(0)
         (cluster.folder / "cluster.founded-0").unlink(missing_ok=True)  # As if it had no time.
-    folder = (
-        cluster.folder if shared_notes else shutil.copytree(cluster.folder, lab.folder / "rack")
-    )
+    folder = cluster.folder if shared_notes else lab.folder / "rack"
+    if not shared_notes:
+        shutil.copytree(cluster.folder, folder, ignore=shutil.ignore_patterns("*.draft-*"))
     for node in NEW:
         cluster.start(node, "--cluster", folder)
     cluster.await_protected(len(cluster.running()))
