@@ -56,9 +56,10 @@ A lease does not stop a write that was already under way when its holder was pau
 | Reach the folder through a link that the successor removes | Open files stay open, and not every file system has links |
 | **Open, check, then write. The successor writes only to copies** | Chosen. If the check passed, the file was opened before the successor replaced it |
 
-Deleting and renaming go by name, so they are only checked just beforehand. A process that stalls for 20 s inside the
-very call that deletes a discarded chunk could still delete its successor's. POSIX has no call that deletes a name only
-if it is still a given file.
+Deleting goes by name, and POSIX has no call that deletes a name only if it is still a given file. But a rename fails if
+its target's folder is gone. So part 0 moves what it deletes to a folder of its own, and its successor begins by taking
+that away. If the move fails for another reason, as on a full disk, it checks again and deletes in place. Drafts and old
+sums are renamed with only a check beforehand, and neither has a saved row.
 
 ## Filters
 

@@ -10,7 +10,7 @@ served a step that had been replaced, or aborted.
 **Fix.** Each rewind notes whether a writer followed it. The manual's way on is now `--restore --skip-gaps`, whose
 rewind is a restore's. See [restores with gaps](../restores-with-gaps.md).
 
-**Test.** `test_restore_by_hand_revives_discarded_steps`. One of its cases is still open, as
-`rewind_by_hand_revives_aborted_step`. The fix to try is for a rewind to note which aborts it has ended.
+**Test.** `test_restore_by_hand_revives_discarded_steps`. One of its cases needed
+[a fix of its own](rewind_by_hand_revives_aborted_step.md).
 
 **Cost.** None.

@@ -2,14 +2,16 @@
 
 **Found by** a model, testing the fixes to recovery.
 
-**How it showed.** After a reboot, `import --restore` skipped a saved step that had stayed only for observers, as freed. They go on getting
-`data_lost`. The fix of `reboot_loses_finished_kept_stream` has brought this.
+**How it showed.** After a reboot, `import --restore` skipped a saved step that had stayed only for observers, as freed.
+They went on getting `data_lost`. The fix of `reboot_loses_finished_kept_stream` had brought this.
 
-**Cause.** A salvage counts that step as freed, since all its groups had released it, and an import knows no more than that.
+**Cause.** A salvage counts that step as freed, since all its groups had released it, and an import knew no more than
+that.
 
-**Fix.** None yet. The step can only be put again after a rewind, which would give it to those groups again. The earlier fix stays, since without it
-every such reboot stops the stream's next writer.
+**Fix.** The stream's image names the step, and an import that has that very step declares it again, as released by
+every group. The stream stays closed if it was. A rewind, which at first seemed the only way, would have given the step
+to those groups again.
 
-**Test.** `test_restore_skips_step_lost_to_observers`, which is expected to fail.
+**Test.** `test_restore_skips_step_lost_to_observers`.
 
-**Cost.** The saved step stays in its folder.
+**Cost.** A flag in the import's command.

@@ -190,13 +190,12 @@ class Exporter {
     for (const std::string& name : *names) {
       if (Status looked = LookAt(name); !looked) return looked;
     }
-    NoteQuotas(*status);
-    return {};
+    return NoteQuotas(*status);
   }
 
   // The folder may also have other clusters' streams, whose quotas stay. One that caps no saved
   // stream may be for dormant ones, or for those that the next job begins.
-  void NoteQuotas(const ClusterStatus& status) {
+  Status NoteQuotas(const ClusterStatus& status) {
     const auto caps_any = [&](const std::string& pattern) {
       const auto is_capped = [&](const auto& stream) {
         return core::Matches(pattern, stream.first);
@@ -205,11 +204,16 @@ class Exporter {
       return std::ranges::any_of(streams_, is_ours) ||
              (wanted_.empty() && std::ranges::none_of(index_.streams, is_capped));
     };
-    index_.room_for_a_mib = RoomForAMiB(status);
     std::erase_if(index_.quotas, [&](const auto& quota) { return caps_any(quota.first); });
-    for (const QuotaStatus& each : status.quotas) {
-      if (caps_any(each.streams)) index_.quotas[each.streams] = each.quota;
-    }
+    if (status.quotas.empty()) return {};
+    return context_.calls.Read({}, options_.patience).map([&](wire::StreamImage lists) {
+      for (const QuotaStatus& each : status.quotas) {
+        if (!caps_any(each.streams)) continue;
+        index_.quotas[each.streams] = {
+            cluster_, each.quota,
+            std::max(lists.quotas_sized_for[each.streams], RoomForAMiB(status))};
+      }
+    });
   }
 
   Status LookAt(const std::string& name) {

@@ -4,8 +4,12 @@
 // then asks whether it is still in charge, and only then writes. Its successor never writes to a
 // file that it found, but to a copy that takes that one's place. A late write thus reaches only a
 // file that no longer counts.
+//
+// Deleting goes by name. So a process first moves the file to a folder of its own, its bin. Its
+// successor begins by taking that folder away, after which no such move can succeed.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 
 #include "base/basics.h"
@@ -16,19 +20,27 @@ namespace sluice::archive {
 class Fence {
  public:
   // Any thread may call `is_in_charge`.
-  explicit Fence(std::function<Status()> is_in_charge) { Question() = std::move(is_in_charge); }
+  explicit Fence(std::function<Status()> is_in_charge, std::filesystem::path bin = {})
+      : is_in_charge_(std::move(is_in_charge)), bin_(std::move(bin)) {
+    Present() = this;
+  }
   Fence(const Fence&) = delete;
   Fence& operator=(const Fence&) = delete;
-  ~Fence() { Question() = nullptr; }
+  ~Fence() { Present() = nullptr; }
 
-  [[nodiscard]] static bool IsUp() { return Question() != nullptr; }
-  [[nodiscard]] static Status Check() { return IsUp() ? Question()() : Status(); }
+  [[nodiscard]] static bool IsUp() { return Present() != nullptr; }
+  [[nodiscard]] static Status Check() { return IsUp() ? Present()->is_in_charge_() : Status(); }
+  // Empty if the process has none.
+  [[nodiscard]] static std::filesystem::path Bin() { return IsUp() ? Present()->bin_ : ""; }
 
  private:
-  static std::function<Status()>& Question() {
-    static std::function<Status()> question;
-    return question;
+  static const Fence*& Present() {
+    static const Fence* present = nullptr;
+    return present;
   }
+
+  const std::function<Status()> is_in_charge_;
+  const std::filesystem::path bin_;
 };
 
 }  // namespace sluice::archive

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "archive/fence.h"
@@ -81,7 +82,18 @@ Status SyncFolder(const fs::path& folder) {
 Status Remove(const fs::path& path) {
   if (Status may = Fence::Check(); !may) return may;
   std::error_code error;
-  fs::remove_all(path, error);
+  fs::path doomed = path;
+  if (const fs::path bin = Fence::Bin(); !bin.empty()) {
+    static std::atomic<std::uint64_t> moves;
+    doomed = bin / std::to_string(++moves);
+    if (::rename(path.c_str(), doomed.c_str()) != 0) {
+      if (fs::symlink_status(path, error).type() == fs::file_type::not_found) return {};
+      // Unless it has a successor, the disk may be full, or the file on another.
+      if (Status may = Fence::Check(); !may) return may;
+      doomed = path;
+    }
+  }
+  fs::remove_all(doomed, error);
   return error ? Fail(wire::FileError("remove", path, error.value())) : Status();
 }
 

@@ -107,11 +107,7 @@ class StreamImport {
   Status Begin() {
     Result<core::Epoch> epoch = LookAtStream(context_, name_).and_then([&](const StreamNow& now) {
       if (choices_.restore) TakeReleased(now);
-      return Judge({context_, name_, saved_, now}, choices_).and_then([&](Verdicts verdicts) {
-        verdicts_ = std::move(verdicts);
-        return context_.calls.Import(name_, now.image.epoch, RecordToImport(),
-                                     context_.options.patience);
-      });
+      return DropDamaged(now).and_then([&] { return BringRecord(now); });
     });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
     if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};
@@ -121,6 +117,47 @@ class StreamImport {
       return {};
     }
     epoch_ = *epoch;
+    return {};
+  }
+
+  Status JudgeSteps(const StreamNow& now) {
+    return Judge({context_, name_, saved_, now}, choices_).map([&](Verdicts verdicts) {
+      verdicts_ = std::move(verdicts);
+    });
+  }
+
+  Result<core::Epoch> BringRecord(const StreamNow& now) {
+    const Timeout patience = context_.options.patience;
+    if (Status judged = JudgeSteps(now); !judged) return Fail(judged.error());
+    wire::ImportStream record = RecordToImport();
+    if (choices_.restore && now.image.awaits_writer && saved_.cluster == context_.cluster) {
+      const Result<core::Life> life = context_.calls.LifeOf(name_, patience);
+      if (!life) return Fail(life.error());
+      if (*life == saved_.life) record.exported_in = saved_.epoch;
+    }
+    Result<core::Epoch> epoch = context_.calls.Import(name_, now.image.epoch, record, patience);
+    if (!epoch || !record.exported_in || verdicts_.unsaved.empty()) return epoch;
+    // The record may have shown the cluster that it has lost less.
+    return LookAtStream(context_, name_)
+        .and_then([&](const StreamNow& later) { return JudgeSteps(later); })
+        .map([&] { return *epoch; });
+  }
+
+  // To declare a step that a restore has given up would end the news of its loss.
+  Status DropDamaged(const StreamNow& now) {
+    if (!choices_.restore || !choices_.skip_gaps) return {};
+    for (const Step step : now.record.beginning.unrestored) {
+      const auto place = saved_.steps.find(step);
+      if (place == saved_.steps.end() || !place->second.fingerprint) continue;
+      Status sound = VerifySaved(context_.folder, {name_, step, place->second.fingerprint.value()},
+                                 context_.crew);
+      if (sound) continue;
+      if (sound.error().code != Code::kDataLost) return sound;
+      shortfall_.Note(name_, step, sound.error());
+      if (at_ == place) ++at_;
+      saved_.steps.erase(place);
+      saved_.released.erase(step);
+    }
     return {};
   }
 
@@ -226,10 +263,12 @@ class StreamImport {
     if (step) return {};
     const std::optional<Lineage::Mixture>& mixture = verdicts_.mixture;
     if (mixture && mixture->saved == place->first) return Fail(WouldMix(mixture->follows));
+    if (verdicts_.aborted.contains(place->first)) return Fail(verdicts_.aborted.at(place->first));
     return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
         .map([&](std::unique_ptr<StepImport> made) {
           step = std::move(made);
           step->Foresee(sizes_.largest_after.at(place->first));
+          if (verdicts_.for_observers == place->first) step->PutForObservers();
         });
   }
 
@@ -418,8 +457,9 @@ class Importer {
       const auto is_brought = [&](const auto& stream) {
         return stream.second.cluster != context_.cluster && (goes_with_all || is_capped(stream));
       };
-      if (std::ranges::none_of(index_.streams, is_brought) ||
-          std::ranges::count(status->quotas, quota.first, &QuotaStatus::streams) > 0)
+      const bool is_moved = std::ranges::any_of(index_.streams, is_brought) ||
+                            (goes_with_all && quota.second.cluster != context_.cluster);
+      if (!is_moved || std::ranges::count(status->quotas, quota.first, &QuotaStatus::streams) > 0)
         continue;
       const auto covers = [&](const std::string& name) { return core::Matches(quota.first, name); };
       if (!is_final || std::ranges::any_of(unnamed_, covers)) {
@@ -428,9 +468,12 @@ class Importer {
                         Quoted(quota.first)));
         continue;
       }
-      Status set = context_.client.SetQuota(
-          quota.first, HoldingAsMuch(quota.second, index_.room_for_a_mib, *status),
-          context_.options.patience);
+      const Index::Cap& saved = quota.second;
+      Status set =
+          context_.calls.SetQuota({.streams = quota.first,
+                                   .quota = HoldingAsMuch(saved.quota, saved.sized_for, *status),
+                                   .sized_for = std::max(saved.sized_for, RoomForAMiB(*status))},
+                                  context_.options.patience);
       if (!set) return set;
       context_.options.tell(fmt::format("Imported the quota of {}", Quoted(quota.first)));
     }

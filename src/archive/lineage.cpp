@@ -22,9 +22,7 @@ std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
   if (!saved.steps.at(step).fingerprint) return std::nullopt;
   if (const auto receipt = ReceiptOf(lineage, step)) return receipt->attempt;
   // The folder may be read-only, or the import may have been cut short.
-  const bool began_stream = now.image.origin_epoch && now.image.origin_source == SourceOf(saved) &&
-                            now.image.origin_source != 0 && FindRewound(saved, step) == nullptr;
-  return began_stream ? std::optional(core::AttemptOf(*now.image.origin_epoch)) : std::nullopt;
+  return FindRewound(saved, step) == nullptr ? lineage.BeganIn() : std::nullopt;
 }
 
 std::optional<core::Attempt> ExportedIn(const Lineage& lineage, Step step) {
@@ -71,6 +69,14 @@ const Index::Rewound* FindRewound(const Index::Stream& saved, Step step) {
   return found != saved.rewound.end() ? &*found : nullptr;
 }
 
+std::optional<core::Attempt> Lineage::BeganIn() const {
+  const wire::StreamImage& image = now.image;
+  const auto epoch = image.origin_epoch ? image.origin_epoch : image.earlier_origin;
+  const std::uint64_t source = image.origin_epoch ? image.origin_source : image.earlier_source;
+  if (!epoch || source == 0 || source != SourceOf(saved)) return std::nullopt;
+  return core::AttemptOf(*epoch);
+}
+
 std::optional<core::Attempt> Lineage::HadIn(Step step) const {
   std::optional<core::Attempt> exported_in = ExportedIn(*this, step);
   const Index::Rewound* const old = FindRewound(saved, step);
@@ -107,6 +113,14 @@ std::optional<Step> Lineage::DiscardedFrom(Step step) const {
     note(old->entry.attempt, saved.record);
   }
   return from;
+}
+
+bool Lineage::WasAborted(Step step) const {
+  if (now.record.history.rewound_aborts.empty() && saved.record.history.rewound_aborts.empty())
+    return false;
+  if (const auto had_in = HadIn(step)) return WasAbortedAndRewound(step, *had_in, now.record);
+  const Index::Rewound* const old = FindRewound(saved, step);
+  return old != nullptr && WasAbortedAndRewound(step, old->entry.attempt.value_or(0), saved.record);
 }
 
 bool Lineage::WasImportedAndForgotten() const {

@@ -29,6 +29,8 @@ struct Lineage {
   const Index::Stream& saved;
   const StreamNow& now;
 
+  // The attempt in which the stream took the saved record for its own, if it did.
+  [[nodiscard]] std::optional<core::Attempt> BeganIn() const;
   // The last attempt in which the cluster is known to have had that saved step.
   [[nodiscard]] std::optional<core::Attempt> HadIn(Step step) const;
   // The attempt that began with the first rewind to have discarded it since. A restore's counts
@@ -36,6 +38,8 @@ struct Lineage {
   [[nodiscard]] std::optional<core::Attempt> DiscardedAt(Step step) const;
   // If any rewind has discarded it since, here or before the export: from which number on.
   [[nodiscard]] std::optional<Step> DiscardedFrom(Step step) const;
+  // Whether it was aborted, before a rewind ended that, here or before the export.
+  [[nodiscard]] bool WasAborted(Step step) const;
 
   [[nodiscard]] bool WasImportedAndForgotten() const;
 

@@ -1,5 +1,7 @@
 #include <algorithm>
 
+#include <boost/range/join.hpp>
+
 #include "archive/archive.h"
 #include "archive/files.h"
 #include "archive/receipts.h"
@@ -46,7 +48,7 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
     options.tell(fmt::format("Pruned {}, of attempt {}", core::NameOf(name, old.step), old.put_in));
   }
   saved.rewound = std::move(restored);
-  for (const auto& [step, entry] : saved.steps) {
+  for (const auto& [step, entry] : boost::join(saved.steps, saved.released)) {
     if (entry.fingerprint) needed.insert(PlaceOf(folder, {name, step, *entry.fingerprint}));
   }
   std::error_code error;

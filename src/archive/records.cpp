@@ -176,6 +176,9 @@ Index::Stream StreamFrom(const Json& json) {
   // Before format 5, a step that was held behind many gaps could count as freed too.
   for (const auto& [step, entry] : stream.steps) {
     if (step < stream.record.history.known_from) stream.record.history.freed.Erase(step);
+    // Nor did its record list the steps that wait for a subscriber.
+    if (json.value("record_format", 0) < 5 && entry.fingerprint && entry.releases.empty())
+      stream.record.subscriptions.waiting.Add(step);
   }
   stream.epoch = json.at("epoch");
   stream.life = OptionalFrom<core::Life>(json, "life");
@@ -204,10 +207,18 @@ Index::Dormant DormantFrom(const Json& json) {
           {json.at("epoch"), core::PortableRecord(StreamRecordFrom(json)), std::move(*names)}};
 }
 
-Json QuotaJson(const std::pair<const std::string, Quota>& named) {
+Json QuotaJson(const std::pair<const std::string, Index::Cap>& named) {
   return {{"streams", TextJson(named.first)},
-          {"memory", OptionalJson(named.second.memory_bytes)},
-          {"flash", OptionalJson(named.second.flash_bytes)}};
+          {"cluster", named.second.cluster},
+          {"memory", OptionalJson(named.second.quota.memory_bytes)},
+          {"flash", OptionalJson(named.second.quota.flash_bytes)},
+          {"room_for_a_mib", named.second.sized_for}};
+}
+
+Index::Cap QuotaFrom(const Json& json) {
+  return {json.value("cluster", ""),
+          {OptionalFrom<std::uint64_t>(json, "memory"), OptionalFrom<std::uint64_t>(json, "flash")},
+          json.value("room_for_a_mib", std::uint64_t{0})};
 }
 
 void CheckSound(const Manifest& manifest) {
@@ -239,11 +250,9 @@ Result<Index> Index::Read(const fs::path& folder) {
     for (const Json& json : contents.at("streams")) {
       index.streams[TextFrom(json.at("name"))] = StreamFrom(json);
     }
-    index.room_for_a_mib = contents.value("room_for_a_mib", std::uint64_t{0});
     index.dormant = Each(contents.value("dormant", Json::array()), DormantFrom);
     for (const Json& json : contents.value("quotas", Json::array())) {
-      index.quotas[TextFrom(json.at("streams"))] = {OptionalFrom<std::uint64_t>(json, "memory"),
-                                                    OptionalFrom<std::uint64_t>(json, "flash")};
+      index.quotas[TextFrom(json.at("streams"))] = QuotaFrom(json);
     }
     return index;
   });
@@ -252,8 +261,7 @@ Result<Index> Index::Read(const fs::path& folder) {
 Status Index::Write(const fs::path& folder) const {
   return WriteRecord(folder, {{"streams", Each(streams, StreamJson)},
                               {"dormant", Each(dormant, DormantJson)},
-                              {"quotas", Each(quotas, QuotaJson)},
-                              {"room_for_a_mib", room_for_a_mib}});
+                              {"quotas", Each(quotas, QuotaJson)}});
 }
 
 Result<Findings> Findings::Read(const fs::path& folder) {

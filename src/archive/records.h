@@ -52,11 +52,15 @@ struct Index {
     std::string cluster;
     core::DormantAlike streams;  // Their names are sorted.
   };
+  struct Cap {
+    std::string cluster;
+    Quota quota;
+    std::uint64_t sized_for = 0;  // As in core::SetQuota.
+  };
 
   std::map<std::string, Stream> streams;
   std::vector<Dormant> dormant{};
-  std::map<std::string, Quota> quotas{};  // As in QuotaStatus.
-  std::uint64_t room_for_a_mib = 0;       // In the cluster that the quotas are from. 0 if unknown.
+  std::map<std::string, Cap> quotas{};  // As in QuotaStatus.
 
   // kUnavailable if the folder has none.
   [[nodiscard]] static Result<Index> Read(const std::filesystem::path& folder);

@@ -20,6 +20,12 @@ std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& no
   return std::nullopt;
 }
 
+// Then an export can mend its copy.
+bool HasWhole(const StreamNow& now, Step step) {
+  const auto live = std::ranges::find(now.image.steps, step, &wire::StepImage::step);
+  return live != now.image.steps.end() && live->complete && !live->is_lost;
+}
+
 // As one is that no subscriber takes. Nobody has a result of it.
 bool WasFreedUnread(const core::Stream& record, Step step) {
   return record.history.freed.Has(step) && record.news.dropped_groups_reached <= step &&
@@ -29,8 +35,7 @@ bool WasFreedUnread(const core::Stream& record, Step step) {
 
 // Whether the stream's attempts go on from those of the saved record.
 bool SharesHistory(const Lineage& lineage) {
-  return lineage.saved.cluster == lineage.context.cluster ||
-         lineage.now.image.origin_source == SourceOf(lineage.saved);
+  return lineage.saved.cluster == lineage.context.cluster || lineage.BeganIn();
 }
 
 struct Discards {
@@ -106,7 +111,8 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
     return Fail(Code::kConflict, "the folder's steps from {} on have been rewound: {}",
                 verdicts.discarded->first, verdicts.discarded->advice.message);
   }
-  std::set<LiveStep> sound;
+  std::set<LiveStep> checked;
+  std::set<Step> damaged;
   std::set<Step> gone;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
@@ -123,14 +129,26 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
     }
     // It may be the folder's copy that is lost, which no rewind mends.
     if (lost) discarded->saved.push_back({name, *lost, saved.steps.at(*lost).fingerprint.value()});
-    const std::size_t before = sound.size();
-    for (const LiveStep& step : discarded->saved) {
-      if (!sound.insert(step).second) continue;
-      if (Status whole = VerifySaved(context.folder, step, context.crew); !whole) {
-        return Fail(whole.error());
-      }
+    for (auto each = saved.steps.lower_bound(*first); skips_gaps && each != saved.steps.end();
+         ++each) {
+      if (const auto fingerprint = each->second.fingerprint;
+          fingerprint && !now->record.history.aborted.contains(each->first))
+        discarded->saved.push_back({name, each->first, *fingerprint});
     }
-    if (sound.size() == before) break;
+    const std::size_t before = checked.size();
+    for (const LiveStep& step : discarded->saved) {
+      if (!checked.insert(step).second) continue;
+      const Status whole = VerifySaved(context.folder, step, context.crew);
+      if (whole) continue;
+      if (whole.error().code != Code::kDataLost || HasWhole(*now, step.step))
+        return Fail(whole.error());
+      if (!skips_gaps) {
+        return Fail(Code::kDataLost, "{}. Give --skip-gaps to restore the other steps",
+                    whole.error().message);
+      }
+      damaged.insert(step.step);
+    }
+    if (checked.size() == before) break;
     now = LookAtStream(context, name);
     if (!now) return Fail(now.error());
   }
@@ -139,6 +157,7 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
        step = verdicts.unsaved.FirstFrom(*step + 1)) {
     gone.insert(*step);
   }
+  gone.merge(damaged);
   const wire::Rewind rewind{.first = *first,
                             .kind = core::RewindKind::kRestore,
                             .looked_at = now->image.index,

@@ -60,6 +60,17 @@ bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
   });
 }
 
+// The attempt that began with the first rewind of which WasDiscarded speaks.
+std::optional<core::Attempt> FirstToDiscard(Step step, core::Attempt attempt,
+                                            const core::Epochs& epochs) {
+  core::Attempt began = epochs.attempt - epochs.rewinds.size();
+  for (const core::PastRewind& rewind : epochs.rewinds) {
+    if (++began > attempt && rewind.first <= step && rewind.kind != core::RewindKind::kRestore)
+      return began;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
@@ -68,10 +79,12 @@ bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record
 }
 
 bool WasDiscarded(Step step, core::Attempt attempt, const core::Epochs& epochs) {
-  core::Attempt began = epochs.attempt - epochs.rewinds.size();
-  return std::ranges::any_of(epochs.rewinds, [&](const core::PastRewind& rewind) {
-    return ++began > attempt && rewind.first <= step && rewind.kind != core::RewindKind::kRestore;
-  });
+  return FirstToDiscard(step, attempt, epochs).has_value();
+}
+
+bool WasAbortedAndRewound(Step step, core::Attempt attempt, const core::Stream& record) {
+  const std::optional<core::Attempt> began = FirstToDiscard(step, attempt, record.epochs);
+  return began && std::ranges::count(record.history.rewound_aborts, std::pair(step, *began)) > 0;
 }
 
 bool OutlastedRestore(const core::Stream& record, Step step) {

@@ -17,6 +17,10 @@ namespace sluice::archive {
 // Whether a rewind that came after `attempt`, and was no restore's, reaches the step.
 [[nodiscard]] bool WasDiscarded(Step step, core::Attempt attempt, const core::Epochs& epochs);
 
+// Whether the first such rewind found it aborted.
+[[nodiscard]] bool WasAbortedAndRewound(Step step, core::Attempt attempt,
+                                        const core::Stream& record);
+
 // A restore's rewind keeps aborts, so such a number is in use although no writer has gone on.
 [[nodiscard]] bool OutlastedRestore(const core::Stream& record, Step step);
 

@@ -49,7 +49,32 @@ Status StepExport::Lead() {
           "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
           Quoted(manifest_.declaration.arrays[array].name), name));
     }
+    TellOfLargeIntegers();
   });
+}
+
+// xarray masks by converting to float64. The files are exact, and an export may refuse no step.
+void StepExport::TellOfLargeIntegers() const {
+  constexpr std::int64_t kMostExact = std::int64_t{1} << 53U;
+  for (std::size_t number = 0; number < manifest_.coverage_of.size(); ++number) {
+    const ArraySpec& array = manifest_.declaration.arrays[number];
+    const bool is_signed = array.dtype == DType::kInt64;
+    if ((!is_signed && array.dtype != DType::kUint64) || !manifest_.HasHoles(number)) continue;
+    const std::array whole{Region{.array = array.name}};
+    const auto found =
+        Observe(context_.client, live_, options_.patience).and_then([&](const OpenStep& step) {
+          return step.GetStatistics(whole, options_.patience);
+        });
+    if (!found) return;
+    const Statistics& held = found->front();
+    if (std::min(held.integer_minimum, held.integer_maximum) >= (is_signed ? -kMostExact : 0) &&
+        held.integer_maximum <= kMostExact)
+      continue;
+    options_.tell(
+        fmt::format("Note: array {} of {} has holes and integers beyond 2^53, which xarray rounds "
+                    "unless it is given mask_and_scale=False",
+                    Quoted(array.name), core::NameOf(live_.stream, live_.step)));
+  }
 }
 
 Status StepExport::SaveAll() {

@@ -61,6 +61,7 @@ class StepExport {
   [[nodiscard]] Status Collect(const Part& part);
   [[nodiscard]] Status CollectOrSave(const Part& part);
   [[nodiscard]] Status SaveAll();
+  void TellOfLargeIntegers() const;
   [[nodiscard]] Status WriteRecords();
   [[nodiscard]] Status Publish() const;
   [[nodiscard]] Status Await(Timeout patience, const std::function<Status()>& attempt) const;

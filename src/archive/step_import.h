@@ -50,6 +50,8 @@ class StepImport {
   void Foresee(core::StepSize largest) { largest_to_come_ = largest; }
   // Names the export, if the cluster has had all its earlier steps.
   void Follow(std::uint64_t source) { source_ = source; }
+  // As in wire::ImportStep.
+  void PutForObservers() { is_for_observers_ = true; }
   [[nodiscard]] Status Declare();
   // Does the next thing that it can, and says whether the cluster has had the whole step by then.
   // It fails at once, with a retryable error, if it must wait for room or for another part.
@@ -94,6 +96,7 @@ class StepImport {
   core::StepSize largest_to_come_;
   std::uint64_t source_ = 0;
   bool declared_to_fit_ = false;  // The export's verdict when it was last declared.
+  bool is_for_observers_ = false;
   bool has_put_ = false;
   bool unreadable_ = false;
   Status receipt_;

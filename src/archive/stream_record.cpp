@@ -78,6 +78,10 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
     saved.record = std::move(*record);
     saved.epoch = image.epoch;
     NarrowLoss(saved);
+    // The record lacks those that began to wait under release 0.4.0.
+    for (const wire::StepImage& step : image.steps) {
+      if (step.awaits_subscriber) saved.record.subscriptions.waiting.Add(step.step);
+    }
   }
   return clashes;
 }

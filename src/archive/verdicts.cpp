@@ -68,6 +68,21 @@ std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportCho
   return ended;
 }
 
+std::map<Step, Error> AbortedAndRewound(const Lineage& lineage) {
+  std::map<Step, Error> aborted;
+  for (const auto& [step, entry] : lineage.saved.steps) {
+    if (!entry.fingerprint || !entry.attempt || IsUsed(lineage.now, step)) continue;
+    const Index::Rewound* const old = FindRewound(lineage.saved, step);
+    if (!lineage.WasAborted(step)) continue;
+    aborted[step] = {
+        Code::kDataLost,
+        fmt::format("it was aborted before the stream was rewound. Give --skip-gaps to "
+                    "leave it out, or --restore --of-attempt {} to put it back",
+                    old != nullptr ? old->put_in : *entry.attempt)};
+  }
+  return aborted;
+}
+
 core::StepSet UnsavedSteps(const Lineage& lineage, const core::Loss& loss) {
   core::StepSet unsaved;
   for (auto step = loss.dropped.FirstFrom(0); step; step = loss.dropped.FirstFrom(*step + 1)) {
@@ -92,6 +107,9 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   }
   Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
   if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
+  if (!choices.attempt) verdicts.aborted = AbortedAndRewound(lineage);
+  const std::optional<Step>& kept = lineage.now.image.lost_to_observers;
+  if (kept && verdicts.ended.erase(*kept) > 0) verdicts.for_observers = kept;
   // It says more, and the import stops there.
   if (verdicts.mixture && verdicts.discarded &&
       verdicts.mixture->saved <= verdicts.discarded->first) {

@@ -19,7 +19,9 @@ struct Verdicts {
   enum class End : std::uint8_t { kFreed, kAborted };
 
   std::optional<Discarded> discarded{};
-  std::map<Step, End> ended{};  // The cluster had these very steps, and is done with them.
+  std::map<Step, End> ended{};      // The cluster had these very steps, and is done with them.
+  std::map<Step, Error> aborted{};  // Before a rewind, which may or may not be meant to undo that.
+  std::optional<Step> for_observers{};  // It stayed only for them, and the cluster has lost it.
   std::optional<Lineage::Mixture> mixture{};
   core::StepSet unsaved{};  // The cluster has lost these, and the folder does not have them either.
   bool was_reopened = false;  // Since the export had it closed, and before a salvage.

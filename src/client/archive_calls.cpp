@@ -115,6 +115,19 @@ Status ArchiveCalls::Import(wire::ImportDormant dormant, Timeout timeout) const 
   return driver_->Run<wire::Outcome>(timeout, import).map([](const wire::Outcome&) {});
 }
 
+Result<Step> ArchiveCalls::Subscribe(const std::string& stream, const wire::JoinStream& join,
+                                     Timeout timeout) const {
+  Result<Step> first = driver_->Run<Step>(
+      timeout, [&](Session& session, Tries& tries) { return session.Join(tries, stream, join); });
+  if (first) StateRanks(stream, join.group, join.terms.ranks);
+  return first;
+}
+
+Status ArchiveCalls::SetQuota(const wire::SetQuota& set, Timeout timeout) const {
+  return driver_->Run<void>(
+      timeout, [&](Session& session, Tries& tries) { return session.SetQuota(tries, set); });
+}
+
 Status ArchiveCalls::Rewind(const std::string& stream, const wire::Rewind& rewind,
                             Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {

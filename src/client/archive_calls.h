@@ -36,6 +36,10 @@ class ArchiveCalls {
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            wire::Import::Action action, Timeout timeout) const;
   [[nodiscard]] Status Import(wire::ImportDormant dormant, Timeout timeout) const;
+  // As Client's, with all that their commands can say.
+  [[nodiscard]] Result<Step> Subscribe(const std::string& stream, const wire::JoinStream& join,
+                                       Timeout timeout) const;
+  [[nodiscard]] Status SetQuota(const wire::SetQuota& set, Timeout timeout) const;
   // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
   [[nodiscard]] Status Rewind(const std::string& stream, const wire::Rewind& rewind,
                               Timeout timeout) const;

@@ -357,11 +357,8 @@ Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view grou
 
 Result<Step> Client::Subscribe(std::string_view stream, std::string_view group,
                                const Subscription& terms, Timeout timeout) const {
-  Result<Step> first = driver_->Run<Step>(timeout, [&](Session& session, Tries& tries) {
-    return session.Subscribe(tries, std::string(stream), std::string(group), terms);
-  });
-  if (first) driver_->subscribed_ranks().Note(stream, group, terms.ranks);
-  return first;
+  return client::ArchiveCalls(*this).Subscribe(std::string(stream), {std::string(group), terms},
+                                               timeout);
 }
 Status Client::Unsubscribe(std::string_view stream, std::string_view group, Timeout timeout) const {
   driver_->subscribed_ranks().Forget(stream, group);
@@ -412,9 +409,7 @@ Status Client::ForgetStreams(Timeout timeout) const {
 }
 
 Status Client::SetQuota(std::string_view streams, const Quota& quota, Timeout timeout) const {
-  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.SetQuota(tries, std::string(streams), quota);
-  });
+  return client::ArchiveCalls(*this).SetQuota({std::string(streams), quota}, timeout);
 }
 
 Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {

@@ -178,11 +178,11 @@ Session::Steps<void> Session::ForgetStreams(Tries& tries) {
   }));
 }
 
-Session::Steps<void> Session::SetQuota(Tries& tries, std::string streams, Quota quota) {
-  return WithoutValue(Decide(tries, wire::Barrier{},
-                             [streams = std::move(streams), quota](const wire::Outcome& now) {
-                               return wire::SetQuota{streams, quota, now.index};
-                             }));
+Session::Steps<void> Session::SetQuota(Tries& tries, wire::SetQuota set) {
+  return WithoutValue(
+      Decide(tries, wire::Barrier{}, [set = std::move(set)](const wire::Outcome& now) {
+        return wire::SetQuota{set.streams, set.quota, now.index, set.sized_for};
+      }));
 }
 
 Session::Steps<void> Session::Dismiss(Tries& tries, std::uint32_t node, bool drain) {

@@ -144,11 +144,12 @@ class Session {
                          wire::StreamCommand::Action action);
   Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
                               bool spares_steps = false);
+  Steps<Step> Join(Tries& tries, std::string stream, wire::JoinStream join);
   Steps<Step> Subscribe(Tries& tries, std::string stream, std::string group, Subscription terms);
   Steps<Step> JoinWorkers(Tries& tries, std::string stream, std::string group);
   Steps<void> Unsubscribe(Tries& tries, const std::string& stream, std::string group);
   Steps<void> ForgetStreams(Tries& tries);
-  Steps<void> SetQuota(Tries& tries, std::string streams, Quota quota);
+  Steps<void> SetQuota(Tries& tries, wire::SetQuota set);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Tries& tries);
@@ -216,7 +217,6 @@ class Session {
   Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
   // One round of AwaitAny.
   Steps<std::size_t> PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers, bool waits);
-  Steps<Step> Join(Tries& tries, std::string stream, wire::JoinStream join);
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);
   // The epoch for a producer's command, on a stream that is in `present`.

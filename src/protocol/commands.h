@@ -69,6 +69,8 @@ struct SetQuota {
   std::string streams;  // A name, or a prefix and a star.
   Quota quota;
   LogIndex as_of = kWhenApplied;  // Refused if any quota has changed since.
+  // From an import: the room for a MiB of data that the quota allows for. The next export saves it.
+  std::uint64_t sized_for = 0;
 };
 
 using Command =

@@ -61,6 +61,8 @@ struct ImportStream {
   bool may_drop_news = false;
   Step owed_end = 0;        // Until the stream gets there, an export of it is not whole.
   bool keeps_open = false;  // It opens a closed stream that has had no later step.
+  // If the record was exported from this very stream, in this cluster.
+  std::optional<Epoch> exported_in{};
 };
 
 // Two names out of kMaxDormantStreams have the same one with a chance of 1 in 10^16.
@@ -96,6 +98,7 @@ struct ImportStep {
   // If the importer has seen it here. The ledger lacks the fingerprints of earlier releases' steps.
   std::optional<Generation> known_as{};
   bool export_may_fit = false;  // All of it at once, as it did in the cluster that it is from.
+  bool for_observers = false;   // It is the stream's `lost_to_observers`, if that is still missed.
 };
 
 // These two do nothing unless an import is still filling that very step.

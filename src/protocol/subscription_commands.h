@@ -14,6 +14,9 @@ struct Subscribe {
   Subscription terms;
   LogIndex as_of = kWhenApplied;
   bool as_worker = false;  // It becomes a group of workers, and keeps any terms that it has.
+  // An archive subscribes unasked, which is nobody's consent to freeing a backlog. A new
+  // subscription notes that, until it is repeated without this.
+  bool is_provisional = false;
 };
 struct Unsubscribe {
   std::string group;

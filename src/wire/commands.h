@@ -154,6 +154,7 @@ struct JoinStream {
   Subscription terms;
   LogIndex as_of = core::kWhenApplied;
   bool as_worker = false;
+  bool is_provisional = false;
 };
 struct LeaveStream {
   std::string group;
@@ -174,6 +175,7 @@ struct ImportStream {
   bool may_drop_news = false;
   Step owed_end = 0;
   bool keeps_open = false;
+  std::optional<core::Epoch> exported_in{};
 };
 struct ImportStep {
   Step step = 0;
@@ -185,6 +187,7 @@ struct ImportStep {
   core::StepSize largest_to_come{};
   std::optional<Generation> known_as{};
   bool export_may_fit = false;
+  bool for_observers = false;
 };
 struct ContinueImport {
   Step step = 0;
@@ -232,6 +235,7 @@ struct SetQuota {
   std::string streams;
   Quota quota;
   LogIndex as_of = core::kWhenApplied;
+  std::uint64_t sized_for = 0;
 };
 struct ImportDormant {
   std::vector<core::DormantAlike> streams;

@@ -1,6 +1,7 @@
 // What an export or an import asks of its gateway, besides commands.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,6 +43,7 @@ struct StepImage {
 struct ClaimImage {
   std::string group;
   core::GroupClaim claim;
+  bool is_provisional = false;  // The group's subscription. See core::Subscribe.
 };
 
 // One stream at one entry of the log.
@@ -74,6 +76,9 @@ struct StreamImage {
   std::vector<std::string> awake{};  // All the streams that are not dormant.
   std::vector<std::uint8_t> dormant_pages{};
   std::vector<core::DormantAlike> dormant{};  // Of one page, without the `unlisted`.
+  std::uint64_t earlier_source = 0;           // Of the `earlier_origin`.
+  std::optional<Step> lost_to_observers{};
+  std::map<std::string, std::uint64_t> quotas_sized_for{};  // With the lists. See core::SetQuota.
 };
 
 }  // namespace sluice::wire

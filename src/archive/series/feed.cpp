@@ -44,17 +44,22 @@ std::optional<Step> FindWaiting(const ClusterStatus& status, const std::string& 
 Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
   const auto& groups = view.record.subscriptions.groups;
-  may_meet_backlog_ = !catalog.has_begun && !groups.contains(group_);
+  const auto claim = std::ranges::find(view.image.claims, group_, &wire::ClaimImage::group);
+  const bool was_provisional = claim != view.image.claims.end() && claim->is_provisional;
+  may_meet_backlog_ = was_provisional || (!catalog.has_begun && !groups.contains(group_));
   const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
-  return Subscribe(is_thinned || probation.IsOver() ? recipe_.every : 1).and_then([&] {
-    return Restart();
-  });
+  return Subscribe(is_thinned || (probation.IsOver() && !was_provisional) ? recipe_.every : 1)
+      .and_then([&] { return Restart(); });
 }
 
 Status Feed::Subscribe(std::uint64_t every) {
   asked_every_ = every;
   const Subscription terms{.every = every, .from_oldest = true};
-  const Result<Step> joined = client_.Subscribe(recipe_.stream, group_, terms, options_.patience);
+  is_provisional_ = may_meet_backlog_ && (recipe_.every != 1 || !recipe_.arrays.empty());
+  const Result<Step> joined = client::ArchiveCalls(client_).Subscribe(
+      recipe_.stream, {.group = group_, .terms = terms, .is_provisional = is_provisional_},
+      options_.patience);
+  is_provisional_ = is_provisional_ && joined;
   if (joined && !subscribed_from_) subscribed_from_ = *joined;
   const bool is_declared = !joined && joined.error().code == Code::kConflict;
   // Another part may subscribe the group later, at a moment when no step declares it.
@@ -78,7 +83,8 @@ Status Feed::Release(const Steps& steps) {
   for (const LiveStep& step : steps) probation_.value().Hold(step);
   return ReleaseAll(probation_.value().TakeCleared()).and_then([&] {
     const bool may_thin = probation_.value().IsOver() && !may_meet_backlog_;
-    return asked_every_ != recipe_.every && may_thin ? Subscribe(recipe_.every) : Status();
+    return (asked_every_ != recipe_.every || is_provisional_) && may_thin ? Subscribe(recipe_.every)
+                                                                          : Status();
   });
 }
 
@@ -102,6 +108,12 @@ Result<Timeout> Feed::YieldToModel() {
   for (next_look_ = Clock::now() + kYieldPause; Clock::now() < next_look_;) {
     const std::optional<LiveStep> step = *waiting ? probation.YieldTo(**waiting) : std::nullopt;
     if (!step) return kYieldPause;
+    if (!shelf_.IsInUse()) {
+      options_.tell(fmt::format(
+          "The cluster is short of room, and --every has not matched yet. Until it has, "
+          "the steps before are saved in {}. If it is right, --trust-filters spares that",
+          Quoted(shelf_.folder().native())));
+    }
     const Status gone = shelf_.Keep(*step).and_then([&] { return ReleaseAll({step->step}); });
     if (!gone) return Fail(gone.error());
   }
@@ -196,8 +208,13 @@ Status Feed::CheckForBacklog(const OpenStep& step, bool is_taken) {
       client::ArchiveCalls(client_).Read({recipe_.stream, step.step()}, options_.patience);
   if (!image || image->steps.empty()) return image.map([](const auto&) {});
   may_meet_backlog_ = image->steps.front().is_imported;
-  if (is_taken || !may_meet_backlog_ || image->steps.front().releases.size() > 1) return {};
-  return Fail(FreesBacklog(recipe_, group_, step.step()));
+  if (is_taken || !may_meet_backlog_ || due_to_others_.Has(step.step())) return {};
+  return StepsDueToOthers(recipe_.stream, group_, client_, options_.patience)
+      .and_then([&](core::StepSet due) -> Status {
+        due_to_others_ = std::move(due);
+        if (due_to_others_.Has(step.step())) return {};
+        return Fail(FreesBacklog(recipe_, group_, step.step()));
+      });
 }
 
 // 0 if the recipe does not take it.

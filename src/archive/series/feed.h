@@ -7,6 +7,7 @@
 #include "archive/live_step.h"
 #include "archive/series/follow.h"
 #include "archive/series/probation.h"
+#include "archive/series/set_aside.h"
 #include "archive/series/shelf.h"
 #include "archive/series/stream_view.h"
 
@@ -29,7 +30,7 @@ class Feed {
         client_(client),
         options_(options),
         crew_(crew),
-        shelf_(folder, recipe, client, options) {}
+        shelf_(ShelfBefore(folder, recipe), client, options) {}
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join(const Catalog& catalog, const StreamView& view);
@@ -74,6 +75,8 @@ class Feed {
   Instant next_look_{};  // At whether the held steps are in the way.
   bool may_meet_backlog_ = false;
   std::uint64_t asked_every_ = 1;
+  bool is_provisional_ = false;  // As it last subscribed.
+  core::StepSet due_to_others_;
   std::optional<Step> subscribed_from_;  // None if only the model's declarations name the group.
   core::StepSet came_;                   // Since the last account of those that did not,
   std::optional<Step> accounted_to_;     // which reached so far.

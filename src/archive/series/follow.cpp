@@ -99,6 +99,13 @@ Status PruneArchive(const fs::path& folder, const Options& options) {
           options.tell(fmt::format("Pruned {} store{} of rows that were taken back", stores,
                                    stores == 1 ? "" : "s"));
         }
+        return DeleteStepsSetAside(folder, catalog->recipe.stream);
+      })
+      .and_then([&](std::size_t steps) {
+        if (steps > 0) {
+          options.tell(
+              fmt::format("Pruned {} step{} that had been left out", steps, steps == 1 ? "" : "s"));
+        }
         return DeleteOldSums(folder, store.log(), {});
       })
       .and_then([&](std::size_t steps) {

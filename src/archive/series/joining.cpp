@@ -5,6 +5,7 @@
 #include "archive/live_step.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "core/streams/portable.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -93,12 +94,30 @@ Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices, con
   return {};
 }
 
+Result<core::StepSet> StepsDueToOthers(const std::string& stream, const std::string& group,
+                                       const Client& client, Timeout patience) {
+  const Result<wire::StreamImage> image = client::ArchiveCalls(client).Read({stream}, patience);
+  if (!image) return Fail(image.error());
+  return core::OpenRecord(image->record).map([&](const core::Stream& record) {
+    const auto& groups = record.subscriptions.groups;
+    const auto is_firm = [&](const core::GroupReleases& other) {
+      return other.subscriber != group && groups.contains(other.subscriber) &&
+             !groups.at(other.subscriber).terms.max_lag;
+    };
+    core::StepSet due;
+    for (const wire::StepImage& step : image->steps) {
+      if (std::ranges::any_of(step.releases, is_firm)) due.Add(step.step);
+    }
+    return due;
+  });
+}
+
 Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step) {
   return {Code::kConflict,
           fmt::format(
               "{} waits for its first reader, and an archive of {} would free it unread. If the "
-              "options are right, first subscribe the groups that want it, or else run `sluice "
-              "subscribe --from-oldest` for group {}",
+              "options are right, first run `sluice subscribe --from-oldest` for the groups that "
+              "want it, or else for group {}",
               core::NameOf(recipe.stream, step), recipe.Describe(), Quoted(group))};
 }
 

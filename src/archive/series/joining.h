@@ -16,6 +16,10 @@ namespace sluice::archive {
 [[nodiscard]] Status CheckTakesBacklog(const Recipe& recipe, const FollowChoices& choices,
                                        const StreamView& view, const Client& client,
                                        Timeout patience);
+// The live steps that another subscriber has read, or is sure to.
+[[nodiscard]] Result<core::StepSet> StepsDueToOthers(const std::string& stream,
+                                                     const std::string& group, const Client& client,
+                                                     Timeout patience);
 [[nodiscard]] Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step);
 
 }  // namespace sluice::archive

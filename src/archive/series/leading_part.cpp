@@ -4,6 +4,7 @@
 #include "archive/series/feed.h"
 #include "archive/series/helping_part.h"
 #include "archive/series/joining.h"
+#include "archive/series/set_aside.h"
 #include "archive/series/store.h"
 #include "archive/series/tenure.h"
 #include "base/text.h"
@@ -47,7 +48,7 @@ class LeadingPart {
       if (has_parts && orders_.TakeOver()) std::ignore = DismissParts(status);
       return status;
     }
-    const Fence fence([this] { return orders_.CheckLead(); });
+    const Fence fence([this] { return orders_.CheckLead(); }, orders_.Bin());
     status = feed_.Join(store_.catalog(), *view)
                  .and_then([&] { return store_.Open(); })
                  .and_then([&] { return Settle(*view); })
@@ -186,9 +187,13 @@ class LeadingPart {
     Status saved =
         sources.empty() ? Status() : store_.Append({sources, ruling, view, connected_.client});
     if (!saved) return saved;
-    for (const Step step : ruling.outdated) {
-      options_.tell(fmt::format("Left out {}: it is from an export that is older than the archive",
-                                core::NameOf(recipe_.stream, step)));
+    Shelf shelf(LeftOutOf(folder_), connected_.client, options_);
+    for (const LiveStep& step : ruling.outdated) {
+      if (Status kept = shelf.Keep(step); !kept) return kept;
+      const fs::path place = FolderOf(shelf.folder(), step.stream, step.step);
+      options_.tell(fmt::format(
+          "Left out {}: it is from an export that is older than the archive, and is kept in {}",
+          core::NameOf(recipe_.stream, step.step), Quoted(place.native())));
     }
     for (const SourceStep& source : sources) {
       options_.tell(fmt::format("Archived {}: {}", core::NameOf(recipe_.stream, source.live().step),

@@ -1,5 +1,7 @@
 #include "archive/series/orders.h"
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "archive/fence.h"
@@ -39,8 +41,17 @@ fs::path Orders::ReportOf(std::size_t part) const {
   return folder_ / fmt::format("part-{}", part) / "report";
 }
 
+Orders::~Orders() { ::rmdir(Bin().c_str()); }
+
+fs::path Orders::Bin() const { return folder_ / fmt::format("bin-{:016x}", leader_); }
+
+// The bins are listed before the lead is checked, so none of them is a successor's.
 Status Orders::TakeOver() {
-  Status status = launch::CreateFolders(folder_).and_then([&] { return Replace(Order::Wait{}); });
+  const std::vector<fs::path> bins = launch::EntriesStartingWith(folder_, "bin-");
+  Status status = launch::CreateFolders(Bin()).and_then([&] { return Replace(Order::Wait{}); });
+  for (const fs::path& bin : bins) {
+    if (status && bin != Bin()) status = Remove(bin);
+  }
   for (const fs::path& part : launch::EntriesStartingWith(folder_, "part-")) {
     if (status) status = LockPart(part, options_.patience).map([](const auto&) {});
   }

@@ -50,9 +50,14 @@ class Orders {
   Orders(
       const std::filesystem::path& archive, const Options& options,
       std::function<Status()> may_lead = [] { return Status(); });
+  Orders(const Orders&) = delete;
+  Orders& operator=(const Orders&) = delete;
+  ~Orders();
 
   // For part 0. When TakeOver returns, no part is still at work on an order of an earlier run.
   [[nodiscard]] Status TakeOver();
+  // See fence.h. It is there from TakeOver on.
+  [[nodiscard]] std::filesystem::path Bin() const;
   // Fails once another process has become part 0.
   [[nodiscard]] Status CheckLead() const;
   [[nodiscard]] Status Post(decltype(Order::what) what);

@@ -183,7 +183,7 @@ class Court {
         !is_next && source_.restored > 0 && step.step < log_.steps().front().step;
     if ((is_imported && precedes_folder) ||
         (live.is_of_origin && step.step >= source_.export_void_from)) {
-      ruling_.outdated.push_back(step.step);
+      ruling_.outdated.push_back(step);
       return {};
     }
     const std::string name = core::NameOf(hearing_.stream, step.step);

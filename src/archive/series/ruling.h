@@ -19,7 +19,7 @@ struct Ruling {
 
   // Of the steps that have come. The log has the others already.
   std::vector<LiveStep> fresh{};
-  std::vector<Step> outdated{};  // An old export has brought them.
+  std::vector<LiveStep> outdated{};  // An old export has brought them.
   Status in_order{};
 
   std::vector<std::string> remarks{};

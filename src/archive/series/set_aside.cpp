@@ -79,4 +79,23 @@ Result<std::size_t> DeleteRowsSetAside(const fs::path& archive) {
   return status.map([&] { return places.size(); });
 }
 
+fs::path ShelfBefore(const fs::path& archive, const Recipe& recipe) {
+  return OwnFolder(archive) /
+         fmt::format("before-{}-{:016x}", recipe.every, DigestOf(Encode(recipe.stream)).low);
+}
+
+fs::path LeftOutOf(const fs::path& archive) { return OwnFolder(archive) / "left-out"; }
+
+Result<std::size_t> DeleteStepsSetAside(const fs::path& archive, const std::string& stream) {
+  const fs::path folder = LeftOutOf(archive);
+  const std::size_t steps = std::ranges::count_if(
+      launch::EntriesStartingWith(folder / FileNameFor(stream), ""),
+      [](const fs::path& place) { return !place.filename().native().starts_with('.'); });
+  Status status = Remove(DraftOf(folder));
+  if (status && LastTouched(folder) != 0) {
+    status = Rename(folder, DraftOf(folder)).and_then([&] { return Remove(DraftOf(folder)); });
+  }
+  return status.map([&] { return steps; });
+}
+
 }  // namespace sluice::archive

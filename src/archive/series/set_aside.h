@@ -1,5 +1,5 @@
 // What an archive takes back stays in its folder, as a small archive of its own, until it is
-// pruned.
+// pruned. So do the imported steps that it leaves out.
 #pragma once
 
 #include "archive/crew.h"
@@ -15,5 +15,15 @@ namespace sluice::archive {
                                                          std::size_t first, Crew& crew);
 // Gives the number of such folders that there were.
 [[nodiscard]] Result<std::size_t> DeleteRowsSetAside(const std::filesystem::path& archive);
+
+// For the steps that must be released before --every has matched. If that is mistyped, they may be
+// the very steps that were meant, so each value has a shelf of its own.
+[[nodiscard]] std::filesystem::path ShelfBefore(const std::filesystem::path& archive,
+                                                const Recipe& recipe);
+// For the imported steps that it takes to be outdated.
+[[nodiscard]] std::filesystem::path LeftOutOf(const std::filesystem::path& archive);
+// Gives the number of such steps that there were.
+[[nodiscard]] Result<std::size_t> DeleteStepsSetAside(const std::filesystem::path& archive,
+                                                      const std::string& stream);
 
 }  // namespace sluice::archive

@@ -1,26 +1,25 @@
-// Where an archive puts the steps that it must release before --every has matched. If that is
-// mistyped, they may be the very steps that were meant.
+// Where an archive puts steps that it releases without giving them a row, though they may be
+// wanted.
 #pragma once
 
-#include "archive/series/recipe.h"
 #include "archive/step_export.h"
 
 namespace sluice::archive {
 
 class Shelf {
  public:
-  Shelf(const std::filesystem::path& archive, const Recipe& recipe, const Client& client,
-        const Options& options);
+  Shelf(std::filesystem::path folder, const Client& client, Options options);
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  [[nodiscard]] bool IsInUse() const { return context_.has_value(); }
 
   // The whole step is on the disk when it succeeds.
   [[nodiscard]] Status Keep(const LiveStep& step);
-  // Once --every has matched. What another value has left stays.
   [[nodiscard]] Status Clear();
 
  private:
   const std::filesystem::path folder_;
   const Client& client_;
-  const Options& options_;
   Options alone_;  // No other part helps, and single steps are not told of.
   std::optional<StepExport::Context> context_;
   bool is_clear_ = false;

@@ -210,7 +210,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
                             stream.history.aborted.size() + stream.epochs.rewinds.size() +
                             stream.beginning.unrestored.size() + stream.writers.lost.size() +
                             stream.writers.missed.size() + stream.ending.reopeners.size() +
-                            stream.lists.checked_cuts.size();
+                            stream.lists.checked_cuts.size() + stream.history.rewound_aborts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
       kStream + 3 * NameCost(name) + notes * kNote + stream.readers.retired.size() * kNamedNote;

@@ -85,6 +85,7 @@ struct Records {
   std::uint64_t stream_metadata_bytes = 0;          // The streams' own part of `metadata_bytes`.
   std::map<std::string, Quota> quotas;              // By pattern. See windows/quotas.h.
   LogIndex quotas_changed_at = 0;
+  std::map<std::string, std::uint64_t> quotas_sized_for;  // As in SetQuota.
 
   // Kept in step with the above, so that an entry costs no pass over all steps or streams.
   std::set<Generation> short_of_metadata;

@@ -33,6 +33,8 @@ struct Loss {
   bool was_closed = false;  // So no later step can have been put.
   // The groups with a max_lag that have lost an earlier step, which nobody else was owed.
   std::map<std::string, Step> earlier_for{};
+  // If known: from here up to its last, `dropped` has every step that was lost.
+  std::optional<Step> listed_from{};
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
   [[nodiscard]] Step FirstFor(const std::string& group) const {
@@ -150,6 +152,8 @@ struct EndedSteps {
   std::uint64_t freed_steps = 0;
   // The last that a salvage dropped while it stayed only for observers, and when it was put.
   std::optional<std::pair<Step, Epoch>> lost_to_observers{};
+  // The last aborts that rewinds have ended, each with the attempt that its rewind began.
+  std::vector<std::pair<Step, Attempt>> rewound_aborts{};
 };
 
 // streams/give_ups.h has its rules.
@@ -197,6 +201,7 @@ struct Beginning {
   std::optional<Step> first_step{};
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
   std::optional<Step> restored_to{};
+  Step unused_to = 0;  // The stream is known to have had no step from there up to this one.
   // The lowest step that a writer has declared here and no rewind has discarded, since the last
   // salvage, restore or implied rewind. What an archive has from before then is of another history.
   std::optional<Step> written_from{};

@@ -78,6 +78,7 @@ struct Tags<core::State> {
     field(601, state.began_on_few_hosts);
     field(800, state.recall_loan_bytes);
     field(801, state.refused);
+    field(830, state.quotas_sized_for);
   }
 };
 
@@ -190,6 +191,8 @@ struct Tags<core::Stream> {
     field(693, stream.beginning.unrestored);
     field(771, stream.room.largest);
     field(802, stream.room.records);
+    field(830, stream.history.rewound_aborts);
+    field(831, stream.beginning.unused_to);
   }
 };
 

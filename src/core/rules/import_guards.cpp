@@ -33,7 +33,7 @@ Breach UntoldRewind(const Stream& stream, const Stream& record) {
 // Only that writer keeps the stream from taking the record, with the numbers that it has used.
 Breach EarlyWriter(const Stream& stream, const Stream& record) {
   const bool is_new = stream.End() == 0 && stream.epochs.attempt == 0 && !stream.origin;
-  if (!is_new || stream.writers.attached == 0 || record.history.freed.empty()) return std::nullopt;
+  if (!is_new || stream.Finished() || record.history.freed.empty()) return std::nullopt;
   return "has a writer from before the import, which could put steps again that have been read";
 }
 

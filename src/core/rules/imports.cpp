@@ -30,7 +30,7 @@ namespace {
 // A writer that is open already would be refused in a later attempt.
 bool MayTake(const Stream& stream, const Stream& record) {
   return stream.End() == 0 && stream.epochs.attempt == 0 && !stream.loss && !stream.origin &&
-         (stream.writers.attached == 0 || record.epochs.attempt == 0);
+         (stream.Finished() || record.epochs.attempt == 0);
 }
 
 Step EndOf(const ImportStream& import) {
@@ -70,6 +70,9 @@ Status Apply(StreamContext& context, const ImportStream& import) {
   }
   takes ? TakeRecord(state, stream, *record, import) : LearnProgress(stream, *record);
   if (!takes) stream.news.learnt_from = import.source;
+  if (!takes && AwaitsWriter(stream) && import.exported_in == stream.loss.value().last_epoch) {
+    NoteEndedBeforeLoss(stream, *record);
+  }
   if (!takes && AwaitsWriter(stream) &&
       stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
     NoteRestoredTo(stream, EndOf(import));
@@ -236,7 +239,28 @@ Status Apply(StreamContext& context, const ContinueImport& sign) {
   return {};
 }
 
+// Its groups have had it, so nothing changes for them, not even the stream's end.
+Status DeclareForObservers(StreamContext& context, const ImportStep& import) {
+  Stream& stream = context.stream;
+  const Ending ending = stream.ending;
+  stream.history.freed.Erase(import.step);
+  if (Status declared = DeclareImported(context, import); !declared) {
+    stream.history.freed.Add(import.step);
+    return declared;
+  }
+  stream.ending = ending;
+  stream.history.lost_to_observers.reset();
+  --stream.history.freed_steps;
+  StagedStep& staged = *context.state.FindLive(stream, import.step);
+  for (GroupProgress& group : staged.holders.groups) group.released.AddAll();
+  AddReleases(context, staged, import);
+  return {};
+}
+
 Status Apply(StreamContext& context, const ImportStep& import) {
+  if (import.for_observers && LostToObservers(context.stream) == import.step) {
+    if (Status declared = DeclareForObservers(context, import); !declared) return declared;
+  }
   const Result<const StagedStep*> found =
       StepToWrite(context.state, context.name, context.stream, import.step);
   if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
@@ -294,6 +318,7 @@ Status Apply(StreamContext& context, Epoch epoch, Import& import) {
 
 void TakeRecord(const State& state, Stream& stream, const Stream& record,
                 const ImportStream& import) {
+  if (record.epochs.attempt > 0) stream.ForgetWriters();
   CopyPortable(record, stream);
   if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
   if (stream.loss) stream.loss->era = stream.epochs.era;

@@ -85,7 +85,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   const bool restores = rewind.kind == RewindKind::kRestore;
   const bool was_closed = restores && (stream.closed() || WasClosedBeforeRestore(stream));
   NoteUnrestored(stream, rewind);
-  restores ? ForgetAllButAbortsFrom(stream, rewind.first) : ForgetEndingsFrom(stream, rewind.first);
+  RewindEndings(stream, rewind);
   ForgetGiveUpsFrom(stream, rewind.first);
   RewindSubscriptions(stream, rewind.first);
   stream.late.held_at = 0;

@@ -218,6 +218,7 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     terms.from_oldest = before->terms.from_oldest;
     context.first_step = before->terms_from;
     if (!subscribe.as_worker && terms == before->terms) groups.at(name).has_default_terms = false;
+    if (terms == before->terms) groups.at(name).is_provisional &= subscribe.is_provisional;
     if (terms == before->terms && !gains_workers &&
         (subscribe.as_worker || !HasRetirees(stream, name))) {
       Reaffirm(context, name, subscribe.as_of);
@@ -240,9 +241,11 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   GroupSizes& sizes = stream.subscriptions.sizes;
   if (before != nullptr) {
     next->has_default_terms &= subscribe.as_worker;
+    next->is_provisional &= subscribe.is_provisional;
     next->resized = before->resized || before->terms.ranks != terms.ranks;
   } else {
     next->has_default_terms = subscribe.as_worker && terms == Subscription{};
+    next->is_provisional = subscribe.is_provisional;
     next->has_rejoined = sizes.MayHaveHadOther(name, GroupSizes::kNone);
     // While steps declare the group, its readers go by the model's word, and need state nothing.
     next->resized = sizes.MayHaveHadOther(name, terms.ranks) ||

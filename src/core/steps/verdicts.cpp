@@ -162,11 +162,9 @@ bool MayHaveForgottenGroups(const State& state, const Stream& stream) {
 }
 
 bool IsLostToObserver(const Stream& stream, std::optional<std::pair<Epoch, Step>> after) {
-  if (!stream.history.lost_to_observers) return false;
-  const auto [step, epoch] = *stream.history.lost_to_observers;
-  const bool rewound = stream.epochs.attempt > AttemptOf(epoch) &&
-                       FirstDiscardedSince(stream, AttemptOf(epoch)) <= step;
-  return !FirstReleasedFrom(stream, step + 1) && !rewound && after < std::pair(epoch, step);
+  if (!LostToObservers(stream)) return false;
+  const auto [step, epoch] = stream.history.lost_to_observers.value();
+  return after < std::pair(epoch, step);
 }
 
 bool GaveUp(const StagedStep* staged, const Consumer& consumer) {

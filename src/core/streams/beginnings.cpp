@@ -19,13 +19,21 @@ void NoteGap(Stream& stream, Step lost, Step next) {
   NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
 }
 
+// It passes the numbers that the stream is known to have skipped.
+Step FirstMaybeLostFrom(const Loss& loss, Step step) {
+  return loss.listed_from.value_or(kNotBegun) <= step ? loss.dropped.FirstFrom(step).value_or(step)
+                                                      : step;
+}
+
 // For the first step after those that an import brought.
 void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, Step next) {
   if (next < restored_to) return;
   stream.beginning.restored_to.reset();
   const bool in_doubt = std::exchange(stream.beginning.is_resumed, false) || state.may_lack_streams;
   // The import may have been cut short, and the last steps may have been aborted.
-  const Step end = stream.history.freed.FirstAbsentFrom(std::min(restored_to, stream.End()));
+  const Step reached =
+      stream.End() < restored_to ? stream.End() : std::max(restored_to, stream.beginning.unused_to);
+  const Step end = stream.history.freed.FirstAbsentFrom(reached);
   if (std::min(next, stream.beginning.written_from.value_or(next)) <= end || !in_doubt) return;
   NoteGap(stream, end, next);
 }
@@ -90,7 +98,28 @@ bool AwaitsWriter(const Stream& stream) {
 }
 
 void NoteRestoredTo(Stream& stream, Step end) {
-  stream.beginning.restored_to = std::max(stream.beginning.restored_to.value_or(0), end);
+  if (stream.beginning.restored_to >= end) return;
+  stream.beginning.restored_to = end;
+  stream.beginning.unused_to =
+      AwaitsWriter(stream) ? FirstMaybeLostFrom(stream.loss.value(), end) : 0;
+}
+
+void NoteEndedBeforeLoss(Stream& stream, const Stream& record) {
+  Loss& loss = stream.loss.value();
+  const Step end = loss.resumed_at.value_or(0);
+  const EndedSteps& ended = record.history;
+  std::optional<Step> step = ended.freed.FirstFrom(std::max(loss.first, ended.known_from));
+  for (std::size_t left = kMostEndingsNoted; left > 0 && step && *step < end;
+       --left, step = ended.freed.FirstFrom(*step + 1)) {
+    if (ended.given_up.contains(*step) || stream.steps.live.contains(*step)) continue;
+    if (ended.aborted.contains(*step)) NoteEnding(stream, stream.history.aborted, *step);
+    NoteFreed(stream, *step);
+    loss.dropped.Erase(*step);
+  }
+  while (loss.first < end &&
+         (stream.history.freed.Has(loss.first) || stream.steps.live.contains(loss.first))) {
+    loss.first = FirstMaybeLostFrom(loss, stream.history.freed.FirstAbsentFrom(loss.first + 1));
+  }
 }
 
 void NoteRestoredWhole(Stream& stream, Step end) {

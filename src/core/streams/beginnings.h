@@ -24,8 +24,11 @@ void NoteWhereWritten(Stream& stream);
 // A salvage has put it in doubt, and no writer has gone on since.
 [[nodiscard]] bool AwaitsWriter(const Stream& stream);
 // An import brings its steps before `end`. If it may have had later ones, those are reported as
-// lost, unless a writer goes on with the very next step.
+// lost, unless a writer goes on with the first that it may have had.
 void NoteRestoredTo(Stream& stream, Step end);
+// The `record` is its own, from the epoch that its loss ended. That may know more than the disks
+// did.
+void NoteEndedBeforeLoss(Stream& stream, const Stream& record);
 // It is known to have had no step from `end` on.
 void NoteRestoredWhole(Stream& stream, Step end);
 

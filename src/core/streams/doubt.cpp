@@ -6,6 +6,7 @@
 #include "core/streams/beginnings.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
+#include "core/streams/portable.h"
 
 namespace sluice::core {
 namespace {
@@ -71,6 +72,19 @@ StepSet DroppedWithPuts(const State& state, const Stream& stream) {
   return dropped;
 }
 
+// Of a stream that is put in order, the disks lack only steps after all those that they know.
+std::optional<Step> ListedFrom(const State& state, const Stream& stream, const StepSet& dropped) {
+  if (!Vouched(state, stream) || stream.disk.out_of_order_at != 0 || AwaitsWriter(stream) ||
+      HasUntoldLoss(stream)) {
+    return std::nullopt;
+  }
+  Step from = 0;
+  for (const Step step : StepsToDrop(state, stream)) {
+    if (step < dropped.End() && !dropped.Has(step)) from = step + 1;
+  }
+  return from;
+}
+
 }  // namespace
 
 std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
@@ -85,11 +99,13 @@ void SalvageRecord(const State& state, Stream& stream) {
   const bool drops = !StepsToDrop(state, stream).empty();
   const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
   const bool closed = stream.closed() || (AwaitsWriter(stream) && stream.loss.value().was_closed);
+  const StepSet dropped = DroppedWithPuts(state, stream);
   const Loss loss{.first = FirstInDoubt(state, stream),
                   .last_epoch = stream.epoch(),
-                  .dropped = DroppedWithPuts(state, stream),
+                  .dropped = dropped,
                   .was_closed = closed && Vouched(state, stream),
-                  .earlier_for = FirstLostToLaggards(state, stream)};
+                  .earlier_for = FirstLostToLaggards(state, stream),
+                  .listed_from = ListedFrom(state, stream, dropped)};
   if (!Vouched(state, stream)) NoteUnknownGroups(stream);
   stream.epochs.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);

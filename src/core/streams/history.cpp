@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/news.h"
+
 namespace sluice::core {
 
 void NoteFreed(Stream& stream, Step step) {
@@ -45,19 +47,32 @@ void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most) {
   }
 }
 
-void ForgetEndingsFrom(Stream& stream, Step first) {
-  stream.history.freed.EraseFrom(first);
-  for (std::set<Step>* noted : {&stream.history.given_up, &stream.history.aborted}) {
-    noted->erase(noted->lower_bound(first), noted->end());
+void RewindEndings(Stream& stream, const Rewind& rewind) {
+  constexpr std::size_t kMostRewoundAborts = 256;
+  EndedSteps& ended = stream.history;
+  ended.freed.EraseFrom(rewind.first);
+  ended.given_up.erase(ended.given_up.lower_bound(rewind.first), ended.given_up.end());
+  ended.known_from = std::min(ended.known_from, rewind.first);
+  if (rewind.kind == RewindKind::kRestore) {
+    for (const Step step : ended.aborted) ended.freed.Add(step);
+    return;
   }
-  stream.history.known_from = std::min(stream.history.known_from, first);
+  auto& noted = ended.rewound_aborts;
+  for (auto step = ended.aborted.lower_bound(rewind.first); step != ended.aborted.end();
+       step = ended.aborted.erase(step)) {
+    noted.emplace_back(*step, stream.epochs.attempt + 1);
+  }
+  if (noted.size() > kMostRewoundAborts)
+    noted.erase(noted.begin(), noted.end() - kMostRewoundAborts);
+  noted.shrink_to_fit();
 }
 
-void ForgetAllButAbortsFrom(Stream& stream, Step first) {
-  std::set<Step> aborted = stream.history.aborted;
-  ForgetEndingsFrom(stream, first);
-  for (const Step step : aborted) stream.history.freed.Add(step);
-  stream.history.aborted = std::move(aborted);
+std::optional<Step> LostToObservers(const Stream& stream) {
+  if (!stream.history.lost_to_observers) return std::nullopt;
+  const auto [step, epoch] = *stream.history.lost_to_observers;
+  const bool rewound = stream.epochs.attempt > AttemptOf(epoch) &&
+                       FirstDiscardedSince(stream, AttemptOf(epoch)) <= step;
+  return rewound || FirstReleasedFrom(stream, step + 1) ? std::nullopt : std::optional(step);
 }
 
 std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step, Step every) {

@@ -19,9 +19,11 @@ void NoteEnding(Stream& stream, std::set<Step>& steps, Step step);
 // Forgets the others of such a list.
 void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most);
 
-// For a rewind.
-void ForgetEndingsFrom(Stream& stream, Step first);
-void ForgetAllButAbortsFrom(Stream& stream, Step first);
+// For a rewind that is about to be noted. A restore's keeps the aborts.
+void RewindEndings(Stream& stream, const Rewind& rewind);
+
+// Its `lost_to_observers`, unless that has been rewound, or a later step has come and gone.
+[[nodiscard]] std::optional<Step> LostToObservers(const Stream& stream);
 
 // The first multiple of `every` from `step` on that was freed whole.
 [[nodiscard]] std::optional<Step> FirstReleasedFrom(const Stream& stream, Step step,

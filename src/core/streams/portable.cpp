@@ -70,6 +70,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.history.freed = from.history.freed;
   to.history.given_up = from.history.given_up;
   to.history.aborted = from.history.aborted;
+  to.history.rewound_aborts = from.history.rewound_aborts;
   to.history.known_from = from.history.known_from;
   to.history.freed_steps = from.history.freed_steps;
   to.give_ups.newest = from.give_ups.newest;
@@ -84,7 +85,10 @@ void CopyPortable(const Stream& from, Stream& to) {
   for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
   to.beginning.unrestored = from.beginning.unrestored;
   to.beginning.is_resumed = from.beginning.is_resumed;
-  if (to.beginning.is_resumed) to.beginning.restored_to = from.beginning.restored_to;
+  if (to.beginning.is_resumed) {
+    to.beginning.restored_to = from.beginning.restored_to;
+    to.beginning.unused_to = from.beginning.unused_to;
+  }
   to.loss = from.loss;
   if (to.loss) to.loss->era = to.loss->last_epoch = 0;
   to.newest.participants = from.newest.participants;
@@ -127,7 +131,7 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
   portable.waiting = subscriptions.waiting;
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
-    subscriber.has_default_terms = subscriber.has_rejoined = false;
+    subscriber.has_default_terms = subscriber.has_rejoined = subscriber.is_provisional = false;
     if (subscriber.workers) subscriber.workers = Workers{};
   }
   ForgetWhenChanged(portable);
@@ -137,7 +141,7 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
 bool IsSound(const Subscriptions& portable) {
   return portable.waiting.Sound() && std::ranges::all_of(portable.groups, [](const auto& entry) {
            const auto& [terms, first, terms_from, changed_at, lag, workers, resized, arrays_seen,
-                        has_default_terms, has_rejoined] = entry.second;
+                        has_default_terms, has_rejoined, is_provisional] = entry.second;
            return CheckSubscription(entry.first, terms) && std::ranges::is_sorted(terms.arrays) &&
                   first <= terms_from && lag.held.empty() && lag.untold.Sound() &&
                   std::ranges::all_of(std::views::values(lag.told_with), &StepSet::Sound) &&

@@ -74,10 +74,12 @@ Status Apply(State& state, const SetQuota& set) {
     return Fail(Code::kTooLarge, "there are {} quotas already; remove some, or cap a prefix",
                 kMaxQuotas);
   }
+  state.quotas_sized_for.erase(set.streams);
   if (set.quota == Quota{}) {
     state.quotas.erase(found);
   } else {
     state.quotas[set.streams] = set.quota;
+    if (set.sized_for != 0) state.quotas_sized_for[set.streams] = set.sized_for;
   }
   state.quotas_changed_at = state.disk_due = state.index;
   state.changes->room = true;

@@ -8,6 +8,7 @@
 #include "core/rules/dormant_moves.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/history.h"
 #include "core/streams/origin.h"
 #include "migration/migration.h"
 
@@ -50,10 +51,12 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     image.origin_source = stream.origin.value().source;
   } else if (stream.origin) {
     image.earlier_origin = stream.origin->epoch;
+    image.earlier_source = stream.origin->source;
   }
   Step read_to = stream.news.dropped_groups_reached;
   for (const auto& [name, group] : stream.news.groups) read_to = std::max(read_to, group.reached);
   if (read_to <= kMaxStep) image.read_to = read_to;
+  image.lost_to_observers = core::LostToObservers(stream);
   image.written_from = stream.beginning.written_from;
   if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
@@ -71,7 +74,11 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   if (!stream.Unknown()) image.record = migration::PortableRecord(request.record_format, stream);
   image.owed_end = stream.beginning.owed_end;
-  for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
+  for (const auto& [group, claim] : stream.claims) {
+    const auto& subscribers = stream.subscriptions.groups;
+    image.claims.push_back(
+        {group, claim, subscribers.contains(group) && subscribers.at(group).is_provisional});
+  }
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);
@@ -95,7 +102,8 @@ wire::StreamImage ListsOfStreams(const core::State& state, const wire::ReadStrea
   const auto pages = std::views::keys(state.dormant.pages);
   return {.unlisted = core::NamedDormant(state),
           .awake = {awake.begin(), awake.end()},
-          .dormant_pages = {pages.begin(), pages.end()}};
+          .dormant_pages = {pages.begin(), pages.end()},
+          .quotas_sized_for = state.quotas_sized_for};
 }
 
 }  // namespace

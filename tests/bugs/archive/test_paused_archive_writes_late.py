@@ -106,3 +106,30 @@ def test_paused_part_writes_late(lab: Lab, trigger: bool) -> None:
     old.wait(PATIENCE)
     got = opened("shared/out").b.values[:, 0].tolist()
     expect(got == list(range(8)), f"the store has {got}")
+
+
+def test_paused_archive_deletes_successors_chunk(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    pausing = prepare_hosts(lab)
+    old = lab.spawn(*pausing, "PAUSE_AT=out/a/1.", SLUICE, "archive", "s", "--to", "host0/out")
+    array = sluice.Array("a", "float64", 2**20)  # A chunk has four steps.
+
+    def model(steps: range, plus: int) -> sluice.Writer:
+        writer, layout = client.writer("s"), sluice.Declaration([array], consumers={"archive": 1})
+        for step in steps:
+            writer.put(step, {"a": np.full(2**20, float(step + plus))}, layout)
+        return writer
+
+    model(range(5), 0).detach()
+    await_release(client)
+    Path(f"pause-{old.pid}").touch()
+    client.rewind("s", 4)
+    wait_until(lambda: ") T " in Path(f"/proc/{old.pid}/stat").read_text(), "the pause")
+
+    model(range(4, 6), 100).close()
+    new = lab.spawn(SLUICE, "archive", "s", "--to", "host1/out", "--wait", PATIENCE)
+    assert new.wait(2 * PATIENCE) == 0
+    old.send_signal(signal.SIGCONT if trigger else signal.SIGKILL)
+    assert old.wait(PATIENCE) != 0
+    shown = values_in("shared/out")
+    expect(shown == [[list(range(6)), [0, 1, 2, 3, 104, 105]]] * 2, shown)

@@ -1,10 +1,12 @@
-"""The model restarts at the step that a restore names, and a loss is reported all the same.
+"""If the model restarts at the step that a restore names, no loss is reported.
 
 Promise (docs/export.md, Restoring steps; O30): consumers get `data_lost` only if the model goes on
 with a later number than the message names. An export that saves every step exits with 0.
 """
 
-from lab import Lab, LocalCluster, error_of, expect, open_bug
+import pytest
+
+from lab import Lab, LocalCluster, error_of, expect
 from lab.models import put
 from lab.scripted import reboot
 from sluice.errors import DataLostError
@@ -23,21 +25,19 @@ def restore_three_of_five(lab: Lab, stride: int) -> LocalCluster:
     return cluster
 
 
-@open_bug("restore_calls_skipped_numbers_lost")
-def test_restore_calls_skipped_numbers_lost(lab: Lab, trigger: bool) -> None:
-    """The reader gets `data_lost` from step 21 on, though every step is there.
-
-    Trigger: the model puts every tenth number.
-    Cause: `NoteStepAfterRestore` in src/core/streams/beginnings.cpp wants the number after the last
-    restored step, while the import names the first step that was lost.
-    """
+@pytest.mark.parametrize(("restart", "rewinds"), [(3, True), (3, False), (4, True)])
+def test_restore_calls_skipped_numbers_lost(
+    lab: Lab, trigger: bool, restart: int, rewinds: bool
+) -> None:
+    """The model puts every tenth number. Only if it passes step 30 has anything been lost."""
     stride = 10 if trigger else 1
     client = restore_three_of_five(lab, stride).connect()
-    client.rewind("s", 3 * stride)
+    if rewinds:
+        client.rewind("s", restart * stride)
     with client.writer("s") as model:
-        put(model, 3 * stride, 4 * stride, consumers={"g": 1})
+        put(model, *range(restart * stride, 6 * stride, stride), consumers={"g": 1})
     news = error_of(client.reader("s", "g").next)
-    expect(not isinstance(news, DataLostError), news)
+    expect(isinstance(news, DataLostError) == (restart > 3), news)
 
 
 def test_export_fails_while_model_makes_up_loss(lab: Lab, trigger: bool) -> None:

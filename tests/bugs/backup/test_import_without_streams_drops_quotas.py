@@ -1,14 +1,12 @@
-"""An import sets none of the saved quotas, and says nothing, if the export names no stream.
+"""An import sets the saved quotas, even if the export names no stream.
 
 Promise (docs/export.md): quotas are saved too, and an import sets them.
 Trigger: a job of the chain ends before its model has begun a stream.
-Cause: `SetQuotas` in src/archive/import.cpp sets a quota only if some named stream `is_brought`.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("import_without_streams_drops_quotas")
 def test_import_without_streams_drops_quotas(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="job-1")
     first.sluice("quota", "member-*", "--memory", "8MiB").must()

@@ -4,17 +4,14 @@ That is the promise of docs/export.md. The only way past a refusal is `--skip-ga
 passes damaged steps.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.models import put
 
 
-@open_bug("dead_early_writer_blocks_import")
 def test_dead_early_writer_blocks_import(lab: Lab, trigger: bool) -> None:
-    """Stopping a model that began too early does not end the refusal, though it has put nothing.
+    """Stopping a model that began too early ends the refusal, if it has put nothing.
 
-    Trigger: the model is ended by a signal. Neither waiting nor closing the stream helps.
-    Cause: `MayTake` in src/core/rules/imports.cpp and `EarlyWriter` in import_guards.cpp go by
-    `writers.attached`, which counts dead writers too.
+    Trigger: the model is ended by a signal.
     """
     first = lab.up("--nodes", 3, name="first")
     with first.connect().writer("s") as model:
@@ -31,6 +28,9 @@ def test_dead_early_writer_blocks_import(lab: Lab, trigger: bool) -> None:
     second.sluice("close", "s").must()
     done = second.sluice("import", "--from", "saved")
     expect(done.code == 0, done)
+    with second.connect().writer("s") as model:
+        put(model, 4, consumers={"g": 1})
+    assert second.steps() == [1, 2, 3, 4]
 
 
 def test_monitor_blocks_late_import(lab: Lab, trigger: bool) -> None:

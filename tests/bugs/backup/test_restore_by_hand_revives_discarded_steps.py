@@ -2,18 +2,11 @@
 
 import pytest
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@pytest.mark.parametrize(
-    ("how", "by_hand"),
-    [
-        ("replaced", True),
-        ("replaced", False),
-        ("aborted", False),
-        pytest.param("aborted", True, marks=open_bug("rewind_by_hand_revives_aborted_step")),
-    ],
-)
+@pytest.mark.parametrize("by_hand", [True, False])
+@pytest.mark.parametrize("how", ["replaced", "aborted"])
 def test_restore_by_hand_revives_discarded_steps(
     lab: Lab, trigger: bool, how: str, by_hand: bool
 ) -> None:
@@ -45,3 +38,30 @@ def test_restore_by_hand_revives_discarded_steps(
         f"the discarded step 3 is back, after {restored}",
     )
     assert restored.code == (6 if trigger else 0)
+
+
+@pytest.mark.parametrize("in_next_job", [False, True])
+@pytest.mark.parametrize("is_wanted", [False, True])
+def test_rewind_by_hand_revives_aborted_step(
+    lab: Lab, trigger: bool, in_next_job: bool, is_wanted: bool
+) -> None:
+    """Either answer to the refusal works, also once the folder knows of the rewind."""
+    cluster = lab.up("--nodes", 3)
+    for step in range(3):
+        cluster.put(step, noise(100, step))
+    cluster.sluice("export", "--to", "saved").must()
+    if trigger:
+        cluster.sluice("abort", "s", 1).must()
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.sluice("export", "--to", "saved").must()
+    if in_next_job:
+        cluster = lab.up("--nodes", 3, name="next")
+
+    restore = ("import", "--from", "saved", "--restore")
+    done = cluster.sluice(*restore)
+    expect((done.code, cluster.steps()) == ((6, [0]) if trigger else (0, [0, 1, 2])), done)
+    if is_wanted:
+        cluster.sluice(*restore, "--of-attempt", 0).must()
+    else:
+        assert cluster.sluice(*restore, "--skip-gaps").code == done.code
+    assert cluster.steps() == ([0, 2] if trigger and not is_wanted else [0, 1, 2])

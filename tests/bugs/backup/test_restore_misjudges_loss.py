@@ -5,7 +5,9 @@ Promise (docs/export.md): if the model had put steps that the folder lacks, the 
 (docs/guarantees.md).
 """
 
-from lab import Cluster, Lab, error_of, expect, open_bug
+import pytest
+
+from lab import Cluster, Lab, error_of, expect
 from lab.models import put
 from lab.scripted import reboot
 from sluice import errors
@@ -45,13 +47,11 @@ def test_restore_closes_reopened_stream_as_whole(lab: Lab, trigger: bool) -> Non
     expect(told, f"nobody was told of steps 3 and 4, after {restore}")
 
 
-@open_bug("restore_calls_released_steps_lost")
 def test_restore_calls_released_steps_lost(lab: Lab, trigger: bool) -> None:
     """A whole backup gives exit code 6, advice to restart the model, and `data_lost`.
 
     Trigger: steps 0 and 1 are released just before the backup, and all hosts reboot within a
     second. The folder knows of the releases, and the disks do not.
-    Cause: `UnsavedSteps` in src/archive/verdicts.cpp ignores what the folder's record has freed.
     """
     cluster = lab.up()
     with cluster.connect().writer("s") as model:
@@ -70,6 +70,31 @@ def test_restore_calls_released_steps_lost(lab: Lab, trigger: bool) -> None:
     steps, told = read(cluster)
     assert steps == [2, 3, 4]
     expect(restore.code == 0 and not told, restore)
+
+
+@pytest.mark.parametrize("stride", [1, 10])
+@pytest.mark.parametrize("is_put_again", [False, True])
+def test_backups_releases_count_only_in_their_attempt(
+    lab: Lab, stride: int, is_put_again: bool
+) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    with client.writer("s") as model:
+        put(model, 0, stride, 2 * stride, consumers={"g": 1})
+    cluster.sluice("quota", "other", "--memory", "8MiB").must()  # It waits for the disks.
+    client.reader("s", "g").next().release()
+    cluster.sluice("export", "--to", "saved").must()
+    if is_put_again:
+        client.rewind("s", 0)
+        with client.writer("s") as model:
+            put(model, 0, plus=100, consumers={"g": 1})
+        reboot(cluster)
+    else:
+        cluster.reboot()
+
+    restore = cluster.sluice("import", "--from", "saved", "--restore", "--of-attempt", 0)
+    cluster.connect().close_stream("s")
+    expect(read(cluster) == ([stride, 2 * stride], is_put_again), restore)
 
 
 def test_restore_hides_loss_below_its_last_step(lab: Lab, trigger: bool) -> None:

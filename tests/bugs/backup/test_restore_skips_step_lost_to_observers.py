@@ -1,21 +1,16 @@
-"""After a reboot, `import --restore` exits with 0 and leaves out a saved step that `keep_newest`
-had kept, though observers get `data_lost` for it. It says that the step "has been freed since".
+"""After a reboot, a restore brings back a step that `keep_newest` had kept, for observers alone.
 
 Promise: a restore puts the steps from the first saved one that the cluster cannot give
 (docs/export.md).
 
 Trigger: a grid is kept for observers, and its one consumer has released it. In the control it has
 no consumer.
-
-Cause: `FreeWhatOnlyObserversLose` enters the step among the freed ones, and only `NewestToObserve`
-reads `lost_to_observers`. So an observer's `Open` of it gives `already_freed`, too.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.scripted import reboot
 
 
-@open_bug("restore_skips_step_lost_to_observers")
 def test_restore_skips_step_lost_to_observers(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     terms = ("--participants", 1, "--consumers", int(trigger), "--keep-newest")
@@ -33,3 +28,8 @@ def test_restore_skips_step_lost_to_observers(lab: Lab, trigger: bool) -> None:
     restore = cluster.sluice("import", "--from", "saved", "--restore")
     got = cluster.sluice(*observe)
     expect(got.out == b"grid", f"after {restore}, an observer got {got}")
+    assert restore.code == cluster.sluice("import", "--from", "saved", "--restore").code == 0
+    if trigger:
+        assert not list(cluster.connect().reader("s", "consumers"))
+    cluster.put(1, b"next")
+    assert cluster.steps() == [1]

@@ -1,18 +1,14 @@
-"""In the next job, a restore after a reboot says that the folder lacks a step that it has.
+"""In the next job, a restore after a reboot finds the folder's released steps.
 
 Promise (O49, docs/export.md): a restore rewinds if the folder has a sound copy of every live or
 released step that the rewind would discard. Only what is gone is called lost.
-Trigger: all hosts of the cluster that imported the folder reboot. If only two do, the same restore
-puts all four steps. The advice, `--skip-gaps`, leaves step 2 out and gives consumers `data_lost`.
-Cause: `SharesHistory` in src/archive/restore.cpp goes by the image's `origin_source`, which
-src/node/gateway/images.cpp leaves out after a salvage, so the index's released steps are ignored.
+Trigger: all hosts of the cluster that imported the folder reboot. In the control only two do.
 """
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 from lab.scripted import reboot
 
 
-@open_bug("salvage_hides_released_steps_of_import")
 def test_salvage_hides_released_steps_of_import(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="job-1")
     for step in range(4):
