@@ -28,6 +28,18 @@ std::vector<Extent> ExtentAllocator::TakeScattered(std::uint32_t count) {
   return extents;
 }
 
+std::vector<Extent> ExtentAllocator::TakeLowest(std::uint32_t count, std::uint32_t end) {
+  std::vector<Extent> extents;
+  for (auto hole = holes_.begin(); count > 0; ++hole) {
+    if (hole == holes_.end()) return {};
+    extents.push_back({hole->first - hole->second, std::min(count, hole->second)});
+    if (extents.back().end() > end) return {};
+    count -= extents.back().count;
+  }
+  for (const Extent extent : extents) Check(Claim(extent), "a hole is free");
+  return extents;
+}
+
 std::optional<Extent> ExtentAllocator::TakePages(std::uint32_t count) {
   if (count < paging_.granules || free_in_pages_ == 0) return std::nullopt;
   auto best = by_size_.lower_bound({count + paging_.granules, 0});

@@ -37,6 +37,8 @@ class ExtentAllocator {
   [[nodiscard]] std::optional<Extent> Take(std::uint32_t count);
   // In as few extents as possible. At least `count` granules must be free.
   [[nodiscard]] std::vector<Extent> TakeScattered(std::uint32_t count);
+  // The lowest that are free, or none unless all of those lie before `end`.
+  [[nodiscard]] std::vector<Extent> TakeLowest(std::uint32_t count, std::uint32_t end);
   // Whole pages from one hole, with up to `count` granules. None if there is no such page.
   [[nodiscard]] std::optional<Extent> TakePages(std::uint32_t count);
   // Takes exactly these granules, or none if any of them is not free.

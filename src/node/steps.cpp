@@ -1,5 +1,6 @@
 #include "node/steps.h"
 
+#include "core/budget/loan.h"
 #include "core/admission/admission.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/room.h"
@@ -21,6 +22,8 @@ bool Steps::CatalogIsLost(const core::StagedStep& staged) const {
 }
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
+
+bool Steps::LoanIsWanted() const { return core::WantsLargerLoan(state_); }
 
 std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uint64_t bytes,
                                  std::uint64_t used_bytes) const {

@@ -31,6 +31,8 @@ class Steps {
   [[nodiscard]] bool CatalogIsLost(const core::StagedStep& staged) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
+  // Whether something waits that a larger loan to the ledger might let go on.
+  [[nodiscard]] bool LoanIsWanted() const;
   // How much this node may be taking over at once, if that is `bytes` of another's share, and its
   // store has `used_bytes` in memory.
   [[nodiscard]] std::uint64_t RoomToAdopt(NodeId self, const core::Share& share,

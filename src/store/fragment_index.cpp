@@ -415,6 +415,57 @@ void FragmentIndex::PutBack(ByteSpan part) {
   aside_bytes_ -= part.size();
 }
 
+// The highest records go into the lowest holes.
+bool FragmentIndex::GatherFreePages() {
+  constexpr std::uint32_t kStretchGranules = 1024;
+  constexpr std::uint64_t kWorkBytes = 2 * kMiB;  // A look at a stretch or a record counts 1 KiB.
+  std::unique_lock lock(mutex_);
+  if (gathered_from_ == 0) gathered_from_ = arena_.capacity_bytes() / kArenaGranuleBytes;
+  for (std::uint64_t work = 0; work < kWorkBytes && gathered_from_ > 0; work += kKiB) {
+    const std::uint32_t count = std::min(gathered_from_, kStretchGranules);
+    gathered_from_ -= count;
+    for (const FragmentId& id : arena_.RecordsIn({gathered_from_, count})) {
+      work += kKiB + MoveDown(id, lock);
+    }
+  }
+  return gathered_from_ > 0;
+}
+
+// The copy is published before the original is withdrawn. If the process is killed between the two,
+// the next one keeps either.
+std::uint64_t FragmentIndex::MoveDown(const FragmentId& id, std::unique_lock<PoliteMutex>& lock) {
+  const Copies found = Get(id);
+  // One that is in use would take its room twice for as long as that lasts.
+  if (!found.in_memory() || found.unverified || pinned_.contains(found.granule)) return 0;
+  const std::optional<Slot> slot = arena_.AllocateBelow(found.slot());
+  if (!slot) return 0;
+  const Spans record = arena_.Record(*slot);
+  RecordPin original = PinSlot(found.slot());
+  lock.unlock();
+  std::uint64_t copied = 0;
+  for (const ByteSpan part : original.Body()) {
+    CopyIn(part, Slice(record, kRecordHeaderBytes + copied, part.size()));
+    copied += part.size();
+  }
+  const bool sound = BodyMatches(Slice(record, kRecordHeaderBytes, copied), found.length);
+  lock.lock();
+  const Copies before = Get(id);
+  const bool moves = sound && before.granule == found.granule;
+  if (moves) {
+    WriteHeader({owner_, id, found.length, record.size() > 1}, record.front());
+    arena_.Publish(*slot);
+    Copies after = before;
+    after.granule = slot->granule;
+    Set(id, before, after);
+  } else {
+    arena_.Free(*slot);
+  }
+  original.index_.reset();
+  ReleasePin(found.slot());
+  if (!sound) Verify(id, lock, Which::kAll);
+  return copied;
+}
+
 void FragmentIndex::AllowHeap(std::uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
   max_heap_bytes_ = own_heap_bytes_ + bytes;

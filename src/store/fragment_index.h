@@ -131,6 +131,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] ByteSpan SetAside(std::uint32_t bytes);
   [[nodiscard]] bool SetAside(ByteSpan part);
   void PutBack(ByteSpan part);
+  // As in Store.
+  bool GatherFreePages();
   // On top of its own.
   void AllowHeap(std::uint64_t bytes);
 
@@ -179,6 +181,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   // It lets go of the lock while it reads.
   void Verify(const FragmentId& id, std::unique_lock<PoliteMutex>& lock,
               Which which = Which::kUnverified);
+  // Likewise. Returns how many bytes it copied.
+  std::uint64_t MoveDown(const FragmentId& id, std::unique_lock<PoliteMutex>& lock);
 
   // The rest need the lock.
   [[nodiscard]] Copies Get(const FragmentId& id) const;
@@ -209,6 +213,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   const std::uint64_t own_heap_bytes_;
   std::uint64_t max_heap_bytes_ = own_heap_bytes_;
   std::uint64_t aside_bytes_ = 0;
+  std::uint32_t gathered_from_ = 0;  // The granule that GatherFreePages has come down to.
   std::map<Generation, FragmentTable> tables_;
   std::uint64_t orders_ = 0;  // See FragmentTable::NoteNewOrder.
   std::uint64_t heap_bytes_ = 0;

@@ -111,6 +111,7 @@ class TieredStore final : public Store {
   void LendToDirectories(std::uint64_t arena_bytes) override {
     if (for_directories_.exchange(arena_bytes) < arena_bytes) LendAtOnce(for_ledger_);
   }
+  bool GatherFreePages() override { return index_->GatherFreePages(); }
 
   void ExpectReads(std::vector<FragmentId> fragments) override {
     if (flash_) flash_->ExpectReads(std::move(fragments));

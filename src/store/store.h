@@ -163,6 +163,9 @@ class Store {
   virtual void LendAtOnce(std::uint64_t arena_bytes) = 0;
   // Lends so much beside the ledger's loan. A rise takes effect at once.
   virtual void LendToDirectories(std::uint64_t arena_bytes) = 0;
+  // Moves fragments together for a moment, so that the free room between them can be lent. False
+  // once it has been through the arena. The next call then starts again.
+  virtual bool GatherFreePages() = 0;
 
   // For DataServer.
   [[nodiscard]] virtual Served& served() = 0;

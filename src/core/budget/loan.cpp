@@ -254,6 +254,16 @@ bool LoanIsCovered(const State& state) {
   });
 }
 
+bool WantsLargerLoan(const State& state) {
+  const auto falls_short = [&](Generation generation) {
+    const StagedStep& staged = state.steps.at(generation);
+    return Shortfall(state, staged) > state.loan_bytes;
+  };
+  return state.lendable_bytes > 0 &&
+         (state.refused != Refused::kNothing || !state.short_of_metadata.empty() ||
+          !LoanIsCovered(state) || std::ranges::any_of(state.line.value, falls_short));
+}
+
 bool Borrow(State& state, std::uint64_t bytes, std::int64_t need) {
   const auto fits = [&] { return IsAffordable(state); };
   return Raise(state, bytes, need, fits, fits);

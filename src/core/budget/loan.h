@@ -37,6 +37,8 @@ void SetLoan(State& state, std::uint64_t bytes);
 void TellNodesOfLoans(State& state);
 // Whether each node has the memory that it is to lend.
 [[nodiscard]] bool LoanIsCovered(const State& state);
+// Whether something waits that a larger loan might let go on.
+[[nodiscard]] bool WantsLargerLoan(const State& state);
 // Raises the loan by `bytes` or somewhat more, if so much is free. Whether it did.
 [[nodiscard]] bool Borrow(State& state, std::uint64_t bytes, std::int64_t need);
 // The same, but it leaves what repair and the streams' next steps need.

@@ -116,6 +116,8 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   helpers_.NoteLack(lacks ? auditor_.MissingBytes() : 0);
   for (const Generation shed : way_maker_.Tend(planner_.HomelessBytes())) auditor_.Recheck(shed);
 
+  gathering_ = (gathering_ || news.splintered_bytes >= room_.LeastSplintersReported()) &&
+               steps_.LoanIsWanted() && store_.GatherFreePages();
   spills_.Order();
   planner_.BeginTurn();
   StartRebuilds();
@@ -127,7 +129,7 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
 void Keeper::StartRebuilds() {
   planner_.StartRebuilds();
   if (!auditor_.WantsAnotherTurn() && !planner_.WantsAnotherTurn() &&
-      !unclaimed_.WantsAnotherTurn() && !prefetch_.WantsAnotherTurn()) {
+      !unclaimed_.WantsAnotherTurn() && !prefetch_.WantsAnotherTurn() && !gathering_) {
     return;
   }
   extra_turn_.HoldFor(kPauseBetweenTurns);

@@ -39,10 +39,9 @@ std::shared_ptr<const void> RoomAccount::LendForMessage(std::uint64_t bytes) {
 
 void RoomAccount::Report(core::RepairLoad load) {
   load.unspilled_bytes += withheld_bytes_;
-  // Every put and free changes this a little, and each report is an entry in the log.
   const std::uint64_t reported = state_.nodes[self_.id()].repair.splintered_bytes;
   if (std::max(load.splintered_bytes, reported) - std::min(load.splintered_bytes, reported) <
-      self_.info.memory_bytes / 64) {
+      LeastSplintersReported()) {
     load.splintered_bytes = reported;
   }
   if (reporting_ || load == state_.nodes[self_.id()].repair ||

@@ -23,6 +23,10 @@ class RoomAccount {
   [[nodiscard]] bool LoanHasChanged() const { return state_.lent_bytes() != lent_bytes_; }
   // Adds to `load` the memory that the system withholds.
   void Report(core::RepairLoad load);
+  // Every put and free changes those a little, and each report is an entry in the log.
+  [[nodiscard]] std::uint64_t LeastSplintersReported() const {
+    return self_.info.memory_bytes / 64;
+  }
 
   void NoteRefusal() { refused_at_ = self_.loop.Now(); }
   // When the store last had no room for a fragment.

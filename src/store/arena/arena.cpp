@@ -144,10 +144,21 @@ std::optional<Slot> Arena::Allocate(std::uint32_t length) {
     WipeHeader(whole->first);
     return Slot{whole->first, length};
   }
+  return Occupy(allocator_.TakeScattered(count), length);
+}
 
-  std::vector<Extent> extents = allocator_.TakeScattered(count);
+std::optional<Slot> Arena::AllocateBelow(Slot slot) {
+  std::uint32_t end = 0;
+  for (const ByteSpan part : Record(slot)) end = std::max(end, ExtentOf(part).end());
+  std::vector<Extent> extents = allocator_.TakeLowest(GranulesFor(slot.length), end);
+  if (extents.empty()) return std::nullopt;
+  return Occupy(std::move(extents), slot.length);
+}
+
+Slot Arena::Occupy(std::vector<Extent> extents, std::uint32_t length) {
   const Slot slot{extents.front().first, length};
   WipeHeader(slot.granule);
+  if (extents.size() == 1) return slot;
   WriteLinks(extents);
   scattered_.emplace(slot.granule, std::move(extents));
   return slot;

@@ -65,6 +65,8 @@ class Arena {
 
   // Takes exactly StoredBytes(length), and fails only if fewer are free.
   [[nodiscard]] std::optional<Slot> Allocate(std::uint32_t length);
+  // Room for a copy of the record, as low as there is any. None unless it would end sooner.
+  [[nodiscard]] std::optional<Slot> AllocateBelow(Slot slot);
   // All of the record, header first.
   [[nodiscard]] Spans Record(Slot slot) const;
   void Publish(Slot slot) { marks_.Set(slot.granule); }
@@ -84,6 +86,7 @@ class Arena {
  private:
   [[nodiscard]] Extent ExtentOf(ByteSpan part) const;
   [[nodiscard]] ByteSpan BytesOf(Extent extent) const;
+  [[nodiscard]] Slot Occupy(std::vector<Extent> extents, std::uint32_t length);
   void WipeHeader(std::uint32_t granule);
   void WriteLinks(const std::vector<Extent>& extents);
   [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;

@@ -1,24 +1,14 @@
-"""A stream's only step waits for the ledger, in a cluster that is nine tenths empty, until another
-stream's tiny steps are released.
-
-Promise: a stopped reader stops no other stream that has a window (docs/admission.md), and the
-ledger borrows up to three quarters of the free memory for data (docs/limits.md).
-Trigger: no flash. Ranks put a small field and a probe of 8 bytes in turn, and the field's backlog
-is freed while the probe's stays. A third stream, which has a window, then puts a step of 160,000
-boxes.
-Cause: the probes lie on every page of the arena. `LoanIsCovered` in src/core/budget/loan.cpp counts
-the free room between them as used, and nothing moves them together.
-"""
+"""A step of 160,000 boxes gets its loan in a cluster that is nine tenths empty, although another
+stream's tiny unread steps lie on every page of the arenas."""
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from lab.boxes import put_in_boxes
 
 RANKS, BOXES = 200, 160_000
 
 
-@open_bug("splinters_stall_needed_step")
 def test_splinters_stall_needed_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, init=("--parity", 2))
     cluster.start_all()
@@ -43,3 +33,8 @@ def test_splinters_stall_needed_step(lab: Lab, trigger: bool) -> None:
     client.retire("field", "g")
     error = error_of(partial(put_in_boxes, model, 1, BOXES, MIB))
     expect(error is None, error)
+    probes = client.reader("probe", "g")
+    for _ in range(20):
+        with probes.next() as step:
+            expect((step["a"][:] == 1).all(), "a probe has changed")
+            step.release()

@@ -57,6 +57,7 @@ class ListedStore final : public store::Store {
   }
   void LendAtOnce(std::uint64_t /*arena_bytes*/) override {}
   void LendToDirectories(std::uint64_t /*arena_bytes*/) override {}
+  bool GatherFreePages() override { return false; }
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   void Trim(const FragmentId& /*id*/) override {}
   void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}

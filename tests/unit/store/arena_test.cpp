@@ -129,6 +129,31 @@ TEST_F(ArenaTest, ALaterFormatIsRefusedAndLeftAlone) {
   EXPECT_TRUE(later == before);
 }
 
+TEST_F(ArenaTest, RecordsAreMovedTogetherButNoDamagedOrPinnedOne) {
+  Riddle(1);
+  Fill(2, 4, 5000);
+  const std::uint64_t used = usage().memory_used;
+  ASSERT_GT(store_->TakeNews().splintered_bytes, arena_.size() / 3);
+  const std::uint32_t last = 2 * store_->Count(Generation{1}) - 1;
+  const auto pinned = store_->served().index.Find(Id(1, last));
+  store_->served().index.Find(Id(1, last - 2)).pin->Body().front().front() ^= std::byte{1};
+
+  while (store_->GatherFreePages()) {
+  }
+
+  const StoreNews news = store_->TakeNews();
+  EXPECT_LT(news.splintered_bytes, 4 * kBlockBytes);
+  EXPECT_EQ(news.damaged, std::vector{Generation{1}});
+  EXPECT_EQ(store_->served().index.Find(Id(1, last)).copies.granule, pinned.copies.granule);
+  EXPECT_EQ(usage().memory_used, used - StoredBytes(8));
+  Start();
+  EXPECT_EQ(usage().memory_used, used - StoredBytes(8));
+  ExpectReadable(2, 4, 5000);
+  for (std::uint32_t index = 1; index < last - 2; index += 2) {
+    ASSERT_TRUE(peer_->ReadsBack(Id(1, index), 8)) << index;
+  }
+}
+
 // Inserts and drops in shared memory, noting what a successor must and must not find.
 struct Churn {
   enum class State { kGone, kChanging, kHeld };
@@ -136,7 +161,7 @@ struct Churn {
 
   static std::uint32_t LengthOf(std::uint32_t index) { return 1 + index * index * 2; }
 
-  [[noreturn]] void Run(std::uint64_t seed) {
+  [[noreturn]] void Run(std::uint64_t seed, bool gathers) {
     const auto store = Store::Open({arena, kOwner}).value();
     std::vector<Bytes> bodies;
     for (std::uint32_t index = 0; index < kFragments; ++index) {
@@ -149,6 +174,7 @@ struct Churn {
       const bool held =
           rng.Percent(70) && store->Insert(Id(1, index), LengthOf(index), bodies[index]);
       states[index] = held ? State::kHeld : State::kGone;
+      if (gathers) store->GatherFreePages();
     }
   }
 
@@ -172,16 +198,16 @@ struct Churn {
   std::atomic<std::uint64_t> changes = 0;
 };
 
-TEST(ArenaCrashTest, AKillAtAnyInstructionLosesNothingStoredAndRevivesNothingDropped) {
+void KillAtAnyInstruction(bool gathers) {
   void* shared =
       mmap(nullptr, sizeof(Churn), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   ASSERT_NE(shared, MAP_FAILED);
   Churn& churn = *new (shared) Churn;
-  for (std::uint64_t round = 0; round < 200 && !HasFailure(); ++round) {
+  for (std::uint64_t round = 0; round < 200 && !testing::Test::HasFailure(); ++round) {
     const std::uint64_t enough = churn.changes + 100;
     const pid_t child = fork();
     ASSERT_GE(child, 0);
-    if (child == 0) churn.Run(round);
+    if (child == 0) churn.Run(round, gathers);
     while (churn.changes < enough) {
       ASSERT_EQ(waitpid(child, nullptr, WNOHANG), 0);
       std::this_thread::sleep_for(50us);
@@ -191,6 +217,14 @@ TEST(ArenaCrashTest, AKillAtAnyInstructionLosesNothingStoredAndRevivesNothingDro
     churn.ExpectRecovers();
   }
   munmap(shared, sizeof(Churn));
+}
+
+TEST(ArenaCrashTest, AKillAtAnyInstructionLosesNothingStoredAndRevivesNothingDropped) {
+  KillAtAnyInstruction(/*gathers=*/false);
+}
+
+TEST(ArenaCrashTest, NorDoesOneWhileRecordsAreMovedTogether) {
+  KillAtAnyInstruction(/*gathers=*/true);
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ class Worker {
   int from_scratch_ = 0;
 };
 
-TEST(StoreThreadsTest, ReadsAreRightWhileOthersStoreSpillTrimAndDrop) {
+TEST(StoreThreadsTest, ReadsAreRightWhileOthersStoreSpillTrimMoveAndDrop) {
   Bytes arena(3 * kMiB);
   sim::FakeDirectory flash(sim::FakeDirectory::Kind::kDirect);
   const auto flash_loop = io::EventLoop::Create().value();
@@ -79,6 +79,7 @@ TEST(StoreThreadsTest, ReadsAreRightWhileOthersStoreSpillTrimAndDrop) {
     const auto any = [&] { return Generation{1 + rng.Below(kGenerations)}; };
     store->SetSpillOrder({any(), any()});
     store->Trim(any(), rng.Below(kMiB));
+    store->GatherFreePages();
     if (rng.Percent(10)) store->Drop(any());
     EXPECT_THAT(store->TakeNews().damaged, testing::IsEmpty());
   }
