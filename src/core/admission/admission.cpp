@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <ranges>
 
 #include "core/admission/shortfall.h"
@@ -51,9 +52,10 @@ bool HasWidth(const Price& price, std::int64_t need, const Room& free) {
 }
 
 bool FitsBesideFloors(const Grants& grants, const StagedStep& staged, const Price& price,
-                      std::int64_t need, const Room& free) {
+                      std::int64_t need, Room free, Margins margins) {
+  if (margins == Margins::kYield) free.all = free.wide;
   return HasWidth(price, need, free) && !grants.AwaitsDeclaredWindow(staged) &&
-         need <= grants.BesideFloors(staged, free);
+         need <= grants.BesideFloors(staged, free, margins);
 }
 
 // Offers room to the waiting steps, for one entry. What it learns from a search of the whole
@@ -139,24 +141,24 @@ class Admission {
       const auto fits = [&] { return Fits(staged, price, need, FreeRoom(state_)); };
       if (Fits(staged, price, need, free) && TryAdmit(staged, need, fits)) return true;
     }
-    for (const std::int64_t need : needs) {
+    const auto takes = [&](Margins margins, std::int64_t need) {
       const auto fits = [&] {
         return !LoanIsUncovered() &&
-               FitsBesideFloors(Grants(state_), staged, price, need, FreeRoom(state_));
+               FitsBesideFloors(Grants(state_), staged, price, need, FreeRoom(state_), margins);
       };
       const auto take = [&] {
         EndDeal();
-        return TakePromises(state_, stream, staged.step, fits);
+        return TakePromises(state_, stream, staged.step, margins, fits);
       };
-      if (MayFitBesideFloors(staged, price, need, free) && TryAdmit(staged, need, take))
-        return true;
-    }
-    return false;
+      return MayFitBesideFloors(staged, price, need, free, margins) && TryAdmit(staged, need, take);
+    };
+    return std::ranges::any_of(needs, std::bind_front(takes, Margins::kStay)) ||
+           (MayTakeMargins(state_, stream, staged.step) && takes(Margins::kYield, price.least));
   }
 
   // It spares each of thousands of waiting steps a deal of its own.
   bool MayFitBesideFloors(const StagedStep& staged, const Price& price, std::int64_t need,
-                          Room free) {
+                          Room free, Margins margins) {
     const Stream& stream = state_.streams.at(staged.stream);
     const auto admitted = [&](Step step) {
       return state_.FindLive(stream, step)->room.reservation.has_value();
@@ -166,16 +168,16 @@ class Admission {
       return true;
     }
     const bool is_new = IsNewcomer(state_, stream);
-    std::optional<Prospect>& prospect = prospects_.at(is_new ? 1 : 0);
+    std::optional<Prospect>& prospect = prospects_[{is_new, margins}];
     if (!prospect) {
       const std::uint64_t promised = state_.promised_bytes;
-      const WithoutPromises trial(state_, StepsThatYield(state_, is_new));
+      const WithoutPromises trial(state_, StepsThatYield(state_, is_new, margins));
       prospect.emplace(
           Prospect{Grants(state_), static_cast<std::int64_t>(promised - state_.promised_bytes)});
     }
     free.all += prospect->freed;
     free.wide += prospect->freed;
-    return FitsBesideFloors(prospect->grants, staged, price, need, free);
+    return FitsBesideFloors(prospect->grants, staged, price, need, free, margins);
   }
 
   // What is left of a backlog's records grows with its bytes, so it gets memory as they do. They
@@ -216,7 +218,7 @@ class Admission {
       return false;
     }
     if (grants_) grants_->Take(staged, need);
-    ForgetProspects();
+    prospects_.clear();
     // Newer steps that were only declared must not fill the room of one that may come before.
     if (due && FollowsGap(stream, staged.step)) {
       for (const Generation generation : std::views::values(stream.steps.live)) {
@@ -285,13 +287,9 @@ class Admission {
 
   [[nodiscard]] bool LoanIsUncovered() const { return raised_loan_ && !LoanIsCovered(state_); }
 
-  void ForgetProspects() {
-    for (std::optional<Prospect>& prospect : prospects_) prospect.reset();
-  }
-
   void EndDeal() {
     grants_.reset();
-    ForgetProspects();
+    prospects_.clear();
   }
 
   const Grants& grants() {
@@ -304,7 +302,8 @@ class Admission {
   Victims offered_;
   std::optional<Prices> prices_;
   std::optional<Grants> grants_;
-  std::array<std::optional<Prospect>, 2> prospects_;  // For streams that have begun, and new ones.
+  // By whether the stream that asks is new.
+  std::map<std::pair<bool, Margins>, std::optional<Prospect>> prospects_;
   bool dealt_ = false;      // Memory has been short in this pass over the line,
   bool due_waits_ = false;  // and some stream's oldest step has found none.
   bool raised_loan_ = false;

@@ -25,21 +25,38 @@ Step EndOfLowest(const State& state, const Stream& stream, std::uint32_t count) 
   return stream.End();
 }
 
+bool LosesAll(const Yield& yield) { return !yield.reservation; }
+
+// The reservation with which the rest of an admitted step fits in stripes of full width, if that
+// is less than it has.
+std::optional<std::uint64_t> WithoutMargin(const Prices& prices, const StagedStep& staged) {
+  const std::uint64_t lean = staged.contents.stored_bytes + prices.Of(staged).lean;
+  if (Outgrown(staged) || RoomToFill(staged, lean) >= staged.room.promised_bytes) return {};
+  return lean;
+}
+
 // Its own stream's later steps yield even inside the floor, since they cannot be freed before it.
-std::vector<StagedStep*> StepsThatYieldTo(State& state, const Stream& stream, Step step) {
-  std::vector<StagedStep*> steps = StepsThatYield(state, IsNewcomer(state, stream));
-  const std::set<StagedStep*> listed(steps.begin(), steps.end());
+std::vector<Yield> StepsThatYieldTo(State& state, const Stream& stream, Step step,
+                                    Margins margins) {
+  std::vector<Yield> yields = StepsThatYield(state, IsNewcomer(state, stream), margins);
+  std::erase_if(yields, [&](const Yield& yield) {
+    return !LosesAll(yield) && yield.staged->step > step &&
+           state.FindLive(stream, yield.staged->step) == yield.staged;
+  });
+  std::set<StagedStep*> listed;
+  for (const Yield& yield : yields) listed.insert(yield.staged);
   for (const Step later : std::views::reverse(stream.steps.unfinished)) {
     if (later <= step) break;
     StagedStep* staged = state.FindLive(stream, later);
-    if (staged->room.reservation && !listed.contains(staged)) steps.push_back(staged);
+    if (staged->room.reservation && !listed.contains(staged)) yields.push_back({staged});
   }
+  std::ranges::stable_partition(yields, LosesAll);
   const StagedStep* own = state.FindLive(stream, step);
   if (const auto cap = own != nullptr ? MemoryCapOf(state, own->stream) : std::nullopt) {
     std::ranges::stable_partition(
-        steps, [&](const StagedStep* staged) { return Matches(cap->first, staged->stream); });
+        yields, [&](const Yield& yield) { return Matches(cap->first, yield.staged->stream); });
   }
-  return steps;
+  return yields;
 }
 
 }  // namespace
@@ -50,28 +67,36 @@ bool Reclaim(State& state, const Stream& stream, Step step, const std::function<
   do {
     if (fits()) return true;
   } while (victims.EvictOne());
-  return TakePromises(state, stream, step, fits);
+  return TakePromises(state, stream, step, Margins::kStay, fits) ||
+         (MayTakeMargins(state, stream, step) &&
+          TakePromises(state, stream, step, Margins::kYield, fits));
 }
 
-bool TakePromises(State& state, const Stream& stream, Step step,
+bool MayTakeMargins(const State& state, const Stream& stream, Step step) {
+  const Step floor_end = EndOfLowest(state, stream, FloorSteps(stream));
+  return !IsNewcomer(state, stream) && (step < floor_end || stream.steps.live.empty());
+}
+
+bool TakePromises(State& state, const Stream& stream, Step step, Margins margins,
                   const std::function<bool()>& fits) {
-  const std::vector<StagedStep*> steps = StepsThatYieldTo(state, stream, step);
+  const std::vector<Yield> steps = StepsThatYieldTo(state, stream, step, margins);
   const auto too_few = [&](std::size_t count) {
     const WithoutPromises trial(state, std::span(steps).first(count));
-    return !fits();
+    return (margins == Margins::kYield && FreeRoom(state).wide < 0) || !fits();
   };
   if (too_few(steps.size())) return false;
   const auto counts = std::views::iota(std::size_t{0}, steps.size() + 1);
   const std::size_t enough = *std::ranges::partition_point(counts, too_few);
-  for (StagedStep* staged : std::span(steps).first(enough)) {
-    staged->room.paused = !staged->contents.puts.empty();
-    SetReservation(state, *staged, std::nullopt);
+  for (const auto& [staged, reservation] : std::span(steps).first(enough)) {
+    staged->room.paused = !reservation && !staged->contents.puts.empty();
+    SetReservation(state, *staged, reservation);
     state.changes->room = true;
   }
   return true;
 }
 
-std::vector<StagedStep*> StepsThatYield(State& state, bool to_newcomer) {
+std::vector<Yield> StepsThatYield(State& state, bool to_newcomer, Margins margins) {
+  std::vector<StagedStep*> others;
   std::map<std::tuple<bool, bool, std::size_t, Generation>, StagedStep*, std::greater<>> ordered;
   std::optional<Grants> grants;
   const auto lacks_place = [&](const StagedStep& staged) {
@@ -90,17 +115,29 @@ std::vector<StagedStep*> StepsThatYield(State& state, bool to_newcomer) {
       if (IsAbandoned(staged) || (step >= floor_end && !IsNeeded(state, stream, step) &&
                                   (beyond || !to_newcomer || lacks_place(staged)))) {
         ordered[{IsAbandoned(staged), beyond, place, staged.generation}] = &staged;
-      }
+      } else if (margins == Margins::kYield) {
+ others.push_back(&staged);
+}
     }
   }
-  const auto steps = std::views::values(ordered);
-  return {steps.begin(), steps.end()};
+  std::vector<Yield> yields;
+  for (StagedStep* staged : std::views::values(ordered)) yields.push_back({staged});
+  if (others.empty()) return yields;
+  std::ranges::sort(others, std::greater(), &StagedStep::generation);
+  const Prices prices(state);
+  for (StagedStep* staged : others) {
+    if (const auto lean = WithoutMargin(prices, *staged)) yields.push_back({staged, lean});
+  }
+  return yields;
 }
 
-WithoutPromises::WithoutPromises(State& state, std::span<StagedStep* const> steps) : state_(state) {
-  promises_.reserve(steps.size());
-  for (StagedStep* staged : steps) {
-    promises_.push_back({staged, {.reservation = {}, .paused = !staged->contents.puts.empty()}});
+WithoutPromises::WithoutPromises(State& state, std::span<const Yield> yields) : state_(state) {
+  promises_.reserve(yields.size());
+  for (const auto& [staged, reservation] : yields) {
+    const StepRoom room{.reservation = reservation,
+                        .promised_bytes = RoomToFill(*staged, reservation.value_or(0)),
+                        .paused = !reservation && !staged->contents.puts.empty()};
+    promises_.push_back({staged, room, reservation ? staged->metadata.promised : 0});
   }
   Swap();
 }

@@ -241,6 +241,10 @@ void Grants::Grant(std::vector<Request>& requests) {
   for (Holder& holder : holders_) {
     const std::int64_t firm = holder.window.firm_bytes - holder.window.filled;
     Add(holder, &Sums::firm, std::clamp<std::int64_t>(firm, 0, holder.sums.kept));
+    const std::int64_t lack = holder.sums.floors_lack;
+    const std::int64_t margin = std::min(holder.window.margin, holder.sums.kept_for_floors + lack);
+    Add(holder, &Sums::margins_owed, margin);
+    Add(holder, &Sums::margins_kept, std::max<std::int64_t>(margin - lack, 0));
   }
 }
 
@@ -338,13 +342,16 @@ std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
   return std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
 }
 
-std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free) const {
+std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
+ Margins margins) const {
   const Holder& holder = HolderOf(staged);
   const Stream& stream = *holder.stream;
   const bool due = IsDue(state_, staged);
   const auto left_alone = [&](const Sums& sums) {
     if (holder.is_new) return sums.kept + sums.floors_lack;
-    return sums.kept_for_floors + (due ? 0 : sums.floors_lack);
+    const std::int64_t floors = sums.kept_for_floors + (due ? 0 : sums.floors_lack);
+    if (margins == Margins::kStay) return floors;
+    return floors - (due ? sums.margins_kept : sums.margins_owed);
   };
   const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
   const std::int64_t gap = declared ? 0 : KeptFromStep(staged);

@@ -14,6 +14,9 @@
 
 namespace sluice::core {
 
+// What becomes of the room that steps and floors have only in case a host is lost.
+enum class Margins : bool { kStay, kYield };
+
 // As of its construction, which walks all streams.
 class Grants {
  public:
@@ -26,7 +29,8 @@ class Grants {
                                           const Room& free) const;
   // The most that a needed step may have, also under its caps. It leaves other streams only their
   // floors, or all their grants if its own stream is new.
-  [[nodiscard]] std::int64_t BesideFloors(const StagedStep& staged, const Room& free) const;
+  [[nodiscard]] std::int64_t BesideFloors(const StagedStep& staged, const Room& free,
+ Margins margins) const;
   // What all windows and the reserve for a lost host leave.
   [[nodiscard]] std::int64_t BeyondWindows(const Room& free) const;
   // The quota under which a waiting step cannot have `need`, if there is one.
@@ -58,6 +62,8 @@ class Grants {
     std::int64_t kept_for_floors = 0;
     std::int64_t floors_lack =
         0;  // What is owed to the floors of streams that have begun, and not kept.
+    std::int64_t margins_kept = 0;  // Among `kept_for_floors`, as they were dealt,
+    std::int64_t margins_owed = 0;  // and among that and `floors_lack`.
     std::int64_t headroom = 0;  // See Window.
     std::int64_t unknown = 0;   // How many streams have steps of unknown size.
   };

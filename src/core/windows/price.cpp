@@ -48,6 +48,8 @@ Price Prices::Of(const Stream& stream, const Load& sure, const Load& likely, std
     price.wanted = std::max(price.narrow <= most ? price.narrow : price.least,
                             std::min(empty_.safe, cap) / steps);
   }
+  price.lean =
+      std::min(std::max(LeastRoomFor(policy_, live_domains_, likely), taken), price.wanted);
   return price;
 }
 
@@ -67,15 +69,17 @@ Price Prices::Of(const StagedStep& staged) const {
                   LoadOf(staged).puts / staged.declaration().participants * staged.sealed.absent()};
   const std::int64_t least = LeastRoomFor(policy_, live_domains_, rest);
   return {std::max(static_cast<std::int64_t>(RoomToFill(staged, whole.wanted)), least),
-          ReservationFor(policy_, live_domains_, rest), least};
+          ReservationFor(policy_, live_domains_, rest), least,
+          std::max(static_cast<std::int64_t>(PartToCome(staged, whole.lean)), least)};
 }
 
-std::int64_t Prices::OfNextStep(const Stream& stream, std::int64_t cap) const {
+Price Prices::OfNextStep(const Stream& stream, std::int64_t cap) const {
   const Load likely = NextStepOf(stream);
   const std::uint64_t bytes = stream.newest.expected_bytes;
   const Price next = Of(stream, {bytes, likely.puts}, likely, TookBefore(stream, bytes), cap);
   const std::optional<Generation> in_line = stream.room.in_line.value;
-  return std::max(next.wanted, in_line ? OfWhole(state_.steps.at(*in_line), cap).wanted : 0);
+  if (!in_line) return next;
+  return std::ranges::max(next, OfWhole(state_.steps.at(*in_line), cap), {}, &Price::wanted);
 }
 
 std::int64_t Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const {

@@ -15,6 +15,7 @@ struct Price {
   std::int64_t wanted = 0;  // With the margins and forecasts that its stream's floor has room for.
   std::int64_t narrow = 0;  // With no forecast, in stripes that leave out one more host.
   std::int64_t least = 0;   // With neither. Only `wide` room holds that.
+  std::int64_t lean = 0;    // With the forecasts, but no margin. It too needs that room.
 
   [[nodiscard]] bool FitsIn(const Room& room, std::int64_t steps = 1) const {
     return narrow <= room.all / steps || least <= room.wide / steps;
@@ -26,10 +27,10 @@ class Prices {
  public:
   explicit Prices(const State& state);
 
-  // Of what a waiting step has yet to store.
+  // Of what an unfinished step has yet to store.
   [[nodiscard]] Price Of(const StagedStep& staged) const;
-  // What each step of the stream's window wants, under this cap on memory.
-  [[nodiscard]] std::int64_t OfNextStep(const Stream& stream, std::int64_t cap) const;
+  // Of each step of the stream's window, under this cap on memory.
+  [[nodiscard]] Price OfNextStep(const Stream& stream, std::int64_t cap) const;
   // The same for the largest that it has had, or 0 if that could no longer fit.
   [[nodiscard]] std::int64_t OfLargestStep(const Stream& stream, std::int64_t cap) const;
   // The cap, or more if the stream has been running under it and its stripes have since narrowed.

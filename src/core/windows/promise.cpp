@@ -53,11 +53,14 @@ std::uint64_t ForeseenRest(const StagedStep& staged, std::uint64_t so_far) {
                   sealed > 0 ? Scaled(so_far, staged.sealed.absent(), sealed) : so_far);
 }
 
+std::uint64_t PartToCome(const StagedStep& staged, std::uint64_t whole) {
+  return Scaled(whole, Unwritten(staged), Written(staged) + Unwritten(staged));
+}
+
 std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation) {
   const std::uint64_t left = reservation - std::min(reservation, staged.contents.stored_bytes);
   if (reservation == 0 || staged.contents.puts.size() <= staged.sealed.members.size()) return left;
-  const std::uint64_t rest =
-      Scaled(reservation, Unwritten(staged), Written(staged) + Unwritten(staged));
+  const std::uint64_t rest = PartToCome(staged, reservation);
   if (rest <= left) return left;
   const std::uint64_t overrun = staged.contents.stored_bytes + rest - reservation;
   return rest + std::min(ForeseenRest(staged, overrun), kMostOverruns * overrun);

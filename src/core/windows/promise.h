@@ -14,6 +14,8 @@ namespace sluice::core {
 // rank has sealed.
 [[nodiscard]] std::uint64_t ForeseenRest(const StagedStep& staged, std::uint64_t so_far);
 
+// The part of a cost of the whole step that falls to its unwritten bytes.
+[[nodiscard]] std::uint64_t PartToCome(const StagedStep& staged, std::uint64_t whole);
 // The room that an unfinished step with this reservation has yet to fill.
 [[nodiscard]] std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation);
 // What it would take beyond its promise, if all the rest came in puts that are mirrored.

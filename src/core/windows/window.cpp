@@ -194,7 +194,9 @@ bool HasEarlyWriter(const Stream& stream) {
 Window Windows::Of(const Stream& stream, std::int64_t cap) const {
   if (HasEnded(state_, stream)) return WhatIsLeftOf(state_, stream);
   Window window;
-  window.step_bytes = prices_.OfNextStep(stream, cap);
+  const Price next = prices_.OfNextStep(stream, cap);
+  window.step_bytes = next.wanted;
+  window.margin = FloorSteps(stream) * (next.wanted - next.lean);
   window.headroom =
       FloorSteps(stream) *
       std::max<std::int64_t>(prices_.OfLargestStep(stream, cap) - window.step_bytes, 0);

@@ -1,19 +1,14 @@
-"""After a drain, a model of two streams deadlocks although memory holds a step of each.
-
-Trigger: the two steps fit the nodes that stay only in stripes of full width, and a rank begins one
-of them before the other can be finished.
-Cause: `Admission::Offer` gives the first its margin for the loss of a host, and nothing takes a
-margin back.
-"""
+"""After a drain, a model of two streams goes on, although the nodes that stay hold a step of each
+only in stripes of full width."""
 
 from functools import partial
+from itertools import product
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 HALF = 16 * MIB
 
 
-@open_bug("margin_holds_other_streams_step")
 def test_margin_holds_other_streams_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 5)
     client = cluster.connect()
@@ -26,6 +21,10 @@ def test_margin_holds_other_streams_step(lab: Lab, trigger: bool) -> None:
     if trigger:
         cluster.sluice("drain", 4, "--wait", 20)  # It may refuse.
 
-    for ranks in writers.values():
-        error = error_of(partial(ranks[0].put, 1, filled(HALF), declared, start=(0,), timeout=10))
-        expect(error is None, error)
+    for step in (1, 2):
+        for rank, ranks in product((0, 1), writers.values()):
+            put = partial(ranks[rank].put, step, filled(HALF), declared, start=(rank * HALF,))
+            error = error_of(put)
+            expect(error is None, error)
+        for name in writers:
+            client.reader(name, "g").release(step)
