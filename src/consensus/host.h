@@ -63,6 +63,10 @@ class Host {
   [[nodiscard]] virtual Bytes Snapshot() const = 0;
   // Does nothing if the host is already as far along.
   virtual void Restore(ByteView snapshot) = 0;
+  // The memory that its state takes, and whether it would now have the room for one that took so
+  // much. A restart passes through every state since the log's snapshot.
+  [[nodiscard]] virtual std::uint64_t StateMemory() const { return 0; }
+  [[nodiscard]] virtual bool CouldReplay(std::uint64_t /*state_memory*/) const { return true; }
 
   // Whether those other nodes have lately brought word of a leader.
   [[nodiscard]] virtual bool InTouch() const = 0;

@@ -146,18 +146,22 @@ void LogFile::Clear() {
 }
 
 bool LogFile::CompactIfDue() {
-  if (appended_bytes_ <= std::max(slack_bytes_, state_bytes_)) return false;
+  most_state_memory_ = std::max(most_state_memory_, host_.StateMemory());
+  const bool too_large = !host_.CouldReplay(most_state_memory_);
+  if (!too_large && appended_bytes_ <= std::max(slack_bytes_, state_bytes_)) return false;
   // Some committed entries stay, so that a slightly late follower needs no snapshot.
   LogIndex base = std::min(log_.committed(), host_.Applied());
   for (std::size_t kept = 0; base > log_.base().index; --base) {
     kept += MemoryOf(log_.After(base - 1).front());
     if (kept > slack_bytes_ / 4) break;
   }
-  if (base <= log_.base().index) return false;
-  log_.DropThrough(base);
+  const bool moves = base > log_.base().index;
+  if (!moves && !too_large) return false;
+  if (moves) log_.DropThrough(base);
   appended_bytes_ = 0;
+  most_state_memory_ = host_.StateMemory();
   std::ignore = Rewrite();  // After a failure the next Save() tries again, and reports it.
-  return true;
+  return moves;
 }
 
 bool LogFile::Rewrite() {

@@ -56,7 +56,8 @@ class LogFile {
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);
   // Leaves only the term, and that only in memory.
   void Clear();
-  // Moves the base up, once enough has been appended to pay for a snapshot. Returns whether it did.
+  // Moves the base up, once enough has been appended to pay for a snapshot, or the host could
+  // no longer replay the file. Returns whether it did.
   bool CompactIfDue();
 
  private:
@@ -90,6 +91,7 @@ class LogFile {
   Condition condition_ = Condition::kWhole;
   std::size_t state_bytes_ = 0;
   std::size_t appended_bytes_ = 0;  // Since the last snapshot.
+  std::uint64_t most_state_memory_ = 0;  // Likewise.
 };
 
 }  // namespace sluice::consensus

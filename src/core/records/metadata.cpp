@@ -126,6 +126,11 @@ std::uint64_t OwnBudget(const Overview& state) {
   return state.least_ledger_bytes / 4 * 3;
 }
 
+bool CouldReplay(const Overview& state, std::uint64_t replicated_bytes) {
+  const std::uint64_t room = std::max(state.lent_bytes(), state.replicated_bytes());
+  return Excess(replicated_bytes, room + room / 8) / 2 <= OwnBudget(state);
+}
+
 std::uint64_t MaxRequestItems(const Overview& state) {
   constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
   // A gateway holds the request, and unpacks it again from the log to check it.

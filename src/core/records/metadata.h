@@ -21,6 +21,9 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] inline std::uint64_t MetadataBudget(const State& state) {
   return OwnBudget(state) + state.loan_bytes;
 }
+// Whether a node that restarts now has the memory to pass through records of so many bytes, which
+// an earlier state had. They are counted at about twice what they take.
+[[nodiscard]] bool CouldReplay(const Overview& state, std::uint64_t replicated_bytes);
 // The most boxes or arrays that one request may name. It is unpacked outside that budget.
 [[nodiscard]] std::uint64_t MaxRequestItems(const Overview& state);
 

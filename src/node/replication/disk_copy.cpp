@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "core/cluster/disk_copies.h"
+#include "core/records/metadata.h"
 #include "core/recovery/lineage.h"
 #include "io/record_file.h"
 #include "migration/migration.h"
@@ -168,6 +169,7 @@ void DiskCopy::Pledge(std::uint64_t ballot) {
 
 void DiskCopy::OnApplied(ByteView entry) {
   if (unwritten_) {
+    largest_in_file_ = std::max(largest_in_file_, state_.replicated_bytes());
     codec::Writer(*unwritten_).Write(entry.size());
     unwritten_->insert(unwritten_->end(), entry.begin(), entry.end());
     const std::size_t most = self_.info.ledger_bytes / kUnwrittenShare;
@@ -195,8 +197,9 @@ void DiskCopy::Tick(bool votes) {
   if (!Enrolled()) return;
   const std::size_t place = place_.In(state_, self_.id());
   keeping_up_ = votes || now - satisfied_at_ > kStepInAfter + place * kStepInLaterPerNode;
-  if (!keeping_up_) StopFollowing();
-  if (writing_ || note_.through >= state_.disk_due) fresh_at_ = now;
+  const bool too_large = !core::CouldReplay(state_, largest_in_file_);
+  if (!keeping_up_ || too_large) StopFollowing();
+  if (writing_ || (note_.through >= state_.disk_due && !too_large)) fresh_at_ = now;
   const bool stale = now - fresh_at_ > RefreshDelay(state_, place);
   const bool behind = !has_file_ || is_damaged_ || stale || (votes && written_ < state_.index);
   if (behind && !writing_ && writes_.Due(now, kWritePeriod)) Write();
@@ -280,6 +283,7 @@ Bytes DiskCopy::WholeFile() {
   // In place, since the ledger's memory has no room for a second copy.
   Bytes file = ledger_.Snapshot();
   room_for_entries_ = std::max(2 * file.size(), slack_bytes_);
+  largest_in_file_ = state_.replicated_bytes();
   file.insert(file.begin(), front.begin(), front.end());
   io::EndRecord(snapshot_at, file);
   return file;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/records/metadata.h"
 #include "core/cluster/disk_copies.h"
 #include "core/recovery/lineage.h"
 #include "migration/migration.h"
@@ -68,6 +69,10 @@ void Replica::Restore(ByteView snapshot) {
   if (!restored.value_or(false)) return;
   feed_.Restart();
   hooks_.on_jumped(Jump::kCopied);
+}
+
+bool Replica::CouldReplay(std::uint64_t state_memory) const {
+  return core::CouldReplay(state(), state_memory);
 }
 
 // An answer may come late, when the salvage is over.

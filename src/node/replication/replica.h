@@ -43,6 +43,8 @@ class Replica final : public consensus::Host {
   void Apply(LogIndex index, ByteView entry) override;
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
   void Restore(ByteView snapshot) override;
+  [[nodiscard]] std::uint64_t StateMemory() const override { return state().replicated_bytes(); }
+  [[nodiscard]] bool CouldReplay(std::uint64_t state_memory) const override;
   [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
   [[nodiscard]] std::size_t PlaceOf(NodeId self) override { return place_.In(state(), self); }
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
