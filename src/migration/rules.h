@@ -19,12 +19,15 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
+// They count as under way, and as having had any size that their quotas could have passed.
+void NoteSizesOfRunningStreams(const old::core::State& was, core::State& state);
+
 // Nothing says that no writer went on after them.
 inline void TakeRewindsForFollowed(const old::core::Stream& /*was*/, core::Stream& stream) {
   for (core::PastRewind& rewind : stream.epochs.rewinds) rewind.was_followed = true;
 }
 
 inline const std::initializer_list<StreamRule> kStreamRules{TakeRewindsForFollowed};
-inline const std::initializer_list<StateRule> kStateRules{};
+inline const std::initializer_list<StateRule> kStateRules{NoteSizesOfRunningStreams};
 
 }  // namespace sluice::migration

@@ -38,6 +38,8 @@ struct StreamRoom {
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   Load largest;  // Of the steps that were completed since its window last ended.
   std::optional<RecordSizes> records;  // Likewise, unless they were few.
+  // Its largest step that has been declared under its quotas on memory, as they now are.
+  std::uint64_t accepted_bytes = 0;
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;

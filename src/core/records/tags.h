@@ -193,6 +193,7 @@ struct Tags<core::Stream> {
     field(802, stream.room.records);
     field(830, stream.history.rewound_aborts);
     field(831, stream.beginning.unused_to);
+    field(870, stream.room.accepted_bytes);
   }
 };
 

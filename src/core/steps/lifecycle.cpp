@@ -24,6 +24,7 @@
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
 #include "core/streams/roster.h"
+#include "core/windows/quotas.h"
 #include "core/windows/window.h"
 #include "protocol/declaration.h"
 
@@ -144,6 +145,8 @@ StagedStep& CreateStep(State& state, const std::string& stream_name, Step step,
   stream.steps.with_catalogs->insert(step);
   stream.NoteDeclaration(staged);
   NoteDeclaredWindow(stream, staged.declaration());
+  if (MemoryCapOf(state, staged.stream))
+    stream.room.accepted_bytes = std::max(stream.room.accepted_bytes, staged.expected_bytes);
   NoteGroups(stream, staged.declaration());
   UpdateLine(state, stream);
   ReckonStep(state, staged);

@@ -19,10 +19,11 @@ Price PriceForGood(const State& state, const Load& load) {
   return {narrow, narrow, LeastRoomFor(policy, domains, load)};
 }
 
-// It has completed a step, or has had one as large accepted. A refusal would end a running model.
-bool IsUnderWay(const Stream* stream, const Load& load, std::int64_t steps) {
+// It has put something, or has had a step as large accepted. A refusal would end a running model.
+bool IsUnderWay(const State& state, const Stream* stream, const Load& load, std::int64_t steps) {
+  const auto has_puts = [&](Step step) { return state.FindLive(*stream, step)->put_count() > 0; };
   return stream != nullptr && steps <= FloorSteps(*stream) &&
-         (stream->room.largest.bytes > 0 || load.bytes <= stream->newest.expected_bytes);
+         (stream->room.largest.bytes > 0 || load.bytes <= stream->newest.expected_bytes || std::ranges::any_of(stream->steps.unfinished, has_puts));
 }
 
 }  // namespace
@@ -89,8 +90,7 @@ std::int64_t Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const
 
 std::int64_t Prices::CapFor(const Stream& stream, const Load& step, std::int64_t cap) const {
   const std::int64_t steps = FloorSteps(stream);
-  if (stream.newest.declared_at <= state_.quotas_changed_at ||
-      step.bytes > stream.room.largest.bytes ||
+  if (step.bytes > stream.room.accepted_bytes ||
       LeastRoomFor(state_.policy, kMaxNodes, step) > cap / steps) {
     return cap;
   }
@@ -129,7 +129,7 @@ Status CheckWindowFits(const State& state, const std::string& stream, Step step,
   const bool capped = cap && cap->second < total;
   const std::int64_t most = capped ? cap->second : total;
   if (each <= most / steps) return {};
-  if (IsUnderWay(state.FindStream(stream), load, steps) && price.FitsIn(EmptyRoom(state), steps) &&
+  if (IsUnderWay(state, state.FindStream(stream), load, steps) && price.FitsIn(EmptyRoom(state), steps) &&
       (!cap ||
        price.least <= Prices(state).CapFor(state.streams.at(stream), load, cap->second) / steps)) {
     return {};

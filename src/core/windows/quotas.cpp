@@ -81,6 +81,9 @@ Status Apply(State& state, const SetQuota& set) {
     state.quotas[set.streams] = set.quota;
     if (set.sized_for != 0) state.quotas_sized_for[set.streams] = set.sized_for;
   }
+  for (auto& [name, stream] : state.streams) {
+    if (Matches(set.streams, name)) stream.room.accepted_bytes = 0;
+  }
   state.quotas_changed_at = state.disk_due = state.index;
   state.changes->room = true;
   return {};
