@@ -166,12 +166,17 @@ class Run {
 };
 
 constexpr std::uint64_t kShards = 8;
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr const char* kUsualSeeds = "0-39";
+#else
+constexpr const char* kUsualSeeds = "0-399";
+#endif
 
 using RoomSearch = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
   const char* given = std::getenv("SLUICE_ROOM_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  const std::string seeds = given != nullptr ? given : "0-399";
+  const std::string seeds = given != nullptr ? given : kUsualSeeds;
   const std::uint64_t last = std::stoull(seeds.substr(seeds.find('-') + 1));
   for (std::uint64_t seed = std::stoull(seeds) + GetParam(); seed <= last; seed += kShards) {
     const std::string failure = room::Run(seed).Play();

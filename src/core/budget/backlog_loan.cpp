@@ -17,14 +17,18 @@ constexpr std::uint64_t kMostReplicatedOnLoan = kSnapshotCopies * kGiB;
 
 }  // namespace
 
+std::uint64_t UsersOfTiling(const State& state, const StagedStep& staged) {
+  const TilingId id = staged.contents.tiling;
+  return state.tilings.at(id).references -
+         (state.declarations.at(staged.declared).tiling == id ? 1 : 0);
+}
+
 std::uint64_t GainFromLeaving(const State& state, const StagedStep& staged) {
   if (staged.metadata.whole < kLeastCatalogGain) return 0;
   const auto& declaration = state.declarations.at(staged.declared);
   const SharedTiling& tiling = state.tilings.at(staged.contents.tiling);
-  const std::uint64_t users =
-      tiling.references - (declaration.tiling == staged.contents.tiling ? 1 : 0);
   const std::uint64_t gain = staged.metadata.puts - staged.metadata.index +
-                             tiling.metadata_bytes / users +
+                             tiling.metadata_bytes / UsersOfTiling(state, staged) +
                              declaration.metadata_bytes / declaration.references;
   // Its pages hold what it shares with other steps too.
   const std::uint64_t most_bytes =

@@ -10,6 +10,8 @@
 
 namespace sluice::core {
 
+// How many steps have its boxes, while its catalog is here.
+[[nodiscard]] std::uint64_t UsersOfTiling(const State& state, const StagedStep& staged);
 // What the ledger would save if the catalog left, or 0 if that is not worth some writes to disk.
 [[nodiscard]] std::uint64_t GainFromLeaving(const State& state, const StagedStep& staged);
 

@@ -9,6 +9,7 @@
 #include "core/records/metadata.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/doubt.h"
+#include "core/streams/order.h"
 #include "core/streams/portable.h"
 #include "core/streams/roster.h"
 #include "core/windows/window.h"
@@ -55,6 +56,16 @@ Status CheckRoomForName(const State& state) {
   if (DormantInBudget(state) <= 2 * ShareOfStreams(state)) return {};
   return Fail(Code::kBackpressure,
               "a new stream must wait: steps hold the memory that its name needs; release some");
+}
+
+// Streams with very many writers have borrowed for those, and are no sign that names abound.
+std::uint64_t BorrowedByStreams(const State& state) {
+  if (state.lendable_bytes == 0) return 0;
+  std::uint64_t bytes = 0;
+  for (const Stream& stream : std::views::values(state.streams)) {
+    bytes += Excess(stream.metadata_bytes, ShareOfStreams(state));
+  }
+  return bytes;
 }
 
 // Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
@@ -172,7 +183,7 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
   const std::uint64_t budget = MetadataBudget(state);
   while (state.stream_metadata_bytes > budget - budget / 8 && ForgetOpens(state)) {
   }
-  if (!past(budget - budget / 8)) {
+  if (!past(budget - budget / 8) || !past(budget - budget / 8 + BorrowedByStreams(state))) {
     do {
       if (state.metadata_bytes <= budget || BorrowForNewStream(state)) return {};
     } while (ForgetOpens(state));
@@ -218,11 +229,12 @@ bool ShedFinishedStreams(State& state, const Stream& spared) {
     return bytes + DormantInBudget(state) > ShareOfStreams(state);
   };
   if (!too_much(state.stream_metadata_bytes)) return false;  // Spares a full ledger the walk.
+  const bool spares_floors = state.lendable_bytes > 0 && StreamsAreFew(state);
   std::vector<decltype(state.streams)::iterator> finished;
   std::uint64_t bytes = 0;
   for (const std::string& name : std::views::values(state.finished_streams)) {
     const auto entry = state.streams.find(name);
-    if (&entry->second == &spared) continue;
+    if (&entry->second == &spared || (spares_floors && MayGoOn(entry->second))) continue;
     finished.push_back(entry);
     bytes += entry->second.metadata_bytes;
   }

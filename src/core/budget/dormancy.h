@@ -28,7 +28,8 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 void EndDormancy(State& state, const std::string& name);
 // For when the ledger is short of room. Finished streams other than `spared` go dormant, the
 // largest first, until they fit the eighth of the budget that they share with the dormant ones.
-// False if none went.
+// That would end a crashed stream's floor, so for a few such the ledger borrows instead. False if
+// none went.
 bool ShedFinishedStreams(State& state, const Stream& spared);
 // For dormant streams that an earlier release encoded.
 void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite);

@@ -154,11 +154,6 @@ std::uint64_t WholeOf(const State& state, const Stream& stream, Step step, const
   return staged != nullptr ? stream.metadata_bytes + staged->metadata.whole + growth.whole : 0;
 }
 
-// Far fewer than the ledger's own share can hold. So it is not they that have filled it.
-bool StreamsAreFew(const State& state) {
-  return state.streams.size() <= OwnBudget(state) / (32 * kKiB);
-}
-
 // The small first steps of ever more streams are not.
 bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const bool begun = !stream.steps.live.empty() || stream.history.freed_steps > 0;
@@ -254,6 +249,10 @@ bool NextStepAwaitsMetadata(const State& state, const std::string& name, const S
   const Growth growth{own + (declared.references > 1 ? 0 : declared.metadata_bytes),
                       own + declared.metadata_bytes};
   return !CheckMetadataRoom(state, name, stream, stream.End(), growth);
+}
+
+bool StreamsAreFew(const State& state) {
+  return state.streams.size() <= OwnBudget(state) / (32 * kKiB);
 }
 
 bool NewStreamsAwaitMetadata(const State& state) {

@@ -22,6 +22,8 @@
 
 namespace sluice::core {
 
+// Far fewer than the ledger's own share can hold. So it is not they that have filled it.
+[[nodiscard]] bool StreamsAreFew(const State& state);
 // The most that one step may cost, with all that it refers to and its stream's writers.
 [[nodiscard]] std::uint64_t StepMetadataLimit(const State& state);
 // The same with all that could be borrowed, if the step's fragments take `need`.

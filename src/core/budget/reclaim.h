@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/records/state.h"
-#include "core/windows/grants.h"
+#include "core/windows/price.h"
 
 namespace sluice::core {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/budget/backlog_loan.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/records/metadata.h"
@@ -21,11 +22,21 @@ std::uint64_t LoanOfLargestAway(const State& state) {
   return Excess(state.catalogs.away->rbegin()->first, MostOverdraft(state));
 }
 
+// Those that have returned pass their room on, but for the boxes that other steps have too.
+std::uint64_t PassedOn(const State& state) {
+  std::uint64_t bytes = RecalledMetadata(state);
+  for (const Generation generation : state.catalogs.recalled) {
+    const StagedStep& staged = state.steps.at(generation);
+    if (staged.catalog.present() && UsersOfTiling(state, staged) > 1)
+      bytes = Excess(bytes, Excess(staged.metadata.whole, staged.metadata.puts));
+  }
+  return bytes;
+}
+
 std::uint64_t RecallLoanLacking(const State& state) {
   const std::uint64_t wanted = std::min(LoanOfLargestAway(state), state.lendable_bytes);
   if (wanted <= state.recall_loan_bytes) return 0;
-  // Those that have returned pass their room on.
-  return Excess(wanted, state.recall_loan_bytes + RecalledMetadata(state));
+  return Excess(wanted, state.recall_loan_bytes + PassedOn(state));
 }
 
 // From the steps' loan.

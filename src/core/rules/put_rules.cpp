@@ -216,7 +216,8 @@ Result<Place> MakeRoom(StreamContext& context, StagedStep& staged, const Commit&
     }
     if (!room && room.error().code == Code::kTooLarge) return Fail(std::move(room.error()));
     if (!room && !TryOverdraw(state, staged, cost)) {
-      staged.metadata.short_of = cost;
+      // Steps that only monitors hold may now be skipped for it.
+      if (!std::exchange(staged.metadata.short_of, cost)) state.changes->room = true;
       ReckonStep(state, staged);
       return Fail(std::move(room.error()));
     }

@@ -46,18 +46,15 @@ std::int64_t PromisedFarAhead(const State& state, const Stream& stream) {
 
 Grants::Grants(const State& state)
     : state_(state),
-      empty_{.safe = TotalRoom(state), .all = EmptyLiveRoom(state).all},
+      empty_(EmptyLiveRoom(state)),
       free_(FreeRoom(state)),
       for_repair_(BytesToBringOver(state)) {
+  empty_.safe = TotalRoom(state);
   holders_.reserve(state.streams.size());
   for (const auto& [name, stream] : state.streams) holders_.push_back({name, &stream, {}});
   FindCaps();
-  const Windows windows(state);
+  FindWindows();
   for (Holder& holder : holders_) {
-    std::int64_t lowest = kNoCap;
-    for (const std::size_t cap : holder.caps) lowest = std::min(lowest, caps_[cap].bytes);
-    holder.window = windows.Of(*holder.stream, lowest);
-    holder.is_new = IsNewcomer(state, *holder.stream);
     Add(holder, &Sums::headroom, holder.window.headroom);
     loans_ += holder.window.loan;
     largest_loans_ += holder.window.largest_loan;
@@ -91,6 +88,43 @@ void Grants::FindCaps() {
       const Load newest{stream.newest.expected_bytes, NextStepOf(stream).puts};
       cap.bytes = std::max(cap.bytes, prices.CapFor(stream, newest, *quota.memory_bytes));
     }
+  }
+}
+
+// Floors do without their margins where all of them then fit, in the cluster or under a cap. New
+// streams take only the margin for a second loss.
+void Grants::FindWindows() {
+  struct Floors {
+    std::int64_t bytes = 0;
+    std::int64_t lean = 0;
+  };
+  const Windows windows(state_);
+  const auto window_of = [&](const Holder& holder, Margins margins) {
+    std::int64_t lowest = kNoCap;
+    for (const std::size_t cap : holder.caps) lowest = std::min(lowest, caps_[cap].bytes);
+    return windows.Of(*holder.stream, lowest, margins);
+  };
+  const bool host_is_lost = LiveDomains(state_) < StayingDomains(state_);
+  Floors all;
+  std::vector<Floors> capped(caps_.size());
+  for (Holder& holder : holders_) {
+    const Window& window = holder.window = window_of(holder, Margins::kStay);
+    holder.is_new = IsNewcomer(state_, *holder.stream);
+    if (window.ended || window.abandoned || (holder.is_new && !host_is_lost)) continue;
+    const auto add_to = [&](Floors& floors) {
+      const std::int64_t bytes = FloorSteps(*holder.stream) * window.step_bytes;
+      floors = {floors.bytes + bytes, floors.lean + bytes - window.margin};
+    };
+    add_to(all);
+    for (const std::size_t cap : holder.caps) add_to(capped[cap]);
+  }
+  const auto tight_under = [&](std::size_t cap) {
+    return capped[cap].bytes > caps_[cap].bytes && capped[cap].lean <= caps_[cap].bytes;
+  };
+  const bool tight = all.bytes > empty_.all - SlackBeside(all.bytes) && all.lean <= empty_.wide;
+  for (Holder& holder : holders_) {
+    if (holder.window.margin > 0 && (tight || std::ranges::any_of(holder.caps, tight_under)))
+      holder.window = window_of(holder, Margins::kYield);
   }
 }
 
@@ -241,6 +275,13 @@ void Grants::Grant(std::vector<Request>& requests) {
   for (Holder& holder : holders_) {
     const std::int64_t firm = holder.window.firm_bytes - holder.window.filled;
     Add(holder, &Sums::firm, std::clamp<std::int64_t>(firm, 0, holder.sums.kept));
+    // What its steps have passed on to a gap that may never be filled still counts for its floor.
+    for (const Window::Part& part : holder.window.parts) {
+      if (!part.for_gap || IsFloor(*holder.stream, part)) continue;
+      const std::int64_t of_lack = std::min(part.filled, holder.sums.floors_lack);
+      Add(holder, &Sums::floors_lack, -of_lack);
+      Add(holder, &Sums::kept_for_floors, -std::min(part.filled - of_lack, holder.sums.kept_for_floors));
+    }
     const std::int64_t lack = holder.sums.floors_lack;
     const std::int64_t margin = std::min(holder.window.margin, holder.sums.kept_for_floors + lack);
     Add(holder, &Sums::margins_owed, margin);
@@ -347,30 +388,29 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
   const Holder& holder = HolderOf(staged);
   const Stream& stream = *holder.stream;
   const bool due = IsDue(state_, staged);
-  const auto left_alone = [&](const Sums& sums) {
+  const auto left_alone = [&](const Sums& sums, Margins theirs) {
     if (holder.is_new) return sums.kept + sums.floors_lack;
     const std::int64_t floors = sums.kept_for_floors + (due ? 0 : sums.floors_lack);
-    if (margins == Margins::kStay) return floors;
+    if (theirs == Margins::kStay) return floors;
     return floors - (due ? sums.margins_kept : sums.margins_owed);
   };
   const bool declared = stream.room.open_steps > 0 && stream.disk.out_of_order_at == 0;
   const std::int64_t gap = declared ? 0 : KeptFromStep(staged);
-  const std::int64_t own = left_alone(holder.sums);
   // A paused step had its room before those floors, and no release can free the steps after it.
   const auto had_first =
       static_cast<std::int64_t>(staged.room.paused ? StoredAhead(state_, staged) : 0);
-  const auto of_others = [&](const Sums& sums) {
-    return std::max<std::int64_t>(left_alone(sums) - own - had_first, 0);
+  const auto of_others = [&](const Sums& sums, Margins theirs) {
+    return std::max<std::int64_t>(left_alone(sums, theirs) - left_alone(holder.sums, theirs) - had_first, 0);
   };
   const std::int64_t others =
-      of_others(all_) + ((due || declared) && !holder.is_new
+      of_others(all_, margins) + ((due || declared) && !holder.is_new
                              ? 0
                              : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
   std::int64_t most =
       free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {
     const Cap& cap = caps_[place];
-    most = std::min(most, cap.bytes - cap.held - gap - of_others(cap.sums));
+    most = std::min(most, cap.bytes - cap.held - gap - of_others(cap.sums, Margins::kYield));
   }
   return most;
 }

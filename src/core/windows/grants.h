@@ -14,9 +14,6 @@
 
 namespace sluice::core {
 
-// What becomes of the room that steps and floors have only in case a host is lost.
-enum class Margins : bool { kStay, kYield };
-
 // As of its construction, which walks all streams.
 class Grants {
  public:
@@ -96,6 +93,7 @@ class Grants {
   };
 
   void FindCaps();
+  void FindWindows();
   [[nodiscard]] std::vector<Request> RequestsInOrder();
   void Allow(std::vector<Request>& requests);
   void Grant(std::vector<Request>& requests);

@@ -11,6 +11,9 @@ namespace sluice::core {
 
 inline constexpr std::int64_t kNoCap = std::numeric_limits<std::int64_t>::max();
 
+// What becomes of the room that steps and floors have only in case a host is lost.
+enum class Margins : bool { kStay, kYield };
+
 struct Price {
   std::int64_t wanted = 0;  // With the margins and forecasts that its stream's floor has room for.
   std::int64_t narrow = 0;  // With no forecast, in stripes that leave out one more host.

@@ -74,7 +74,9 @@ Lowest LookAtLowest(const State& state, const Stream& stream, std::int64_t step_
     }
     const bool follows_open =
         std::exchange(all_open, all_open && staged.state() == BufferState::kReading);
-    if (!follows_open && lowest.held >= lowest.open + OwnSteps(stream) * step_bytes) break;
+    // As many as fill every part of the window, or a backlog would always find room in it.
+    const std::int64_t steps = WindowSteps(stream) + (lowest.before_gap ? 1 : 0);
+    if (!follows_open && lowest.held >= lowest.open + steps * step_bytes) break;
     // What a step has beyond the size of the next ones is not passed on to them.
     const bool larger = staged.expected_bytes > stream.newest.expected_bytes;
     // Nor does a paused step pass anything on to one that waits before it.
@@ -129,9 +131,11 @@ class PartList {
   // A step for each subscriber that may skip, to have open while the stream goes on.
   void ForSkippers(const Stream& stream) {
     for (std::uint32_t left = GroupsThatMaySkip(stream); left > 0; --left) {
-      const std::int64_t filled = std::min(beside_, window_.step_bytes);
-      beside_ -= filled;
-      Add({Precedence::kThird, window_.step_bytes, filled});
+      const std::int64_t own = std::min(beside_, window_.step_bytes);
+      const auto backlog = std::clamp<std::int64_t>(held_ - total_, 0, window_.step_bytes - own);
+      beside_ -= own;
+      held_ -= backlog;
+      Add({Precedence::kThird, window_.step_bytes, own + backlog});
       window_.firm_bytes += window_.step_bytes;
     }
   }
@@ -191,12 +195,12 @@ bool HasEarlyWriter(const Stream& stream) {
 
 }  // namespace
 
-Window Windows::Of(const Stream& stream, std::int64_t cap) const {
+Window Windows::Of(const Stream& stream, std::int64_t cap, Margins margins) const {
   if (HasEnded(state_, stream)) return WhatIsLeftOf(state_, stream);
   Window window;
   const Price next = prices_.OfNextStep(stream, cap);
-  window.step_bytes = next.wanted;
-  window.margin = FloorSteps(stream) * (next.wanted - next.lean);
+  window.step_bytes = margins == Margins::kStay ? next.wanted : next.lean;
+  window.margin = FloorSteps(stream) * (window.step_bytes - next.lean);
   window.headroom =
       FloorSteps(stream) *
       std::max<std::int64_t>(prices_.OfLargestStep(stream, cap) - window.step_bytes, 0);
@@ -222,7 +226,7 @@ Window Windows::Of(const Stream& stream, std::int64_t cap) const {
     return window;
   }
   PartList parts(window, lowest);
-  const bool started = stream.room.granted_bytes > 0 || lowest.held > 0;
+  const bool started = stream.room.granted_bytes > 0 || lowest.held > 0 || stream.room.largest.bytes > 0;
   const std::int64_t whole = window.firm_bytes = stream.room.open_steps * window.step_bytes;
   // What it has keeps its precedence if its steps grow, and the rest takes no other's window.
   const auto had =
