@@ -90,7 +90,7 @@ class LogFile {
   std::optional<Error> write_error_;
   Condition condition_ = Condition::kWhole;
   std::size_t state_bytes_ = 0;
-  std::size_t appended_bytes_ = 0;  // Since the last snapshot.
+  std::size_t appended_bytes_ = 0;       // Since the last snapshot.
   std::uint64_t most_state_memory_ = 0;  // Likewise.
 };
 

@@ -1,7 +1,7 @@
 #include "node/steps.h"
 
-#include "core/budget/loan.h"
 #include "core/admission/admission.h"
+#include "core/budget/loan.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/room.h"
 #include "core/views.h"

@@ -116,8 +116,8 @@ std::vector<Yield> StepsThatYield(State& state, bool to_newcomer, Margins margin
                                   (beyond || !to_newcomer || lacks_place(staged)))) {
         ordered[{IsAbandoned(staged), beyond, place, staged.generation}] = &staged;
       } else if (margins == Margins::kYield) {
- others.push_back(&staged);
-}
+        others.push_back(&staged);
+      }
     }
   }
   std::vector<Yield> yields;

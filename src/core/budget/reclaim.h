@@ -12,8 +12,9 @@ namespace sluice::core {
 
 // Makes room for a needed step, which need not be declared yet, until `fits` holds: for its bytes,
 // its records, its writers or its pins. Steps that are on flash leave memory, and then later steps
-// lose their promises, and last all lose their margins, but only if that is enough. `fits` must leave the state as it was. Whether
-// it holds in the end. Nothing is done for a step that is not needed.
+// lose their promises, and last all lose their margins, but only if that is enough. `fits` must
+// leave the state as it was. Whether it holds in the end. Nothing is done for a step that is not
+// needed.
 [[nodiscard]] bool Reclaim(State& state, const Stream& stream, Step step,
                            const std::function<bool()>& fits);
 // Only the second half of that. A step with puts keeps them, and waits in line for the rest.

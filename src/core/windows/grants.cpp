@@ -280,7 +280,8 @@ void Grants::Grant(std::vector<Request>& requests) {
       if (!part.for_gap || IsFloor(*holder.stream, part)) continue;
       const std::int64_t of_lack = std::min(part.filled, holder.sums.floors_lack);
       Add(holder, &Sums::floors_lack, -of_lack);
-      Add(holder, &Sums::kept_for_floors, -std::min(part.filled - of_lack, holder.sums.kept_for_floors));
+      Add(holder, &Sums::kept_for_floors,
+          -std::min(part.filled - of_lack, holder.sums.kept_for_floors));
     }
     const std::int64_t lack = holder.sums.floors_lack;
     const std::int64_t margin = std::min(holder.window.margin, holder.sums.kept_for_floors + lack);
@@ -384,7 +385,7 @@ std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
 }
 
 std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
- Margins margins) const {
+                                  Margins margins) const {
   const Holder& holder = HolderOf(staged);
   const Stream& stream = *holder.stream;
   const bool due = IsDue(state_, staged);
@@ -400,12 +401,13 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
   const auto had_first =
       static_cast<std::int64_t>(staged.room.paused ? StoredAhead(state_, staged) : 0);
   const auto of_others = [&](const Sums& sums, Margins theirs) {
-    return std::max<std::int64_t>(left_alone(sums, theirs) - left_alone(holder.sums, theirs) - had_first, 0);
+    return std::max<std::int64_t>(
+        left_alone(sums, theirs) - left_alone(holder.sums, theirs) - had_first, 0);
   };
   const std::int64_t others =
       of_others(all_, margins) + ((due || declared) && !holder.is_new
-                             ? 0
-                             : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
+                                      ? 0
+                                      : std::max<std::int64_t>(loans_ - holder.window.loan, 0));
   std::int64_t most =
       free.all - others - gap - (holder.is_new ? SlackBeside(others) : 0) - (due ? 0 : for_repair_);
   for (const std::size_t place : holder.caps) {

@@ -27,7 +27,7 @@ class Grants {
   // The most that a needed step may have, also under its caps. It leaves other streams only their
   // floors, or all their grants if its own stream is new.
   [[nodiscard]] std::int64_t BesideFloors(const StagedStep& staged, const Room& free,
- Margins margins) const;
+                                          Margins margins) const;
   // What all windows and the reserve for a lost host leave.
   [[nodiscard]] std::int64_t BeyondWindows(const Room& free) const;
   // The quota under which a waiting step cannot have `need`, if there is one.
@@ -61,8 +61,8 @@ class Grants {
         0;  // What is owed to the floors of streams that have begun, and not kept.
     std::int64_t margins_kept = 0;  // Among `kept_for_floors`, as they were dealt,
     std::int64_t margins_owed = 0;  // and among that and `floors_lack`.
-    std::int64_t headroom = 0;  // See Window.
-    std::int64_t unknown = 0;   // How many streams have steps of unknown size.
+    std::int64_t headroom = 0;      // See Window.
+    std::int64_t unknown = 0;       // How many streams have steps of unknown size.
   };
   struct Guesses {
     std::int64_t larger = 0;   // Steps as large as any before.

@@ -23,7 +23,8 @@ Price PriceForGood(const State& state, const Load& load) {
 bool IsUnderWay(const State& state, const Stream* stream, const Load& load, std::int64_t steps) {
   const auto has_puts = [&](Step step) { return state.FindLive(*stream, step)->put_count() > 0; };
   return stream != nullptr && steps <= FloorSteps(*stream) &&
-         (stream->room.largest.bytes > 0 || load.bytes <= stream->newest.expected_bytes || std::ranges::any_of(stream->steps.unfinished, has_puts));
+         (stream->room.largest.bytes > 0 || load.bytes <= stream->newest.expected_bytes ||
+          std::ranges::any_of(stream->steps.unfinished, has_puts));
 }
 
 }  // namespace
@@ -129,7 +130,8 @@ Status CheckWindowFits(const State& state, const std::string& stream, Step step,
   const bool capped = cap && cap->second < total;
   const std::int64_t most = capped ? cap->second : total;
   if (each <= most / steps) return {};
-  if (IsUnderWay(state, state.FindStream(stream), load, steps) && price.FitsIn(EmptyRoom(state), steps) &&
+  if (IsUnderWay(state, state.FindStream(stream), load, steps) &&
+      price.FitsIn(EmptyRoom(state), steps) &&
       (!cap ||
        price.least <= Prices(state).CapFor(state.streams.at(stream), load, cap->second) / steps)) {
     return {};

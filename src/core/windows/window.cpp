@@ -226,7 +226,8 @@ Window Windows::Of(const Stream& stream, std::int64_t cap, Margins margins) cons
     return window;
   }
   PartList parts(window, lowest);
-  const bool started = stream.room.granted_bytes > 0 || lowest.held > 0 || stream.room.largest.bytes > 0;
+  const bool started =
+      stream.room.granted_bytes > 0 || lowest.held > 0 || stream.room.largest.bytes > 0;
   const std::int64_t whole = window.firm_bytes = stream.room.open_steps * window.step_bytes;
   // What it has keeps its precedence if its steps grow, and the rest takes no other's window.
   const auto had =

@@ -58,7 +58,7 @@ class Windows {
  public:
   explicit Windows(const State& state) : state_(state), prices_(state) {}
   [[nodiscard]] Window Of(const Stream& stream, std::int64_t cap = kNoCap,
- Margins margins = Margins::kStay) const;
+                          Margins margins = Margins::kStay) const;
 
  private:
   const State& state_;

@@ -113,7 +113,7 @@ class DiskCopy {
   bool keeping_up_ = false;        // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
-  std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
+  std::size_t room_for_entries_ = 0;   // In the file, until a new snapshot is cheaper.
   std::uint64_t largest_in_file_ = 0;  // Of the states that reading it passes through.
   bool can_be_noted_ = true;
   bool lacks_room_ = false;

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/records/metadata.h"
 #include "core/cluster/disk_copies.h"
+#include "core/records/metadata.h"
 #include "core/recovery/lineage.h"
 #include "migration/migration.h"
 

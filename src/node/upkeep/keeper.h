@@ -79,7 +79,7 @@ class Keeper {
   bool crowds_ledger_ = false;
   bool audited_ = false;
   bool verifying_ = false;
-  bool gathering_ = false;  // The store is part of the way through GatherFreePages.
+  bool gathering_ = false;      // The store is part of the way through GatherFreePages.
   bool flash_suspect_ = false;  // One that hangs is not: no copy there counts.
   Auditor::Flash flash_;
   Flusher extra_turn_{self_.loop, [this] { TakeTurn(Auditor::Turn::kExtra); }};
