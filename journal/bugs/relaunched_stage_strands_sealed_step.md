@@ -1,6 +1,6 @@
 # relaunched_stage_strands_sealed_step
 
-**Open in part.** **Found by** a model, testing the clients.
+**Found by** a model, testing the clients.
 
 **How it showed.** A stage of two ranks read, put and released. It lost a rank and was launched again. Both parts of its step were acknowledged and its input was freed, but the step never opened. No release had this.
 
@@ -12,6 +12,8 @@ At first a close adopted too. But a rank may close after an error of its own, be
 
 Taking a release in another stream as the sign was weighed. It would pass any model that reads its forcing and is restarted without a rewind.
 
-**Cost.** A stage's last step, or one that its next input needs, still waits for the operator unless its launches have one `$SLUICE_RUN`.
+The last step has no later one. Its rank now says at its close that it has run out of input: its client has read a stream to the end, from where an earlier reader had left off, and its last put did not fail. A rank that closes after an error has not come to that end. And a restarted model whose forcing has run out would not have put the step either.
 
-**Tests.** `test_relaunched_stage_strands_sealed_step`.
+**Cost.** Programs must be linked again. A step that [the stage's next input needs](relaunched_stage_awaits_own_output.md) still waits.
+
+**Tests.** `test_relaunched_stage_strands_sealed_step` and `test_only_a_close_at_the_end_of_input_adopts`.

@@ -10,6 +10,6 @@
 
 Refusing the second job at once, as for names that users give, would be louder. But it would also refuse a job that is rerun within the fill timeout.
 
-**Cost.** Scripts of several jobs that fill one step now need `$SLUICE_RUN`. The jobs of an array have no name, since each may be one rank, so those can still mix a step.
+**Cost.** Scripts of several jobs that fill one step now need `$SLUICE_RUN`. The jobs of an array have no name, since each may be one rank, so those [needed another rule](tasks_of_an_array_mix_a_step.md).
 
 **Tests.** `test_scripts_of_two_jobs_mix_a_step`.

@@ -10,6 +10,6 @@
 
 Calling all earlier parts stale at the first such open was weighed. It would stop a launch whose first rank had already put, where the crashed launch had never opened that rank. Comparing the processes' start times would rest on the hosts' clocks.
 
-**Cost.** Programs must be linked again. The step can still be mixed if the last missing rank puts before any rank that had sealed is lost or opened again, since the ledger then sees only a slow rank of one launch.
+**Cost.** Programs must be linked again. The step can still be mixed if the last missing rank puts before any rank that had sealed is lost or opened again, since the ledger then sees only a slow rank of one launch. For MPICH, [the name now tells](mpiexecs_on_one_host_mix_a_step.md).
 
 **Tests.** `test_second_mpiexec_mixes_through_first_host`.

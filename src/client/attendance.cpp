@@ -74,6 +74,7 @@ std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
   std::vector<Edge> edges = std::exchange(edges_, {});
   const std::map<std::string_view, Instant> pauses = Pauses();
   const bool blocked = std::exchange(blocked_, false);
+  const bool attended = program_waits_.exchange(false) || blocked;
   if (edges.empty() && pauses.empty()) return {};
   std::ranges::stable_sort(edges, {}, &Edge::at);
 
@@ -104,8 +105,8 @@ std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
       if (pausing && stream != writer->stream)
         paused = std::max(paused, std::chrono::floor<Timeout>(now - since));
     }
-    hold_ups.push_back(
-        {token, writer->last, window, held, goes_on || pausing, paused, blocked || pausing});
+    hold_ups.push_back({token, writer->last, window, held, goes_on || pausing, paused,
+                        blocked || pausing, !attended && !pausing});
   }
   return hold_ups;
 }

@@ -7,6 +7,7 @@
 // it. A pause between a refusal and the next try counts as held up too.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <map>
 #include <optional>
@@ -63,6 +64,7 @@ class Attendance {
 
   void Add(Token writer, const std::string& stream, std::function<bool()> is_awaited);
   void Remove(Token writer);
+  void NoteProgramWaits() { program_waits_.store(true, std::memory_order_relaxed); }
   [[nodiscard]] wire::Ping TakePing(SessionId session);
 
  private:
@@ -76,8 +78,9 @@ class Attendance {
   io::Loop& loop_;
   std::map<Token, std::shared_ptr<Writer>> writers_;
   std::list<Running> running_;
-  std::vector<Edge> edges_;  // Since the last ping.
-  bool blocked_ = false;     // The program has waited for one of those puts.
+  std::vector<Edge> edges_;                  // Since the last ping.
+  bool blocked_ = false;                     // The program has waited for one of those puts,
+  std::atomic<bool> program_waits_ = false;  // or for any call.
 };
 
 }  // namespace sluice::client

@@ -130,6 +130,7 @@ Driver::~Driver() {
 }
 
 bool Driver::Done(const Slot& slot) {
+  session_->NoteProgramWaits();
   const Lock lock(mutex_);
   return slot.done || broken_;
 }
@@ -182,6 +183,7 @@ bool Driver::Await(Slot& slot, bool interruptible, const std::atomic<bool>& enou
   bool interrupted = false;
   ++blocked_callers_;
   while (!slot.done && !enough && !interrupted) {
+    session_->NoteProgramWaits();
     if (broken_) {
       slot.Spoil(OutOfMemory());
       slot.done = true;

@@ -38,7 +38,8 @@ wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment sta
                           .tenure = writer.tenure,
                           .process = writer.terms.process,
                           .run = writer.terms.run,
-                          .first_step = writer.terms.first_step},
+                          .first_step = writer.terms.first_step,
+                          .out_of_input = out_of_input_ && !writer.has_unsaved},
           writer.life};
 }
 
@@ -109,6 +110,13 @@ io::Signal<bool> Session::TellAlive(const Tries& tries, const WriterState& fence
                              wire::SetLost{fenced.participant, fenced.token, false}, fenced.life});
 }
 
+void Session::LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell) {
+  RunUnattended([&](Tries& tries) { return Sync(tries, stream); },
+                [tell = std::move(tell)](const Result<wire::Outcome>& now) {
+                  tell(now ? now->rank_taken_at : 0);
+                });
+}
+
 void Session::UndoOpen(WriterState& unseen) {
   NoteEnded(unseen);
   SayGoodbye(WithdrawalOf(unseen));
@@ -166,7 +174,7 @@ void Session::OnHeardAgain(Duration silence) {
       continue;
     }
     RunUnattended([&](Tries& tries) { return Reclaim(tries, writer); },
-                  [writer](bool /*succeeded*/) { writer->reclaiming = false; });
+                  [writer](const auto& /*outcome*/) { writer->reclaiming = false; });
   }
 }
 

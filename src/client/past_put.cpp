@@ -12,7 +12,8 @@ bool HasList(const Source& piece) { return static_cast<bool>(piece.list); }
 
 bool Repeats(const Source& piece, const Source& kept) {
   const auto fields = [](const Source& of) {
-    return std::tie(of.data, of.box, of.dtype, of.strides, of.array, of.dims, of.may_change);
+    return std::tie(of.data, of.box, of.dtype, of.strides, of.array, of.dims, of.may_change,
+                    of.every);
   };
   return !HasList(piece) && fields(piece) == fields(kept);
 }

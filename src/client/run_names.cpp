@@ -87,7 +87,10 @@ std::string RunNameOfScript(const std::string& given) {
   if (std::string name = GivenRunName(given); !name.empty()) return name;
   const std::string_view slurm = Variable("SLURM_JOB_ID");
   const std::string_view job = slurm.empty() ? Variable("PBS_JOBID") : slurm;
-  // Each job of an array may be one rank.
+  for (const char* const index : {"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"}) {
+    if (const std::string_view task = Variable(index); !task.empty())
+      return fmt::format("{}{}", core::kScriptOfTask, task).substr(0, kMaxNameBytes);
+  }
   if (job.empty() || !Variable("SLURM_ARRAY_JOB_ID").empty() || std::ranges::count(job, '[') > 0)
     return {};
   return fmt::format("{}{}", core::kScriptOfJob, job).substr(0, kMaxNameBytes);
@@ -98,6 +101,13 @@ core::RunName RunNameOfProcess(const std::string& given) {
   if (!name.empty()) return {std::move(name)};
   core::RunName launch = InnermostLaunch();
   launch.by_mpiexec = !launch.name.empty() && CountIn("PMI_SIZE") == launch.launched;
+  if (launch.by_mpiexec && core::IsOfBatchJob(launch.name)) {
+    const std::string address = io::AddressOfMpiexec();
+    if (address.empty()) return launch;
+    launch.name += fmt::format("{}{:08x}", core::kByMpiexec,
+                               DigestOf(std::as_bytes(std::span(address))).low >> 32);
+    launch.name.resize(std::min(launch.name.size(), kMaxNameBytes));
+  }
   return launch;
 }
 

@@ -270,7 +270,10 @@ Session::Steps<wire::Outcome> Session::Submit(Tries& tries, wire::Request::What 
 }
 
 void Session::SayGoodbye(wire::StreamCommand command, std::function<void(bool)> done) {
-  RunUnattended([&](Tries& tries) { return Submit(tries, std::move(command)); }, std::move(done));
+  RunUnattended([&](Tries& tries) { return Submit(tries, std::move(command)); },
+                [done = std::move(done)](const Result<wire::Outcome>& outcome) {
+                  if (done) done(outcome.has_value());
+                });
 }
 
 io::Signal<bool> Session::TellBriefly(const Tries& tries, wire::StreamCommand command) {
@@ -281,13 +284,13 @@ io::Signal<bool> Session::TellBriefly(const Tries& tries, wire::StreamCommand co
 }
 
 void Session::RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& make,
-                            std::function<void(bool)> done) {
+                            std::function<void(const Result<wire::Outcome>&)> done) {
   // It may end before Run returns, so its place is given up by a task of its own.
   const auto place = goodbyes_.emplace(goodbyes_.end());
   *place = Run<wire::Outcome>(
       kForever, make, [this, place, done = std::move(done)](const Result<wire::Outcome>& outcome) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
-        if (done) done(outcome.has_value());
+        done(outcome);
       });
 }
 

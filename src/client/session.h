@@ -67,6 +67,8 @@ class Session {
   // Must succeed before any other call.
   Steps<void> Connect(Tries& tries);
   [[nodiscard]] const std::string& cluster_id() const { return gateway_.credentials().cluster_id; }
+  // Any thread may say that the program waits for some call, or polls it.
+  void NoteProgramWaits() { attendance_.NoteProgramWaits(); }
   // For a loop in real time.
   void UseThreadForLongWork() { background_.UseThread(); }
   // For tests, whose steps are too small to be worth it.
@@ -201,7 +203,7 @@ class Session {
   // lease that the command would end.
   void SayGoodbye(wire::StreamCommand command, std::function<void(bool)> done = {});
   void RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& make,
-                     std::function<void(bool)> done);
+                     std::function<void(const Result<wire::Outcome>&)> done);
   // SayGoodbye, for a call that has its answer whatever becomes of the command, and so waits only
   // briefly. False if the command was refused in that time.
   io::Signal<bool> TellBriefly(const Tries& tries, wire::StreamCommand command);
@@ -228,6 +230,7 @@ class Session {
                                               core::Attachment state) const;
   io::Signal<bool> TellAlive(const Tries& tries, const WriterState& fenced);
   void NoteEnded(WriterState& writer);
+  void LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell);
   // The leader may have heard no renewal for that long.
   void OnHeardAgain(Duration silence);
   Steps<wire::Outcome> Reclaim(Tries& tries, WriterPtr writer);
@@ -354,7 +357,8 @@ class Session {
   // How long this process did not run. The gateway's answers are awaited that much longer.
   Duration stalled_{};
   Attendance attendance_{loop_};
-  TurnedAway turned_away_{loop_};
+  TurnedAway turned_away_{loop_, std::bind_front(&Session::LookForTakeover, this)};
+  bool out_of_input_ = false;  // See core::SetWriter.
   OwnPins pins_;
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;

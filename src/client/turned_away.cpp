@@ -3,8 +3,9 @@
 namespace sluice::client {
 namespace {
 
-// A put may have an answer of its own to get, as when its rank has been taken over.
+// A put may have an answer of its own to get, as when its step has been declared anew.
 constexpr Duration kAllAskAfter = 20s;
+constexpr Duration kLookPeriod = 2s;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ TurnedAway::Place::~Place() {
   });
 }
 
-io::Signal<bool> TurnedAway::Place::Wait(Instant deadline) {
+io::Signal<bool> TurnedAway::Place::Wait(Instant deadline, LogIndex asked_at) {
   io::Loop& loop = all_.loop_;
   const auto [entry, is_first] = all_.lines_.try_emplace({stream_, step_});
   Line& line = entry->second;
@@ -31,9 +32,20 @@ io::Signal<bool> TurnedAway::Place::Wait(Instant deadline) {
     woken.Setter()(true);
     return woken;
   }
+  if (line.sleepers.empty()) all_.WatchRanks(stream_, step_, line);
+  line.asked_at = std::min(line.asked_at, asked_at);
   line.sleepers.emplace_back(woken.Setter());
   if (left < kAllAskAfter) loop.After(left, [wake = woken.Setter()] { wake(true); });
   return woken;
+}
+
+void TurnedAway::WatchRanks(const std::string& stream, Step step, const Line& line) {
+  const auto hear = [this, stream, step, &line](LogIndex taken_at) {
+    taken_at > line.asked_at ? Wake(stream, step) : WatchRanks(stream, step, line);
+  };
+  loop_.After(kLookPeriod, line.timer->Guard([this, stream, hear, &line] {
+    look_(stream, line.timer->Guard(hear));
+  }));
 }
 
 void TurnedAway::Wake(const std::string& stream, Step step) {

@@ -133,6 +133,7 @@ Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
 
 Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
+  writer->has_unsaved = true;
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
   tries.Follow(writer->errand);
@@ -162,13 +163,15 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   std::optional<Instant> redo_until;
   TurnedAway::Place place(turned_away_, writer->stream, call.step);
   for (bool again = true; again;) {
+    const LogIndex asked_at = gateway_.seen();
     stored = co_await Store(tries, *writer, call);
     if (stored) break;
     const bool is_refused = stored.error().code == Code::kBackpressure;
     if (is_refused) attending.NoteRefused();
     // Its place is taken first, so that it misses no news during the pause.
     std::optional<io::Signal<bool>> news;
-    if (is_refused && call.waits_since && call.schema) news = place.Wait(tries.deadline());
+    if (is_refused && call.waits_since && call.schema)
+      news = place.Wait(tries.deadline(), asked_at);
     again = co_await tries.Redo(stored.error(), redo_until);
     if (again && news) co_await *news;
   }
@@ -177,6 +180,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     co_await told;
   }
   saving.End(stored);
+  writer->has_unsaved = !stored;
   if (stored) attending.NoteSaved();
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))

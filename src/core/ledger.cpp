@@ -348,6 +348,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   outcome.tenure = context.tenure;
   outcome.first_step = context.first_step;
   outcome.life = context.stream.life;
+  outcome.rank_taken_at = context.stream.writers.taken_at;
   outcome.closed =
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)

@@ -16,12 +16,14 @@ namespace sluice::core {
 // Also wakes an incomplete step. With no declaration, that is all it does.
 struct Declare {
   Step step = 0;
-  std::optional<Named<Declaration>> declaration;
+  std::optional<Named<Declaration>> declaration{};
   LogIndex as_of = kWhenApplied;  // It does not reopen a stream that was closed since.
   // Of the put that it is part of, if any. A fenced writer declares nothing.
   Rank participant = 0;
   Tenure tenure = 0;
   std::optional<Step> first_step{};  // See core/streams/beginnings.h.
+  std::string run{};                 // As in Author.
+  bool waits = false;                // It only says that the put does. See core/steps/repeats.h.
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.

@@ -27,6 +27,14 @@ struct RunName {
 
 // Begins the name that a script's put takes from its batch job. See core/steps/runs.h.
 inline constexpr std::string_view kScriptOfJob = "script of job ";
+// Likewise, from its place in a job array. That names no run, since each task may be one rank.
+inline constexpr std::string_view kScriptOfTask = "script of task ";
+// Comes between a batch job's name and what tells its launches of mpiexec apart.
+inline constexpr std::string_view kByMpiexec = " by mpiexec ";
+
+[[nodiscard]] inline bool IsOfBatchJob(std::string_view run) {
+  return run.starts_with("slurm-") || run.starts_with("pbs-");
+}
 
 // Whom a put is from.
 struct Author {
@@ -55,6 +63,8 @@ struct SetWriter {
   std::uint32_t process = 0;
   RunName run{};
   std::optional<Step> first_step{};  // See core/streams/beginnings.h.
+  // Its client has read a stream to the end, from where another left off, and no put has failed.
+  bool out_of_input = false;
 };
 
 // For an open that failed, whichever of the two is applied first. The writers that it fenced stay

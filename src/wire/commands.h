@@ -60,6 +60,7 @@ struct SetWriter {
   std::uint32_t process = 0;
   core::RunName run{};
   std::optional<Step> first_step{};
+  bool out_of_input = false;
 };
 struct WithdrawWriter {
   Rank participant = 0;
@@ -254,6 +255,7 @@ struct Outcome {
   bool closed = false;
   core::Tenure tenure = 0;
   Step first_step = 0;
+  LogIndex rank_taken_at = 0;
 };
 
 }  // namespace sluice::wire

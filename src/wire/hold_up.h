@@ -13,6 +13,7 @@ struct HoldUp {
   bool goes_on = false;
   Timeout paused{};    // Since a refusal. That time counts as held up if the put is tried again.
   bool blocks = true;  // Its program waits for such a put, so other ranks may wait for it in turn.
+  bool unattended = false;  // Its program has neither waited for any call, nor polled one.
 };
 
 }  // namespace sluice::wire

@@ -80,6 +80,7 @@ void Strip(Stream& stream) {
   stream.room = {};
   stream.lists.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.writers.opens_from = stream.dormancy.finished_at = 0;
+  stream.writers.taken_at = 0;
   stream.newest.declared_at = stream.newest.expected_bytes = stream.metadata_bytes = 0;
   stream.late = {};
   stream.disk = {.out_of_order_at = std::min<LogIndex>(stream.disk.out_of_order_at, 1)};

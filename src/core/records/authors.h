@@ -29,9 +29,17 @@ struct Repeats {
   bool awaited = false;   // Every rank has sealed, but no run has it all.
   StepSet crashed{};      // The ranks whose seals are of a launch that another has replaced.
   bool disputed = false;  // Some put has differed from what the step holds.
+  StepSet adopted{};      // The ranks whose parts count only because they have gone on.
 };
 
 // Whether a complete step can be half of each of two copies. core/steps/suspects.h owns it.
 enum class Mixing : std::uint8_t { kRuledOut, kPossible, kSuspected };
+
+// A task of a job array whose script has come to the step. core/steps/suspects.h owns it.
+struct ArrayTask {
+  std::uint64_t name = 0;  // A hash.
+  StepSet ranks{};         // Whose parts it has added to.
+  bool differs = false;    // It has other values for some other rank.
+};
 
 }  // namespace sluice::core

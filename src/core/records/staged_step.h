@@ -202,6 +202,7 @@ struct StagedStep {
   RankSet sealed;
   Authors authors;
   Repeats repeats;
+  std::vector<ArrayTask> tasks;
   Mixing mixing = Mixing::kRuledOut;
   StepStorage storage;
   FlashRecord flash;

@@ -194,6 +194,7 @@ struct Tags<core::Stream> {
     field(830, stream.history.rewound_aborts);
     field(831, stream.beginning.unused_to);
     field(870, stream.room.accepted_bytes);
+    field(850, stream.writers.taken_at);
   }
 };
 
@@ -259,6 +260,7 @@ struct Tags<core::StagedStep> {
     field(645, staged.opens.dropped);
     field(646, staged.opens.awaited);
     field(770, staged.room.paused);
+    field(850, staged.tasks);
   }
 };
 

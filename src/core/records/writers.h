@@ -43,6 +43,7 @@ struct Writers {
   // One that opened after that declaration may be in the next.
   std::set<Rank> missed;
   LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
+  LogIndex taken_at = 0;    // An open last fenced a writer that had not ended.
   // The newest step was discarded while it was unfinished. So some of its ranks may never come.
   bool newest_discarded = false;
 

@@ -328,6 +328,7 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   if (!staged.complete()) return;
   EndClashIfWon(state, context.stream, staged);
   staged.mixing = MixingOf(std::exchange(staged.authors, {}));
+  if (TasksDiffer(staged)) staged.mixing = Mixing::kSuspected;
   staged.fences.puts.clear();
   NoteCut(state, context.stream, staged);
   NoteImported(context.stream, staged);
@@ -361,8 +362,12 @@ Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& com
   if (Status named = CheckRunName(commit.author.run); !named) return named;
   const RunsPart part = PartOf(stream, staged, commit, put);
   // An operator's empty seal vouches for the rank's part.
-  if (staged.repeats.awaited && commit.author.tenure == 0 && part.run.empty() && commit.seal &&
-      !commit.layout) {
+  if (staged.repeats.awaited && commit.author.tenure == 0 && commit.seal && !commit.layout) {
+    if (staged.repeats.disputed && LacksPutOf(staged, part.run, commit.participant)) {
+      return Fail(Conflict(staged, commit.participant,
+                           "has another run's part, and the two runs have differed. To accept it "
+                           "anyway, seal it outside any batch job, with no run's name"));
+    }
     if (!staged.room.reservation) return GaveRoomAway(staged);
     AdoptAndOpen(context, staged, part.run, commit.participant);
     return {};
@@ -447,6 +452,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   ForgetJobsFor(staged, part.run);
   NoteRunHas(state, staged, part, /*is_new_put=*/!*repeat);
   NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
+  NoteTask(state, staged, commit);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);
     if (staged.complete()) AwaitRepeats(staged);
@@ -477,42 +483,48 @@ void NoteNotCrashed(StreamContext& context, Rank rank) {
 
 void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author, Step next) {
   const Stream& stream = context.stream;
-  if (stream.disk.out_of_order_at != 0) return;
-  const std::set<Step>& unfinished = stream.steps.unfinished;
-  for (auto step = unfinished.begin(); step != unfinished.end() && *step < next;) {
-    const Step number = *step;
-    StagedStep& staged = *context.state.FindLive(stream, number);
-    const std::string run(RunThatCounts(stream, staged, rank, author));
-    if (!run.empty() && !staged.repeats.disputed && staged.epoch == stream.epoch() &&
-        IsToAdopt(staged, run, rank)) {
-      AdoptAndOpen(context, staged, run, rank);
-    }
-    step = unfinished.upper_bound(number);
+  for (const Step step : StepsToAdopt(context.state, stream, rank, author, next)) {
+    StagedStep* const staged = context.state.FindLive(stream, step);
+    if (staged == nullptr) continue;
+    if (!staged->repeats.adopted.Has(rank)) staged->repeats.adopted.Add(rank);
+    AdoptAndOpen(context, *staged, std::string(RunThatCounts(stream, *staged, rank, author)), rank);
   }
 }
 
 Status Apply(StreamContext& context, Declare& declare) {
   State& state = context.state;
-  Status owns = CheckOwner(context.name, context.stream, declare.participant, declare.tenure);
+  Status owns =
+      CheckOwner(context.name, context.stream, declare.participant, declare.tenure).and_then([&] {
+        return CheckRunName(declare.run);
+      });
   if (!owns) return owns;
-  if (declare.tenure != 0)
-    NoteGoneOnTo(context, declare.participant, {declare.tenure}, declare.step);
+  // The steps that the rank has gone past may hold the room that it waits for.
+  const auto note_wait = [&] {
+    NoteGoneOnTo(context, declare.participant, {declare.tenure, declare.run}, declare.step);
+  };
+  if (declare.waits) {
+    note_wait();
+    return {};
+  }
   const Result<const StagedStep*> found =
       StepToWrite(state, context.name, context.stream, declare.step);
   if (!found) {
     if (found.error().code != Code::kNotYet) return Fail(found.error());
-    return declare.declaration ? DeclareNew(context, declare) : Status();
+    Status declared = declare.declaration ? DeclareNew(context, declare) : Status();
+    if (!declared && declared.error().code == Code::kBackpressure) note_wait();
+    return declared;
   }
+  StagedStep* live = state.FindLive(context.stream, declare.step);
   const StagedStep& staged = **found;
   if (declare.declaration && declare.declaration->digest != staged.declared) {
     if (staged.origin) return Fail(WasImported(staged));
     if (Status here = NeedCatalog(state, staged.generation); !here) return here;
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
+    if (live != nullptr && !live->complete()) NoteDispute(state, *live);
     return Fail(Code::kConflict, "{} is already declared differently ({})", staged.Name(),
                 Difference(staged.declaration(), *other));
   }
-  StagedStep* live = state.FindLive(context.stream, declare.step);
   if (live == nullptr || live->epoch != context.stream.epoch()) return {};
   NoteBack(state, *live, declare.participant);
   if (live->fill.expired) Wake(state, *live);
@@ -535,7 +547,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (owns && !committed && !IsRetryable(committed.error().code) &&
       stream.steps.unfinished.contains(commit.step)) {
-    context.state.FindLive(stream, commit.step)->repeats.disputed = true;
+    NoteDispute(context.state, *context.state.FindLive(stream, commit.step));
   }
   if (owns && committed && commit.seal)
     NoteGoneOnTo(context, commit.participant, commit.author, commit.step);

@@ -94,6 +94,7 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
                 rank);
   }
   RestoreLease(stream, rank);
+  if (holder && holder->state == Attachment::kAttached) writers.taken_at = context.state.index;
   NoteRelaunch(context.state, stream, open);
   NoteSuccession(context.state, stream, open);
   NoteFirstStep(stream, open.first_step);
@@ -114,6 +115,8 @@ Status Advance(StreamContext& context, WriterLease lease, const SetWriter& chang
     stream.writers.leases.Set(rank, lease);
   }
   if (change.state <= lease.state) return {};
+  if (change.state == Attachment::kClosed && change.out_of_input)
+    NoteGoneOnTo(context, rank, {lease.tenure}, kMaxStep + 1);
   lease.state = change.state;
   SetLease(stream, rank, lease);
   if (change.state == Attachment::kClosed) {

@@ -47,13 +47,19 @@ bool OneRunHasAll(const Repeats& repeats, const StagedStep& staged) {
          });
 }
 
+std::string_view WithoutMpiexec(std::string_view run) {
+  return IsOfBatchJob(run) ? run.substr(0, run.find(kByMpiexec)) : run;
+}
+
 // Whether the open may be of another mpiexec of the same job and size. A writer that was dropped
 // shows no crash.
 bool IsLaunchedLike(const SetWriter& open, const WriterLease& earlier) {
-  const auto job = [](std::string_view name) { return name.substr(0, name.find('.')); };
+  const auto job = [](std::string_view name) {
+    return WithoutMpiexec(name.substr(0, name.find('.')));
+  };
   const std::string& name = open.run.name;
   const bool is_same_step =
-      name == earlier.run.name && name.starts_with("slurm-") && job(name) != name;
+      name == earlier.run.name && name.starts_with("slurm-") && job(name) != WithoutMpiexec(name);
   return !is_same_step && earlier.renewed() && earlier.run.by_mpiexec &&
          earlier.run.launched == open.run.launched && job(earlier.run.name) == job(open.run.name);
 }
@@ -61,6 +67,12 @@ bool IsLaunchedLike(const SetWriter& open, const WriterLease& earlier) {
 }  // namespace
 
 bool IsSameRun(std::string_view one, std::string_view other) {
+  if (one == other) return true;
+  const std::string_view mpiexec = one.substr(WithoutMpiexec(one).size());
+  const std::string_view others = other.substr(WithoutMpiexec(other).size());
+  if (!mpiexec.empty() && !others.empty() && mpiexec != others) return false;
+  one = WithoutMpiexec(one);
+  other = WithoutMpiexec(other);
   if (one.size() > other.size()) std::swap(one, other);
   return one == other || (one.starts_with("slurm-") && other.substr(0, other.find('.')) == one);
 }
@@ -97,6 +109,18 @@ void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_
   ReckonStep(state, staged);
 }
 
+bool LacksPutOf(const StagedStep& staged, std::string_view run, Rank rank) {
+  const Repeats& repeats = staged.repeats;
+  if (run.empty() || repeats.runs.empty()) return false;
+  const auto own = FindRun(repeats, staged, run);
+  const std::vector<Put>& puts = staged.contents.puts;
+  for (std::size_t put = 0; put < puts.size(); ++put) {
+    if (puts[put].participant == rank && (own == repeats.runs.end() || !own->puts.Has(put)))
+      return true;
+  }
+  return false;
+}
+
 bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank) {
   const Repeats& repeats = staged.repeats;
   if (rank >= staged.declaration().participants || !(repeats.awaited || staged.sealed.Has(rank)))
@@ -105,7 +129,7 @@ bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank) {
   const std::string& first = staged.authors.run.name;
   if (repeats.runs.empty()) return !run.empty() && !first.empty() && !IsSameRun(run, first);
   const auto own = FindRun(repeats, staged, run);
-  return own == repeats.runs.end() || !own->seals.Has(rank);
+  return own == repeats.runs.end() || !own->seals.Has(rank) || LacksPutOf(staged, run, rank);
 }
 
 void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank) {
@@ -114,6 +138,20 @@ void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank
     if (staged.contents.puts[put].participant == rank)
       AddPart(staged.repeats, staged, {run, put, {}});
   }
+  ReckonStep(state, staged);
+}
+
+void NoteDispute(State& state, StagedStep& staged) {
+  Repeats& repeats = staged.repeats;
+  repeats.disputed = true;
+  const StepSet adopted = std::exchange(repeats.adopted, {});
+  if (adopted.empty()) return;
+  repeats.crashed.AddAll(adopted);
+  for (std::size_t put = 0; put < staged.contents.puts.size(); ++put) {
+    if (!adopted.Has(staged.contents.puts[put].participant)) continue;
+    for (Repeats::Run& run : repeats.runs) run.puts.Erase(put);
+  }
+  if (repeats.awaited) AwaitRepeats(staged);
   ReckonStep(state, staged);
 }
 

@@ -6,7 +6,8 @@
 // count as missing again.
 //
 // A run may also take the dead one's work up, as a stage does whose ranks have released their
-// input. Its rank then goes on past the step, and so adopts what it had sealed in the earlier run.
+// input. Its rank then seals a later step, waits for one's room, or closes at the end of its input,
+// and so adopts what it had put in the earlier run. Any put that differs undoes that.
 #pragma once
 
 #include <string_view>
@@ -16,6 +17,7 @@
 namespace sluice::core {
 
 // A Slurm job's name stands for any of its steps, since not every process of a launch knows that.
+// Likewise, a job's name that tells of no mpiexec stands for any.
 [[nodiscard]] bool IsSameRun(std::string_view one, std::string_view other);
 
 // For an open that is about to replace the rank's lease. Two launches of one job may pass for one
@@ -31,10 +33,14 @@ struct RunsPart {
 
 // Once its put is in the step, but before its seal is counted, and before the step's run changes.
 void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_new_put);
-// Whether the rank has sealed, but not for that run.
+// Whether the rank has a put that a run of that name has yet to repeat.
+[[nodiscard]] bool LacksPutOf(const StagedStep& staged, std::string_view run, Rank rank);
+// Whether the rank has sealed, but not all of its part is that run's.
 [[nodiscard]] bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank);
 // Counts all of such a rank's part as repeated.
 void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank);
+// Some put to the unfinished step has been refused for good.
+void NoteDispute(State& state, StagedStep& staged);
 // Whether that repeat is the last that the step awaits.
 [[nodiscard]] bool IsLastRepeat(const StagedStep& staged, const RunsPart& part);
 // For a step whose last rank has just sealed, or that awaits repeats. It works out which ranks are

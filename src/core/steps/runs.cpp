@@ -29,6 +29,7 @@ std::string_view NameThatCounts(const RunName& run, const StagedStep& staged) {
 bool IsOfJob(std::string_view run) { return run.starts_with(kScriptOfJob); }
 
 Putter ScriptOf(std::string_view run, const StagedStep& staged) {
+  if (run.starts_with(kScriptOfTask)) return {};
   if (!IsOfJob(run)) return {run};
   const std::string& first = staged.authors.run.name;
   return {first.empty() || IsOfJob(first) ? run : "", kMaxRanks};
@@ -153,6 +154,15 @@ std::optional<std::pair<Rank, WriterLease>> FindRunning(const Leases& leases, co
   return std::nullopt;
 }
 
+// For a run with no running writer: whether one of them has gone without ending.
+bool HasDied(const Leases& leases, const RunName& run) {
+  return std::ranges::any_of(std::views::values(leases.pages), [&](const auto& page) {
+    return std::ranges::any_of(page.entries, [&](const Leases::Entry& entry) {
+      return entry.state == Attachment::kAttached && page.runs[entry.run].name == run.name;
+    });
+  });
+}
+
 Status CheckSameName(const Writers& writers, const StagedStep& staged, const Putter& putter) {
   const RunName& first = staged.authors.run;
   if (putter.run.empty() || first.name.empty() || IsSameRun(putter.run, first.name)) return {};
@@ -171,7 +181,7 @@ Status CheckSameName(const Writers& writers, const StagedStep& staged, const Put
   }
   // A script is many processes, and nothing shows that it has ended. But one launch may follow
   // another to fill the same step.
-  if (!first.given() || staged.authors.run_died) return {};
+  if (!first.given() || staged.authors.run_died || HasDied(writers.leases, first)) return {};
   return refuse(Code::kConflict, "which is not overdue yet");
 }
 
@@ -274,6 +284,21 @@ Mixing MixingOf(const Authors& authors) {
 std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, Rank rank,
                                const Author& author) {
   return PutterOf(stream, staged, rank, author).run;
+}
+
+std::vector<Step> StepsToAdopt(const State& state, const Stream& stream, Rank rank,
+                               const Author& author, Step next) {
+  std::vector<Step> steps;
+  for (const Step step : stream.steps.unfinished) {
+    if (step >= next || stream.disk.out_of_order_at != 0) break;
+    const StagedStep& staged = *state.FindLive(stream, step);
+    const std::string_view run = RunThatCounts(stream, staged, rank, author);
+    if (!run.empty() && !staged.repeats.disputed && staged.epoch == stream.epoch() &&
+        IsToAdopt(staged, run, rank)) {
+      steps.push_back(step);
+    }
+  }
+  return steps;
 }
 
 void ForgetJobsFor(StagedStep& staged, std::string_view run) {

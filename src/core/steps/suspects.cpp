@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/budget/reckoning.h"
 #include "core/cluster/disk_copies.h"
 #include "core/steps/runs.h"
 
@@ -26,9 +27,44 @@ std::optional<Step> FirstSuspect(const State& state, const Stream& stream, Step 
   return std::nullopt;
 }
 
+// Null if the put is of none. Where there are copies, any few show that.
+ArrayTask* TaskOf(StagedStep& staged, const Author& author) {
+  constexpr std::size_t kMostTasks = 16;
+  if (!author.run.starts_with(kScriptOfTask)) return nullptr;
+  const std::uint64_t name = DigestOf(std::as_bytes(std::span(author.run))).low;
+  const auto found = std::ranges::find(staged.tasks, name, &ArrayTask::name);
+  if (found != staged.tasks.end()) return &*found;
+  return staged.tasks.size() < kMostTasks ? &staged.tasks.emplace_back(ArrayTask{name}) : nullptr;
+}
+
+void NoteTaskDiffers(State& state, Stream& stream, const Commit& commit) {
+  StagedStep* const staged = state.FindLive(stream, commit.step);
+  ArrayTask* const task = staged != nullptr ? TaskOf(*staged, commit.author) : nullptr;
+  if (task == nullptr) return;
+  task->differs |= !task->ranks.Has(commit.participant) && staged->epoch == stream.epoch();
+  ReckonStep(state, *staged);
+  if (!staged->complete() || !TasksDiffer(*staged)) return;
+  staged->mixing = Mixing::kSuspected;
+  state.Touch(*staged);
+  MakeEntryDue(state, stream);
+}
+
 }  // namespace
 
+void NoteTask(State& state, StagedStep& staged, const Commit& commit) {
+  ArrayTask* const task = TaskOf(staged, commit.author);
+  if (task == nullptr || task->ranks.Has(commit.participant)) return;
+  task->ranks.Add(commit.participant);
+  ReckonStep(state, staged);
+}
+
+bool TasksDiffer(const StagedStep& staged) {
+  return std::ranges::any_of(
+      staged.tasks, [](const ArrayTask& task) { return task.differs && !task.ranks.empty(); });
+}
+
 void NoteContest(State& state, Stream& stream, const Commit& commit) {
+  NoteTaskDiffers(state, stream, commit);
   const StagedStep* staged = state.FindLive(stream, commit.step);
   if (staged == nullptr) staged = state.FindRemembered(stream, commit.step);
   if (staged == nullptr || staged->mixing == Mixing::kRuledOut ||

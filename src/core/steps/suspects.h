@@ -6,6 +6,9 @@
 //
 // The first copy may also have put those steps alone. Only their user can tell, and a rewind that
 // keeps them all says so.
+//
+// Scripts fence nobody, and the tasks of a job array may be ranks or copies. Their step is withheld
+// once a task that has a part in it has put other values for another's.
 #pragma once
 
 #include "core/records/state.h"
@@ -14,6 +17,9 @@ namespace sluice::core {
 
 // For a put that has failed with kConflict.
 void NoteContest(State& state, Stream& stream, const Commit& commit);
+// For one that has added to the step.
+void NoteTask(State& state, StagedStep& staged, const Commit& commit);
+[[nodiscard]] bool TasksDiffer(const StagedStep& staged);
 // After a fenced writer has shown that it is alive.
 void ReviewContest(State& state, Stream& stream);
 // Before a rewind to that step.

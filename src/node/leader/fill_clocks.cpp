@@ -180,7 +180,8 @@ Duration FillClocks::QuietOf(const core::StagedStep& staged, Fill& fill) const {
 Duration FillClocks::QuietOf(const core::Stream& stream, const Fill& fill, Rank rank,
                              Duration since) const {
   if (!Renews(stream.writers, rank)) return now_ - since;
-  const Waits& waits = fill.held.contains(rank) ? fill.of_held : fill.of_all;
+  const Waits& own = fill.begun.contains(rank) ? fill.of_attended : fill.of_held;
+  const Waits& waits = fill.held.contains(rank) ? own : fill.of_all;
   const Duration until = std::min(waits.since.value_or(now_), KnownUntil(stream, fill.step, rank));
   return waits.standstill.RanBetween(since, std::max(since, until));
 }
@@ -208,7 +209,7 @@ std::optional<Duration> FillClocks::PutAt(const core::Stream& stream,
 }
 
 void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const {
-  fill.of_all.since = fill.of_held.since = std::nullopt;
+  fill.of_all.since = fill.of_attended.since = fill.of_held.since = std::nullopt;
   if (hold_ups_.empty()) return;
   const core::Leases& leases = state_.streams.at(staged.stream).writers.leases;
   leases.ForEachAttached([&](Rank rank, const core::Leases::Entry& writer, SessionId session) {
@@ -217,6 +218,8 @@ void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const
     for (const auto& [report, heard_at] : found->second) {
       if (report.step > staged.step || heard_at < fill.credited_at) continue;
       fill.held.insert(rank);
+      if (!report.unattended)
+        fill.of_attended.standstill.Note(heard_at - report.window, heard_at, report.held);
       fill.of_held.standstill.Note(heard_at - report.window, heard_at, report.held);
       if (report.blocks)
         fill.of_all.standstill.Note(heard_at - report.window, heard_at, report.held);
@@ -229,6 +232,8 @@ void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const
     fill.held.insert(rank);
     const Duration since = heard_at - last.paused;
     fill.of_held.since = std::min(fill.of_held.since.value_or(since), since);
+    if (!last.unattended)
+      fill.of_attended.since = std::min(fill.of_attended.since.value_or(since), since);
     if (last.blocks) fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
   });
   fill.credited_at = now_;

@@ -9,8 +9,9 @@
 // | Is in any other state   | The same, or from the step's last put by any rank  | Expire  |
 //
 // The last row lets a program put its ranks in turn. While a missing rank is held up in another
-// stream, its time stands still. If its program waits for that put, so does the time of all that
-// renew their leases, since those may be waiting for it in turn.
+// stream, its time stands still. Once it has begun the step, that takes some held rank's program to
+// wait for a call. If one waits for that very put, the time of all that renew their leases stands
+// still, since those may be waiting for it in turn.
 //
 // An excuse lasts until its client is heard without it, or the client's lease lapses.
 #pragma once
@@ -92,7 +93,9 @@ class FillClocks {
     std::optional<Rank> late{};  // As in the ledger.
     Step step = 0;
     Waits of_all{};   // Those that block their programs.
-    Waits of_held{};  // These and the others, which count only for the ranks in `held`.
+    // For the ranks in `held`, also those whose programs wait for another call,
+    Waits of_attended{};
+    Waits of_held{};  // and until such a rank has begun the step, any.
     std::set<Rank> held{};
     Duration credited_at = Duration::min();  // That has the hold-ups that were heard before.
   };

@@ -1,6 +1,6 @@
 """A program is told if a script reads and releases its consumer's steps."""
 
-from lab import Lab, error_of, expect
+from lab import Lab, error_of, expect, open_bug
 
 
 def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
@@ -23,3 +23,16 @@ def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
     expect(
         error_of(read) or seen == [0, 1, 2, 3], f"the program ended cleanly with the steps {seen}"
     )
+
+
+@open_bug("program_takes_scripts_steps")
+def test_program_takes_scripts_steps(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    for number in range(3):
+        cluster.put(number, b"x")
+    assert cluster.gives(0, b"x")
+    cluster.release(0).must()
+    if trigger:
+        cluster.connect().reader("s", "consumers").next().release()
+    got = cluster.sluice("next", "s", "--consumer", 0)
+    expect(got.code != 0 or int(got.out) == 1, got)

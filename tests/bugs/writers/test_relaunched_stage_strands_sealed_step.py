@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug, run
+from lab import Cluster, Lab, declaration, error_of, expect, filled, open_bug, run
 from lab.adios import ENVIRONMENT, PREFIX
 
 STAGE = """
@@ -28,9 +28,8 @@ with client.writer("out", rank) as writer:
 """
 
 
-@open_bug("relaunched_stage_strands_sealed_step")
 def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
-    """The step is the last, so its rank goes on to no other, and an operator must accept it."""
+    """The step is the last, so its rank goes on to no other."""
     mpiexec = PREFIX / "bin/mpiexec"
     if not mpiexec.exists():
         pytest.skip("there is no mpiexec")
@@ -94,3 +93,42 @@ def test_a_rank_adopts_its_part_unless_it_has_other_values(
         cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
     opens = cluster.status()["buffers"][0]["state"] == "ready"
     expect(opens == (way == "operator" or (way != "close" and not differs)), cluster.status())
+
+
+def relaunch(lab: Lab) -> tuple[Cluster, sluice.Client, sluice.Writer]:
+    """Gives the new rank 0, whose part of step 0 is the old one's. That has released its input."""
+    cluster = lab.up("--nodes", 3)
+    old, new = cluster.connect(), cluster.connect()
+    cluster.put(0, b"x", stream="in")
+    halves, crashed = declaration(2, participants=2, fill_timeout=0.2), old.writer("s", run="old")
+    crashed.put(0, filled(1), halves)
+    old.reader("in", "consumers").next().release()
+    crashed.detach()
+    cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    with cluster.connect().writer("s", 1, run="new") as other:
+        other.put(0, filled(1), halves, start=(1,))
+    return cluster, new, new.writer("s", run="new")
+
+
+@pytest.mark.parametrize("end", ["close", "any_of", "detach", "failed put", "unread"])
+def test_only_a_close_at_the_end_of_input_adopts(lab: Lab, end: str) -> None:
+    cluster, client, writer = relaunch(lab)
+    reader = client.reader("in", "consumers")
+    cluster.sluice("close", "in").must()
+    if end != "unread":
+        assert not (list(client.any_of([reader])) if end == "any_of" else list(reader))
+    if end == "failed put":
+        assert error_of(lambda: writer.put(0, filled(1, 2), declaration(3, participants=2)))
+    (writer.detach if end == "detach" else writer.close)()
+    opens = cluster.status()["buffers"][0]["state"] == "ready"
+    expect(opens == (end in ("close", "any_of")), cluster.status())
+
+
+@open_bug("relaunched_stage_awaits_own_output")
+def test_relaunched_stage_awaits_own_output(lab: Lab, trigger: bool) -> None:
+    """Its next input comes only once the step is read. Until then, it may yet put other values."""
+    cluster, client, writer = relaunch(lab)
+    assert error_of(client.reader("in", "consumers", timeout=1).next)
+    if not trigger:
+        writer.put(0, filled(1))
+    expect(cluster.status()["buffers"][0]["state"] == "ready", "the step does not open")

@@ -2,7 +2,8 @@
 
 import pytest
 
-from lab import Cluster, Lab, expect, filled
+from lab import Cluster, Lab, expect, filled, open_bug
+from lab.commands import Outcome
 
 
 def declared(lab: Lab) -> Cluster:
@@ -11,12 +12,16 @@ def declared(lab: Lab) -> Cluster:
     return cluster
 
 
-def put(cluster: Cluster, rank: int, value: bytes, **variables: object) -> None:
+def try_put(cluster: Cluster, rank: int, value: bytes, **variables: object) -> Outcome:
     with pytest.MonkeyPatch.context() as patch:
         for name, setting in variables.items():
             patch.setenv(name, str(setting))
         place = "--participant", rank, "--offset", rank
-        cluster.sluice("put", "s", 0, *place, "-", stdin=value).must()
+        return cluster.sluice("put", "s", 0, *place, "-", stdin=value)
+
+
+def put(cluster: Cluster, rank: int, value: bytes, **variables: object) -> None:
+    try_put(cluster, rank, value, **variables).must()
 
 
 def is_ready(cluster: Cluster) -> bool:
@@ -60,3 +65,44 @@ def test_a_script_puts_a_rank_for_a_named_program(lab: Lab, script_first: bool) 
     if not script_first:
         put(cluster, 0, b"A", SLURM_JOB_ID=7)
     expect(is_ready(cluster), cluster.status())
+
+
+def task(index: int) -> dict[str, int]:
+    return {"SLURM_JOB_ID": 7 + index, "SLURM_ARRAY_JOB_ID": 7, "SLURM_ARRAY_TASK_ID": index}
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_tasks_of_an_array_mix_a_step(lab: Lab, trigger: bool, order: tuple[int, int]) -> None:
+    """Each task is a whole copy."""
+    cluster = declared(lab)
+    for rank in range(1 if trigger else 2):
+        put(cluster, rank, b"A", **task(0))
+    for rank in order:
+        try_put(cluster, rank, b"B", **task(1))
+    got = cluster.get(0)
+    expect("two copies" in got.err if trigger else got.out == b"AA", got)
+
+
+def test_a_requeued_task_withholds_nothing(lab: Lab) -> None:
+    cluster = declared(lab)
+    for rank in range(2):
+        put(cluster, rank, b"A", **task(rank))
+        assert try_put(cluster, rank, b"B", **task(rank)).code != 0
+    expect(cluster.gives(0, b"AA"), cluster.status())
+
+
+@open_bug("resubmitted_script_strands_step")
+def test_resubmitted_script_strands_step(lab: Lab, trigger: bool) -> None:
+    """Its calls are those of a second copy that has begun with rank 1."""
+    cluster = declared(lab)
+    put(cluster, 0, b"A", SLURM_JOB_ID=1)
+    put(cluster, 1, b"A", SLURM_JOB_ID=2 if trigger else 1)
+    expect(is_ready(cluster), "the step does not open")
+
+
+def test_a_resubmitted_script_may_take_the_first_jobs_name(lab: Lab) -> None:
+    cluster = declared(lab)
+    put(cluster, 0, b"A", SLURM_JOB_ID=1)
+    put(cluster, 1, b"A", SLURM_JOB_ID=2)
+    put(cluster, 1, b"A", SLURM_JOB_ID=3, SLUICE_RUN="script of job 1")
+    expect(cluster.gives(0, b"AA"), cluster.status())

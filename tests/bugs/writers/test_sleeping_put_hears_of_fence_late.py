@@ -1,21 +1,17 @@
-"""A put that waits for room hears up to 20 s late that its rank was taken over, and so holds up the
-new writer.
+"""A put that waits for room soon hears that its rank was taken over.
 
 Trigger: over a thousand puts wait at one gateway, several of them from one client for one step, and
 one of those ranks is opened elsewhere.
-Cause: `kAllAskAfter` in src/client/turned_away.cpp. All but one of a client's puts that were turned
-away from a step sleep, and only room wakes them.
 """
 
 import time
 
-from lab import Lab, declaration, error_of, eventually, expect, filled, open_bug
+from lab import Lab, declaration, error_of, eventually, expect, filled
 from sluice.errors import FencedError
 
 RANKS = 1500  # A gateway keeps about 1,100 calls waiting.
 
 
-@open_bug("sleeping_put_hears_of_fence_late")
 def test_sleeping_put_hears_of_fence_late(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--memory", "128MiB")
     model, ranks = cluster.connect(), RANKS if trigger else 10

@@ -1,5 +1,7 @@
 """A put that waits for room excuses other ranks only if its own program waits for it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from lab import Lab, declaration, error_of, expect, filled, open_bug
 from sluice.errors import IncompleteError, NotYetError
 
@@ -28,14 +30,40 @@ def test_polled_put_excuses_the_other_ranks(lab: Lab) -> None:
     expect(isinstance(error, NotYetError), error)
 
 
-@open_bug("own_waiting_put_hides_hung_rank")
-def test_own_waiting_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
-    """Its client cannot tell a rank that has hung from one that is about to wait for the put."""
+def expect_report(lab: Lab, *, held_up: bool, begins: bool) -> None:
     cluster = lab.up("--nodes", 3)
     client, limited = cluster.connect(), declaration(8, queue_limit=1)
     fields, diagnostics = client.writer("s"), client.writer("d")
     diagnostics.put(0, filled(8), limited)
-    put = diagnostics.start_put(1, filled(8), limited, timeout=None) if trigger else None
-    fields.put(0, filled(4), declaration(8, fill_timeout=2), seal=False)
-    error = error_of(cluster.connect().reader("s", "g", timeout=15).next)
+    put = diagnostics.start_put(1, filled(8), limited, timeout=None) if held_up else None
+    client.declare("s", 0, declaration(8, fill_timeout=2))
+    if begins:
+        fields.put(0, filled(4), seal=False)
+    error = error_of(cluster.connect().reader("s", "g", timeout=30 if begins else 10).next)
     expect(isinstance(error, IncompleteError), (error, put))
+
+
+def test_own_waiting_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
+    expect_report(lab, held_up=trigger, begins=True)
+
+
+@open_bug("own_waiting_put_hides_hung_rank")
+def test_waiting_put_hides_rank_that_never_begins(lab: Lab, trigger: bool) -> None:
+    expect_report(lab, held_up=trigger, begins=False)
+
+
+def test_a_wait_for_input_excuses_the_ranks_whose_puts_wait(lab: Lab) -> None:
+    """That input may need those puts, and rank 1 may be waiting for rank 0 to pass it on."""
+    cluster = lab.up("--nodes", 3)
+    clients, limited = [cluster.connect(), cluster.connect()], declaration(8, queue_limit=1)
+    ranks = [client.writer("s", rank) for rank, client in enumerate(clients)]
+    fluxes = [client.writer(f"flux{rank}") for rank, client in enumerate(clients)]
+    for flux in fluxes:
+        flux.put(0, filled(8), limited)
+    puts = [flux.start_put(1, filled(8), limited, timeout=None) for flux in fluxes]
+    with ThreadPoolExecutor() as pool:
+        pool.submit(clients[0].reader("wind", "g", timeout=300).next)
+        ranks[1].put(0, filled(1), declaration(4, participants=2, fill_timeout=5), seal=False)
+        error = error_of(cluster.connect().reader("s", "g", timeout=10).next)
+        clients[0].writer("wind").put(0, filled(8), limited)
+    expect(isinstance(error, NotYetError), (error, puts))
