@@ -33,9 +33,18 @@ Take two models whose calls are the same up to their first `Close`. One then com
 its reader to end. The reader's `BeginStep` has seen the same in both, so an answer fails the first and a wait hangs the
 second. BP5 answers `EndOfStream` there too. `test_adios2_first_close_ends_reader` shows that, and that the model is told.
 
-## A step of attributes alone was tried, and undone
+## A failure after `MPI_Finalize`
+
+A program that calls `MPI_Finalize` and then exits with 1 has ended its streams. To wait for its exit code would hang a
+reader in the same MPI job, for which `MPI_Finalize` waits, and a program that then waits for its reader. Its readers
+have every step that it put, whole, as after any `Close`.
+
+## A step of attributes alone
 
 BP5 makes a step for a stream that is closed without one, which keeps its attributes. The plugin did so too for a while.
 But a program that makes an empty stream and then appends had its outputs numbered from 1, so its unchanged `FirstStep`
-discarded a good one (`test_adios2_empty_open_shifts_outputs`). That is worse than the dropped attributes, which stay
-an open bug. Putting that step only as the held stream ends might serve both, and was not tried.
+discarded a good one (`test_adios2_empty_open_shifts_outputs`). That was undone.
+
+Now the step only stands in for outputs. `Close` agrees on it, since the ranks cannot talk later, and rank 0 puts it alone
+as the stream ends. To put it at once and rewind it at the first `Append` would make a running reader throw, so that is
+done only under `EndOfStream=Close`. An IO without variables keeps the numbering of 0.4.0.

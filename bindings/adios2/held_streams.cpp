@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdlib>
 #include <map>
 #include <mutex>
@@ -15,6 +16,7 @@ namespace {
 struct Hold {
   Writer writer;
   Timeout patience;
+  std::function<Status()> last_put;
 };
 
 // By cluster and stream. On another communicator, a process may have had another rank.
@@ -24,6 +26,7 @@ struct Holder {
   std::mutex mutex;
   Holds holds;
   pid_t process = 0;  // That will end them. Its forked children must not.
+  std::atomic<bool> has_failed = false;
 };
 
 // A program may close its streams as it exits, so this is never destroyed.
@@ -39,29 +42,35 @@ Holds::node_type TakeHold(const std::string& stream, const Settings& settings) {
 
 // It fails if other ranks have taken the stream over. After any other failure, readers are told
 // that the writer is lost.
-void End(const std::map<Rank, Hold>& holds) {
-  for (const auto& [rank, hold] : holds) std::ignore = hold.writer.Close(hold.patience);
+void End(const std::map<Rank, Hold>& holds, bool begins_again = false) {
+  for (const auto& [rank, hold] : holds) {
+    if (hold.last_put && !begins_again && !hold.last_put()) continue;
+    std::ignore = hold.writer.Close(hold.patience);
+  }
 }
 
 void EndAllHolds() {
   Holder& holder = TheHolder();
-  if (holder.process != ::getpid()) return;
+  if (holder.process != ::getpid() || holder.has_failed) return;
   const std::scoped_lock lock(holder.mutex);
   for (const auto& [name, hold] : std::exchange(holder.holds, {})) End(hold);
   holder.process = 0;
 }
 
 void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
-  if (exit_code == 0) EndAllHolds();
+  if (exit_code == 0) return EndAllHolds();
+  TheHolder().has_failed = true;  // A later handler may yet call MPI_Finalize.
 }
 
 }  // namespace
 
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer) {
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
+                std::function<Status()> last_put) {
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
   holder.holds[{settings.cluster_file, stream}].insert_or_assign(
-      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
+      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience),
+                 std::move(last_put)});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
   Ranks::AtFinalize(EndAllHolds);
   std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);
@@ -72,8 +81,8 @@ bool HoldsStream(const std::string& stream, const Settings& settings) {
   return TheHolder().holds.contains({settings.cluster_file, stream});
 }
 
-void EndHeldStream(const std::string& stream, const Settings& settings) {
-  if (const auto held = TakeHold(stream, settings)) End(held.mapped());
+void EndHeldStream(const std::string& stream, const Settings& settings, bool begins_again) {
+  if (const auto held = TakeHold(stream, settings)) End(held.mapped(), begins_again);
 }
 
 void HandOverHeldStream(const std::string& stream, const Settings& settings, Rank rank) {

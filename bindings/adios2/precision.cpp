@@ -73,10 +73,12 @@ ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Setti
   if (variable.IsLongDouble()) return {variable.name, DType::kUint8, {}, FillBytes(1)};
   ArraySpec array = PrecisionFor(variable, settings);
   if (variable.IsString()) return array;
-  for (const char* name : packing::kDecodingAttributes) {
+  const auto declare = [&](const char* name) {
     const Attribute* const given = AttributeOf(variable, name, catalog);
     if (given != nullptr) Declare(name, *given, array);
-  }
+  };
+  std::ranges::for_each(packing::kDecodingAttributes, declare);
+  for (const char* name : {"valid_range", "valid_min", "valid_max"}) declare(name);
   return array;
 }
 

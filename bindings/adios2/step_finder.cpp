@@ -16,6 +16,11 @@ Timeout LeftOf(Timeout timeout, Instant began) {
   return timeout == kForever ? kForever : std::max(timeout - spent, Timeout());
 }
 
+// The run does not have this group, has retired it, or has none of its arrays.
+bool IsRefusal(Code code) {
+  return code == Code::kInvalidArgument || code == Code::kAborted || code == Code::kNoSuchArray;
+}
+
 }  // namespace
 
 StepFinder::StepFinder(std::string stream, Settings settings)
@@ -77,8 +82,7 @@ Result<OpenStep> StepFinder::Next(Timeout timeout) {
     }
     if (!IsOfEndedRun(code)) {
       // The new run may have begun between that answer and the status.
-      const bool refused = code == Code::kInvalidArgument || code == Code::kAborted;
-      if (!refused || std::exchange(asked_again, true)) return next;
+      if (!IsRefusal(code) || std::exchange(asked_again, true)) return next;
       continue;
     }
     if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
@@ -104,8 +108,8 @@ Error StepFinder::JudgeEnd(const Error& end) {
 
 bool StepFinder::IsOfEndedRun(Code code) const {
   if (code == Code::kEndOfStream || code == Code::kProducerLost) return true;
-  if (code != Code::kInvalidArgument && code != Code::kAborted) return false;
-  // That run did not have this group, or retired it. A live one has the same answers.
+  if (!IsRefusal(code)) return false;
+  // A live run has the same answers.
   const Result<ClusterStatus> status =
       patience_.client.GetStatus(std::max(patience_.for_cluster, kLeastPatience));
   if (!status) return false;

@@ -23,6 +23,15 @@ def test_adios2_exit_with_error_ends_stream(lab: Lab, trigger: bool) -> None:
     expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
 
 
+def test_adios2_finalize_in_failing_exit_ends_stream(lab: Lab, trigger: bool) -> None:
+    lab.up()
+    handler = "finalize-at-exit;" if trigger else ""
+    adios(f"{handler} write s; begin; put t 1 0 7; end; close; fail", EndOfStream="Exit")
+    said = adios("read s; all t")
+    assert said[0] == "7"
+    expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
 @open_bug("adios2_first_close_ends_reader")
 def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:
     """Until it appends, the model's calls are those of one that has finished the stream."""
