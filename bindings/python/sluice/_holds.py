@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from . import _native
 from ._access import Opened
-from ._workers import Origin
+from ._workers import Origin, Place
 from .errors import InvalidArgumentError, RetryableError, RewoundError, SluiceError
 
 _BRIEFLY = 0.1  # Seconds for which an exception on its way out, such as Ctrl-C, may be held up.
@@ -144,6 +144,7 @@ def release_all(holds: Iterable[Hold], release: Callable[[], None]) -> None:
 
 class Look(NamedTuple):
     hold: weakref.ref[Hold]
+    place: Place
     thread: threading.Thread
     put_back: Callable[[], None]
 
@@ -167,7 +168,9 @@ class Holds:
 
     def note_look(self, hold: Hold, native: _native.Step) -> None:
         number = hold.place.number
-        look = Look(weakref.ref(hold), threading.current_thread(), native.later_put_back())
+        look = Look(
+            weakref.ref(hold), hold.place, threading.current_thread(), native.later_put_back()
+        )
         self._looks[number] = (*self._looks.get(number, ()), look)
 
     def forget_looks(self, number: int) -> None:
@@ -181,7 +184,11 @@ class Holds:
             self._due.pop(id(hold), None)
         number = hold.place.number
         if hold.state not in (State.OPEN, State.LEFT):
-            self.forget_looks(number)
+            looks = self._looks.get(number, ())
+            if of_other_attempts := tuple(look for look in looks if look.place != hold.place):
+                self._looks[number] = of_other_attempts
+            else:
+                self.forget_looks(number)
         openings = [each for each in {hold, *self.of(number)} if each.state is not State.RELEASED]
         if openings:
             self._openings[number] = [weakref.ref(each) for each in openings]
