@@ -15,7 +15,8 @@ while [[ $1 == --* ]]; do [[ $1 == --ntasks=* ]] && tasks=${1#*=}; shift; done
 for ((i = 0; i < tasks; ++i)); do
   SLURM_PROCID=$i SLURM_NTASKS=$tasks SLURM_STEP_NUM_TASKS=$tasks "$@" & pids+=($!)
 done
-for pid in "${pids[@]}"; do wait $pid || exit; done
+for pid in "${pids[@]}"; do wait $pid || highest=$(($? > highest ? $? : highest)); done
+exit $((highest))
 """
 
 # Its first job puts steps 0 to 5, and its second goes on with step $RESTART.
@@ -97,3 +98,25 @@ def test_slurm_export_races_last_put(lab: Lab, trigger: bool) -> None:
     script.send_signal(signal.SIGUSR1)
     script.wait(PATIENCE)
     expect(Path("run-1.0/saved/ocean/1").exists(), "the export began before the model had ended")
+
+
+# Of an import's three parts, the first ends with $FIRST_PART, and the others with 3.
+FAILING_SLUICE = """#!/bin/sh
+[ "$1" != import ] || exit $((SLURM_PROCID == 0 ? FIRST_PART : 3))
+"""
+
+
+def test_slurm_script_hides_failed_part(lab: Lab, trigger: bool) -> None:
+    write_scripts("#!/bin/sh\ntouch ran\n")
+    Path("analysis").write_text("#!/bin/sh\n")
+    Path("sluice").write_text(FAILING_SLUICE)
+    Path("sluice").chmod(0o755)
+    slurm = {"SLURM_JOB_NUM_NODES": "3", "PATH": f"{lab.folder}:{os.environ['PATH']}"}
+    job = lab.spawn(
+        "./job", "saved", env=os.environ | slurm | {"FIRST_PART": "1" if trigger else "3"}
+    )
+    outcome = (job.wait(PATIENCE), Path("ran").exists())
+    expect(
+        outcome == ((1, False) if trigger else (0, True)),
+        f"its code, and whether the model ran: {outcome}",
+    )
