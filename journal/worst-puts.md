@@ -68,9 +68,6 @@ The ledger promises room for the usual cut, so the finer one uses only nodes tha
 
 On links of 100 Mbit/s, 20 MiB from 256 ranks stalled for a median of 618 ms, against 897 before and 482 in large puts: 1.28 times, from 1.86. At 1 and 10 Gbit/s the machine was too busy to judge, and gave 1.9 and 2.9 times.
 
-## Two cases that are still open
+## Links that are far too slow
 
-| Case | Seen on one machine | Likely cure, not tried |
-|---|---|---|
-| A put of 2 MiB over 100 kbit/s, with the default timeout (`test_slow_link_times_out_moving_put`) | It fails after a minute and eight tries, and calls all three nodes silent | Count the bytes that a node has acknowledged as a sign of life, and as a move |
-| 1,024 readers on one host, behind 100 Mbit/s (`test_crowded_host_chokes_its_link`) | The host receives 510 MiB in 40 s for a step of 25 MiB, and does not finish. With 256 readers it does | Let a transfer that finds none of the 512 seats free wait for one. Today nothing holds it back |
+Two cases collapsed, and were mended later: [a put over a few hundred kbit/s](bugs/slow_link_times_out_moving_put.md), and [1,024 readers on one host](bugs/crowded_host_chokes_its_link.md).

@@ -2,14 +2,14 @@
 
 **Found by** a model, testing release 0.4.0.
 
-**How it showed.** A put that lacks room ends as `unavailable`, and says that a healthy node does not answer, if its own
-host's link has a long queue. Trigger: another put of the same host has filled a slow link's queue, and this one's
-timeout is shorter than a round trip through that.
+**How it showed.** A call whose timeout was shorter than its own host's queue said that a healthy node does not answer.
 
-**Cause.** src/client/gateway_link.cpp (Watch) leaves a gateway that has been silent for a second although no other node
-answers either, and the error names that node. Tries::Explain (src/client/tries.cpp) knows the true reason only if a
-gateway has given it during this call.
+**Cause.** The client leaves a silent gateway after a second even if no other node answers, and gave the same reason for
+both.
 
-**Fix.** **Still open.** No fix has been tried.
+**Fix.** It blames the node only if another has answered promptly, or its peers find it silent. Otherwise the message
+says that this host's link may be overloaded or cut.
 
-**Test.** `test_queued_link_blames_healthy_node`, which is expected to fail.
+**Test.** `test_queued_link_blames_healthy_node`.
+
+**Cost.** None.

@@ -32,6 +32,12 @@ constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
 constexpr std::size_t kSilencesBeforeReturning = 5;
 constexpr std::uint64_t kUnasked = 0;
+// The first answer on a new connection takes nearly this many.
+constexpr int kRoundTripsToConnect = 5;
+
+bool HasGone(const ClusterMap::Node& node) {
+  return node.state == NodeState::kDead || node.state == NodeState::kRemoved;
+}
 
 }  // namespace
 
@@ -68,9 +74,19 @@ void GatewayLink::Tell(wire::Request::What what) {
 }
 
 void GatewayLink::MoveOn(std::string_view why) {
-  KeepListening();
-  OnClosed({Code::kUnavailable, fmt::format("the node at {} {}", FormatAddress(address_), why)});
+  LeaveFor(fmt::format("the node at {} {}", FormatAddress(address_), why));
 }
+
+void GatewayLink::LeaveFor(std::string why) {
+  KeepListening();
+  OnClosed({Code::kUnavailable, std::move(why)});
+}
+
+bool GatewayLink::IsGone(NodeId node) const {
+  return node < map_.nodes.size() && HasGone(map_.nodes[node]);
+}
+
+bool GatewayLink::AnyIsGone() const { return std::ranges::any_of(map_.nodes, HasGone); }
 
 io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   Result<wire::Reply> reply = Decode<wire::Reply>(head);
@@ -163,6 +179,7 @@ void GatewayLink::Heed(wire::Shunning shunning) {
 void GatewayLink::NoteWitness(Instant asked_at) {
   if (!awaiting_pong_ || asked_at < pinged_at_ || witnessed_at_) return;
   witnessed_at_ = loop_.Now();
+  witness_took_ = *witnessed_at_ - asked_at;
   if (tick_at_ - *witnessed_at_ > kShortestTick) Arm(kShortestTick);
 }
 
@@ -327,7 +344,12 @@ void GatewayLink::Watch(Duration period) {
   if (node_) hooks_.on_silent(*node_);
   ++silences_;
   if (!ever_answered_) silent_.push_back(address_);
-  MoveOn("does not answer");
+  const bool others_are_prompt = witnessed_at_ && kRoundTripsToConnect * witness_took_ < silence;
+  if (written_off || others_are_prompt || map_.nodes.size() < 2) return MoveOn("does not answer");
+  LeaveFor(
+      fmt::format("{} does not answer, nor does any other node promptly, so this host's own link "
+                  "may be overloaded or cut",
+                  FormatAddress(address_)));
 }
 
 // On a connection that has served, and is about to be left while it may hold requests back.

@@ -75,6 +75,9 @@ class GatewayLink final : private io::Receiver {
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
   // The furthest entry that any answer has followed.
   [[nodiscard]] LogIndex seen() const { return seen_.index; }
+  // Dead or removed, by the map.
+  [[nodiscard]] bool IsGone(NodeId node) const;
+  [[nodiscard]] bool AnyIsGone() const;
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
   [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
   // Whether it has called several nodes, of which none has ever answered or refused.
@@ -113,6 +116,7 @@ class GatewayLink final : private io::Receiver {
   void Arm(Duration period);
   void Tick(Duration period);
   void Watch(Duration period);
+  void LeaveFor(std::string why);
   void KeepListening();
   [[nodiscard]] bool AwaitsWitness() const;
 
@@ -150,6 +154,7 @@ class GatewayLink final : private io::Receiver {
   std::string awaited_;                  // Why the cluster has no leader, as a node last said.
   io::Silence silence_;                  // Since the ping.
   std::optional<Instant> witnessed_at_;  // When another node first answered in that silence.
+  Duration witness_took_{};
   Duration patience_;
   RecentPeak lull_;  // Silences that ended well, such as those behind this host's own bytes.
   Duration slack_{};

@@ -8,6 +8,7 @@
 #include "client/lists/listed_get.h"
 #include "client/session.h"
 #include "client/shared_values.h"
+#include "transfer/whereabouts.h"
 
 namespace sluice::client {
 
@@ -73,8 +74,10 @@ Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Target
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
   std::size_t part_size = 0;
-  auto fetched = Fetch(tries, step->reader->stream, step->index,
-                       [&] { return PrepareBoxes(tries, *step, targets, part_size); });
+  auto fetched = Fetch(
+      tries, step->reader->stream, step->index,
+      [&] { return PrepareBoxes(tries, *step, targets, part_size); },
+      [&](transfer::Whereabouts& found) { return FollowRepair(*step, {&targets.layout}, found); });
   const Status got = co_await fetched;
   if (part_size == 0) co_return got;
   co_return co_await GetInParts(tries, step, pieces, part_size);
@@ -118,8 +121,13 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
   const MakeJob make_job = std::bind_front(&ListedGet::Prepare, &get);
-  auto fetched = Fetch(tries, step->reader->stream, step->index,
-                       [&] { return PrepareListed(tries, *step, get, make_job); });
+  const core::Layout listings = get.layouts().empty() ? core::Layout() : core::AllListings();
+  auto fetched = Fetch(
+      tries, step->reader->stream, step->index,
+      [&] { return PrepareListed(tries, *step, get, make_job); },
+      [&](transfer::Whereabouts& found) {
+        return FollowRepair(*step, {&listings, &get.boxes()}, found);
+      });
   const Status got = co_await fetched;
   if (!got) co_return got;
   const auto finish = [&] {
@@ -154,7 +162,8 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
 }
 
 Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, LogIndex& index,
-                                    std::function<Steps<transfer::GetJob>()> prepare) {
+                                    std::function<Steps<transfer::GetJob>()> prepare,
+                                    std::function<Steps<void>(transfer::Whereabouts&)> follow) {
   Status outcome;
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
   // afterwards, still places them where they were sought, and knows of no other copy.
@@ -171,8 +180,13 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
 
     const wire::CheckLoss check{job->generation};
     job->errand = errand;
+    const auto whereabouts = std::make_shared<transfer::Whereabouts>();
+    job->whereabouts = whereabouts;
+    std::optional<Steps<void>> following;
+    if (follow) following.emplace(follow(*whereabouts)).Start([](const Status& /*ended*/) {});
     auto running = RunGet(tries, std::move(*job), index);
     outcome = co_await running;
+    following.reset();
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {
       const Result<wire::Outcome> synced = co_await Sync(tries, stream);
@@ -191,6 +205,36 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     if (outcome.error().code == Code::kAlreadyFreed) outcome.error().code = Code::kUnavailable;
     const bool again = co_await tries.Redo(outcome.error(), redo_until);
     if (!again) co_return outcome;
+  }
+}
+
+Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
+                                           transfer::Whereabouts& whereabouts) {
+  constexpr Duration kLeastRest = 1s;
+  constexpr int kRestPerLook = 3;  // So large plans and busy gateways are asked less often.
+  const auto is_gone = std::bind_front(&GatewayLink::IsGone, &gateway_);
+  std::optional<std::uint64_t> sound_in;  // The version of the map.
+  for (Duration rest = kLeastRest;;) {
+    Alarm::Sleeper sleeper;
+    node_is_gone_.Add(sleeper);
+    co_await sleeper.woken;
+    auto rested = io::Sleep(loop_, rest);
+    co_await rested;
+    if (sound_in == gateway_.map_version()) continue;
+    sound_in = gateway_.map_version();
+    const Instant began = loop_.Now();
+    for (const core::Layout* layout : wanted) {
+      if (layout->empty() || !step.pinned) continue;
+      Tries tries(loop_, suspensions_, kDefaultTimeout);
+      auto located = Locate(tries, step, *layout);
+      Result<core::Plan> plan = co_await located;
+      if (!plan) co_return Fail(plan.error());
+      for (Placement& placement : plan->puts) {
+        if (std::ranges::any_of(placement.nodes, is_gone)) sound_in.reset();
+        if (placement.Valid()) whereabouts.Note(std::move(placement));
+      }
+    }
+    rest = kLeastRest + kRestPerLook * (loop_.Now() - began);
   }
 }
 

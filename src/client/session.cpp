@@ -337,6 +337,7 @@ void Session::OnTick(Duration late) {
     if (now - operation->began >= late) break;
     operation->stalled_before += late - (now - operation->began);
   }
+  if (gateway_.AnyIsGone()) node_is_gone_.Ring(loop_);
   if (on_obstacle_) {
     for (Timed* operation : running_) {
       if (const std::optional<Error> obstacle = operation->tries.TakeObstacle())

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/alarm.h"
 #include "client/attendance.h"
 #include "client/background_work.h"
 #include "client/gateway_link.h"
@@ -287,9 +288,13 @@ class Session {
   Steps<void> Summarize(Tries& tries, StepState& step, std::span<const Region> regions,
                         std::span<Statistics> found);
   // Runs the job that `prepare` makes, and a fresh one if that fails. `prepare` asks the ledger as
-  // of `index`, which this advances.
+  // of `index`, which this advances. `follow` runs beside each job.
   Steps<void> Fetch(Tries& tries, const std::string& stream, LogIndex& index,
-                    std::function<Steps<transfer::GetJob>()> prepare);
+                    std::function<Steps<transfer::GetJob>()> prepare,
+                    std::function<Steps<void>(transfer::Whereabouts&)> follow = {});
+  // Locates the wanted boxes again and again while any of their fragments is on a dead node.
+  Steps<void> FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
+                           transfer::Whereabouts& whereabouts);
   // The job's transfer, which is given up with kAlreadyFreed as soon as the step is found to have
   // ended. It could otherwise wait long for a silent node, whose fragments nobody can use.
   Steps<void> RunGet(Tries& tries, transfer::GetJob job, LogIndex& index);
@@ -360,6 +365,7 @@ class Session {
   TurnedAway turned_away_{loop_, std::bind_front(&Session::LookForTakeover, this)};
   bool out_of_input_ = false;  // See core::SetWriter.
   OwnPins pins_;
+  Alarm node_is_gone_;                                   // Rung at every tick while that is so.
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
   std::function<void(const Error&)> on_obstacle_;

@@ -58,6 +58,8 @@ class Channel {
   // See Receiver::MayGather, which not every kind of channel calls.
   virtual void Resume() {}
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
+  // Those, and the sent ones that the peer's machine has yet to acknowledge. It asks the kernel.
+  [[nodiscard]] virtual std::size_t UndeliveredBytes() const { return UnsentBytes(); }
   // When the bytes last received reached this machine, which may be well before they were read.
   // A channel that was accepted does not know, and gives the present time.
   [[nodiscard]] virtual Instant LastArrival() const = 0;

@@ -34,6 +34,9 @@ class RacingChannel final : public Channel {
 
   void Resume() override { leader().Resume(); }
   [[nodiscard]] std::size_t UnsentBytes() const override { return leader().UnsentBytes(); }
+  [[nodiscard]] std::size_t UndeliveredBytes() const override {
+    return leader().UndeliveredBytes();
+  }
   [[nodiscard]] Instant LastArrival() const override { return leader().LastArrival(); }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return leader().ReceivedBytes(); }
   [[nodiscard]] Address Peer() const override { return leader().Peer(); }

@@ -1,8 +1,10 @@
 #include "io/tcp_channel.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -69,6 +71,12 @@ void TcpChannel::Resume() {
   if (long_head_ != LongHead::kHeldBack) return;
   long_head_ = LongHead::kGathering;
   loop_.ServeAgain(*this);
+}
+
+std::size_t TcpChannel::UndeliveredBytes() const {
+  int queued = 0;
+  if (socket_) ioctl(socket_.get(), SIOCOUTQ, &queued);
+  return unsent_.bytes() + queued;
 }
 
 Instant TcpChannel::LastArrival() const {

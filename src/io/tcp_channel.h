@@ -21,6 +21,7 @@ class TcpChannel : public Channel, private Watcher {
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
   void Resume() override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
+  [[nodiscard]] std::size_t UndeliveredBytes() const override;
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
   [[nodiscard]] Address Peer() const override { return PeerAddress(socket_); }

@@ -18,6 +18,7 @@ constexpr std::uint64_t kMaxUnsentHeadBytes = 512 * kKiB;
 constexpr std::uint64_t kMostUnsentRebuiltBytes = 8 * kMiB;
 // Smaller fragments are worth keeping in cache for their readers.
 constexpr std::uint32_t kLeastStagedBytes = 32 * kKiB;
+constexpr std::uint32_t kStallsThatEndTrickle = 8;
 
 // Even an empty reply counts, so that one connection cannot fill the flash queue.
 std::uint32_t ShareFor(std::uint64_t reply_bytes) {
@@ -61,6 +62,10 @@ std::uint32_t DataConnection::CountStall() {
   const std::uint64_t received = channel_->ReceivedBytes();
   // Pings from a peer that takes no replies are not progress.
   const bool receiving = std::exchange(last_received_, received) != received && arrival_;
+  if (receiving && !arrival_->trickle) {
+    arrival_->trickle = server_.served.trickles.Note(arrival_->what.fragment.put);
+  }
+  if (arrival_ && !receiving && stalls_ >= kStallsThatEndTrickle) arrival_->trickle.reset();
   if (!Transferring() || (receiving && unsent_body_bytes_ == 0)) return stalls_ = 0;
   return ++stalls_;
 }

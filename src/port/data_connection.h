@@ -45,6 +45,7 @@ class DataConnection final : public io::Receiver,
     store::FragmentIndex::Reservation reservation;
     Instant began;
     io::ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
+    std::shared_ptr<const PutId> trickle{};
   };
   struct WaitingRead {
     std::uint64_t request = 0;

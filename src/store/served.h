@@ -1,6 +1,7 @@
 // The parts of a store that its data servers use.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -31,6 +32,30 @@ class Arrivals {
  private:
   std::mutex mutex_;
   boost::container::flat_set<Generation> generations_;
+};
+
+// The puts of which a fragment is coming in slowly.
+class Trickles {
+ public:
+  // For as long as the result lasts.
+  [[nodiscard]] std::shared_ptr<const PutId> Note(PutId put) {
+    auto noted = std::make_shared<const PutId>(put);
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(puts_, [](const auto& each) { return each.expired(); });
+    puts_.push_back(noted);
+    return noted;
+  }
+  [[nodiscard]] bool Has(PutId put) {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(puts_, [&](const auto& each) {
+      const auto noted = each.lock();
+      return noted && *noted == put;
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<const PutId>> puts_;
 };
 
 struct Served {
@@ -65,6 +90,7 @@ struct Served {
   std::atomic<std::uint64_t> sent_bytes = 0;
   std::atomic<bool> served_ranks = false;  // Since the last StoreNews.
   Arrivals arrivals{};
+  Trickles trickles{};
 };
 
 }  // namespace sluice::store

@@ -84,8 +84,34 @@ void ChannelLink::Shun() {
 
 Duration ChannelLink::Listen(Duration awake) {
   silence_.Listen(channel_.get(), awake);
-  if (!busy()) silence_.End();
+  const auto leaving = FirstLeaving();
+  for (const auto first : {leaving, FirstLanding()}) {
+    for (const auto& [id, entry] : std::ranges::subrange(first, sent_.end())) {
+      if (entry.call != nullptr) entry.call->OnMoved();
+    }
+  }
+  if (!busy() || leaving != sent_.end()) silence_.End();
   return silence_.length();
+}
+
+// A socket takes whole fragments at once, and a slow link then needs seconds for them. The kernel
+// of a stopped node acknowledges bytes too, so only a backlog shows life by shrinking.
+ChannelLink::Entries::iterator ChannelLink::FirstLeaving() {
+  const std::uint64_t before = delivered_bytes_;
+  if (channel_ && before < pushed_bytes_) {
+    delivered_bytes_ = pushed_bytes_ - std::min<std::uint64_t>(channel_->UndeliveredBytes(),
+                                                               pushed_bytes_ - before);
+  }
+  if (!std::exchange(had_backlog_, delivered_bytes_ < pushed_bytes_) || delivered_bytes_ == before)
+    return sent_.end();
+  return std::ranges::find_if(sent_,
+                              [&](const auto& entry) { return entry.second.ends_at > before; });
+}
+
+ChannelLink::Entries::iterator ChannelLink::FirstLanding() {
+  const std::uint64_t received = channel_ ? channel_->ReceivedBytes() : 0;
+  const bool grew = std::exchange(received_bytes_, received) < received;
+  return grew && landing_ ? sent_.find(landing_->id) : sent_.end();
 }
 
 io::Landing ChannelLink::OnHead(ByteView head, std::size_t body_bytes) {
@@ -139,6 +165,8 @@ void ChannelLink::SendWaiting() {
       frame.owner = std::make_shared<std::shared_ptr<const void>>(std::move(frame.owner));
       entry.unsent_body = frame.owner;
     }
+    for (const ByteView span : frame.body) pushed_bytes_ += span.size();
+    entry.ends_at = pushed_bytes_;
     entry.follows = sent_.size() > 1;
     entry.sent_at.reset();
     if (Connection().ReceivedBytes() > 0) entry.sent_at = loop_.Now();
@@ -186,6 +214,8 @@ void ChannelLink::DropConnection() {
   landing_.reset();
   on_this_host_.reset();
   silence_.ForgetChannel();
+  delivered_bytes_ = pushed_bytes_;
+  had_backlog_ = false;
   std::erase_if(sent_, [](const auto& entry) { return entry.second.call == nullptr; });
   waiting_.merge(sent_);
 }

@@ -45,6 +45,7 @@ class ChannelLink final : public Link, io::Receiver {
     bool follows = false;              // Others were unanswered when it was sent.
     std::optional<Instant> reply_began{};
     bool saw_close = false;
+    std::uint64_t ends_at = 0;  // In `pushed_bytes_`.
   };
   using Entries = std::map<std::uint64_t, Entry>;  // By request id.
 
@@ -59,6 +60,9 @@ class ChannelLink final : public Link, io::Receiver {
                                                      const wire::DataReply& reply) const;
   void Deliver(const wire::DataReply& reply);
   void DropConnection();
+  // The first request whose bytes, or whose answer's, have come further since the last look.
+  [[nodiscard]] Entries::iterator FirstLeaving();
+  [[nodiscard]] Entries::iterator FirstLanding();
 
   io::Loop& loop_;
   const wire::Credentials& credentials_;
@@ -74,7 +78,11 @@ class ChannelLink final : public Link, io::Receiver {
   Entries failed_;                          // About to be told so.
   std::optional<wire::DataReply> landing_;  // Its body is arriving.
   io::Silence silence_;
-  std::optional<bool> on_this_host_;  // Known from the connection's first reply on.
+  std::uint64_t pushed_bytes_ = 0;     // Of all bodies ever sent,
+  std::uint64_t delivered_bytes_ = 0;  // and those known to have arrived, or given up.
+  bool had_backlog_ = false;           // At the last look,
+  std::uint64_t received_bytes_ = 0;   // as is this.
+  std::optional<bool> on_this_host_;   // Known from the connection's first reply on.
   io::Lifetime lifetime_;
 };
 

@@ -28,6 +28,7 @@ class CheckedRead final : Call {
 
  private:
   void OnShunned() override;
+  void OnMoved() override { job_.NoteMoved(); }
   Payload MakePayload() override;
   io::Landing Land(std::size_t body_bytes) override;
   void OnAnswer(const Answer& answer) override;

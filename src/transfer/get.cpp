@@ -6,6 +6,7 @@
 #include "transfer/checked_read.h"
 #include "transfer/joint_read.h"
 #include "transfer/rebuild.h"
+#include "transfer/whereabouts.h"
 
 namespace sluice::transfer {
 namespace {
@@ -50,6 +51,8 @@ class GetTransfer final : public Job {
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
     bool asked_again = false;
+    std::shared_ptr<const Placement> moved;  // It is, or has been, sought there.
+    const Placement* planned = wanted.placement;
     Scratch scratch;
     std::unique_ptr<Rebuild> rebuild;
   };
@@ -68,7 +71,7 @@ class GetTransfer final : public Job {
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
-      MayAskAgain(reads_.front()) ? AskAgain(reads_.begin()) : StartRebuild(reads_.begin());
+      Recoup(reads_.begin());
     } else if (!unjoined_.empty()) {
       StartRead(reads_.emplace(reads_.begin(), std::move(unjoined_.front())));
       unjoined_.pop_front();
@@ -188,7 +191,7 @@ class GetTransfer final : public Job {
   }
 
   void OnFailure(Reads::iterator read, const Answer& answer) {
-    read->failure.emplace(answer);
+    if (read->wanted.placement == read->planned) read->failure.emplace(answer);
     QueueRebuild(read);
   }
 
@@ -198,6 +201,27 @@ class GetTransfer final : public Job {
     read->in_flight = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();
+  }
+
+  void Recoup(Reads::iterator read) {
+    read->wanted.placement = read->planned;
+    if (FollowMove(*read)) return StartRead(read);
+    MayAskAgain(*read) ? AskAgain(read) : StartRebuild(read);
+  }
+
+  // Repair may be over long before a get has its turn.
+  bool FollowMove(Read& read) const {
+    if (!job_.whereabouts || read.moved) return false;
+    auto now = job_.whereabouts->Of(read.planned->put);
+    const std::uint32_t fragment = read.wanted.fragment;
+    if (!now || now->striping != read.planned->striping || now->lengths != read.planned->lengths ||
+        now->nodes[fragment] == read.planned->nodes[fragment]) {
+      return false;
+    }
+    read.moved = std::move(now);
+    read.wanted.placement = read.moved.get();
+    read.failure.reset();
+    return true;
   }
 
   // A node seems silent while this host's link is overloaded, and rebuilding would add to that.

@@ -55,6 +55,8 @@ class Call {
 
   // The node has been found slow, and another might answer sooner. It may do all that OnAnswer may.
   virtual void OnShunned() {}
+  // Its bytes, or those that it waits behind, have come further. It may destroy and ask nothing.
+  virtual void OnMoved() {}
 
   // It will not be answered, and may be asked again.
   void Withdraw();

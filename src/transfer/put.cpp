@@ -68,6 +68,7 @@ class PutTransfer final : public Job, public DivisiblePut {
     Payload MakePayload() override { return put.PayloadOf(*this); }
     void OnAnswer(const Answer& answer) override { put.OnAnswer(*this, answer); }
     void OnShunned() override { put.Move(*this); }
+    void OnMoved() override { put.NoteMoved(); }
 
     PutTransfer& put;
     std::uint32_t index;

@@ -21,7 +21,8 @@ std::vector<GetJob> Divide(const GetJob& job, std::size_t count) {
         sections.push_back({.generation = job.generation,
                             .puts = job.puts,
                             .on_absent = job.on_absent,
-                            .errand = job.errand});
+                            .errand = job.errand,
+                            .whereabouts = job.whereabouts});
         room = section_bytes;
       }
       const std::uint64_t bytes = std::min(room, part->end() - from);

@@ -37,6 +37,7 @@ struct Converted;
 struct EncodedPut;
 class PackedCopy;
 struct PartialPut;
+class Whereabouts;
 
 // When a put's fragments are packed, if they can be.
 enum class Packing : std::uint8_t {
@@ -132,6 +133,8 @@ struct GetJob {
   // come after the transfer has ended.
   std::function<void()> on_absent{};
   std::shared_ptr<Errand> errand{};
+  // A fragment is sought once where this has it, before it is rebuilt as `puts` say.
+  std::shared_ptr<const Whereabouts> whereabouts{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

@@ -127,6 +127,9 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   [[nodiscard]] std::size_t UnsentBytes() const override {
     return pending_ ? pending_->held_bytes : inner_->UnsentBytes();
   }
+  [[nodiscard]] std::size_t UndeliveredBytes() const override {
+    return pending_ ? pending_->held_bytes : inner_->UndeliveredBytes();
+  }
 
   [[nodiscard]] Instant LastArrival() const override { return inner_->LastArrival(); }
   [[nodiscard]] Address Peer() const override { return inner_->Peer(); }

@@ -22,6 +22,9 @@ void Strays::OnChanges(const core::Changes& changes) {
     } else if (!stray.asked_at) {
       stray.asked_at = now;
     }
+    if (still_arriving || !trickles_.Has(put)) continue;
+    const core::StepCommand answer{generation, core::StillReceiving{put}};
+    self_.loop.Post(lifetime_.Guard([this, answer] { proposer_.Propose(answer); }));
   }
 }
 

@@ -8,12 +8,14 @@
 
 #include "node/replication/proposer.h"
 #include "node/steps.h"
+#include "store/served.h"
 
 namespace sluice::node {
 
 class Strays {
  public:
-  Strays(const Self& self, Proposer& proposer) : self_(self), proposer_(proposer) {}
+  Strays(const Self& self, Proposer& proposer, store::Trickles& trickles)
+      : self_(self), proposer_(proposer), trickles_(trickles) {}
 
   void OnChanges(const core::Changes& changes);
   // `uncommitted` counts the fragments of each attempt. `refused_at` is when the store was last
@@ -35,7 +37,9 @@ class Strays {
 
   const Self& self_;
   Proposer& proposer_;
+  store::Trickles& trickles_;
   std::map<Generation, std::map<PutId, Stray>> strays_;
+  io::Lifetime lifetime_;
 };
 
 }  // namespace sluice::node

@@ -98,9 +98,11 @@ Board::Board(io::Loop& loop, std::string_view name, io::Task on_ring)
                             std::move(on_ring))),
       memory_(*reinterpret_cast<Memory*>(neighbours_->memory().data())) {}
 
-std::optional<Board::Seat> Board::Sit(Seat wanted) {
+std::optional<Board::Seat> Board::Sit(Seat wanted, std::size_t held) {
   SharedQueue& queue = memory_[wanted.traffic];
-  for (std::size_t first = 0; first < kSeats; first += kWordBits) {
+  std::size_t free = kSeats;
+  for (const Word& word : queue.taken) free -= std::popcount(word.load(kRelaxed));
+  for (std::size_t first = 0; first < kSeats && free > held; first += kWordBits) {
     for (std::uint64_t taken = queue.WordOf(first); ~taken != 0;) {
       const std::size_t index = first + std::countr_one(taken);
       SharedSeat& seat = queue.seats[index];

@@ -50,8 +50,9 @@ class Board {
   // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached.
   Board(io::Loop& loop, std::string_view name, io::Task on_ring);
 
-  // Fills in its ticket and index. None if all are taken.
-  [[nodiscard]] std::optional<Seat> Sit(Seat wanted);
+  // Fills in its ticket and index. None unless more are free than the caller has `held` already, so
+  // that a client with thousands of transfers leaves some to its neighbours.
+  [[nodiscard]] std::optional<Seat> Sit(Seat wanted, std::size_t held = 0);
   // False if the seat was given away, after seconds with no sign of life.
   [[nodiscard]] bool Update(const Seat& seat, const Claim& claim);
   void Leave(const Seat& seat);

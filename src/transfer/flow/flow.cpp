@@ -58,11 +58,26 @@ Duration Flow::ExpectedWait(NodeId node) const {
 
 AddressBook Flow::addresses() const { return board_ ? board_->addresses() : AddressBook(); }
 
-std::optional<Board::Seat> Flow::Sit(const Board::Seat& wanted) {
-  if (wanted.bytes < least_seated_bytes_) return std::nullopt;
+void Flow::Seat(Job& job) {
   if (!board_) board_.emplace(loop_, board_name_, [this] { ScheduleSeated(); });
   RenewLater();
-  return board_->Sit(wanted);
+  const std::uint64_t stream = job.errand_ ? job.errand_->stream() : 0;
+  job.seat_ =
+      board_->Sit({job.traffic_, job.place_.first, job.total_bytes_, stream}, job.group_.seats);
+  job.group_.lacks_seats = !job.seat_;
+  if (!job.seat_) return;
+  ++job.group_.seats;
+  Publish(job, false);  // At once, or those who arrive next would pass it.
+}
+
+void Flow::SeatWaiting(Group& group) {
+  if (!std::exchange(group.lacks_seats, false)) return;
+  const Instant now = loop_.Now();
+  for (const auto& [place, job] : group.jobs) {
+    if (job->seat_ || !job->awake_) continue;
+    if (!group.lacks_seats) Seat(*job);
+    if (job->errand_) job->errand_->NoteMoved(now);  // Only seats that show life can hold it.
+  }
 }
 
 void Flow::Schedule(Group& group) {
@@ -84,8 +99,11 @@ void Flow::Work(Group& group) {
     group.visited_all_at = loop_.Now();
     Promote(group);
   }
-  if (seated) {
-    for (const auto& [place, job] : group.jobs) Publish(*job, false);
+  if (seated) SeatWaiting(group);
+  if (seated && (group.seats > 0 || !group.lacks_seats)) {
+    for (const auto& [place, job] : group.jobs) {
+      if (job->seat_) Publish(*job, false);
+    }
     board_->Allot(traffic);
     CardsFor(traffic).Learn(board_->Loads(traffic));
     group.scarce = board_->Claimed(traffic) >= board_->Budget(traffic);
@@ -96,6 +114,7 @@ void Flow::Work(Group& group) {
     if (overtaking && !seated) continue;
     for (const auto& [place, job] : group.jobs) {
       if (!visits_all && !HasRoom(group)) break;
+      if (seated && !job->seat_) continue;
       if ((seated && board_->Overtakes(*job->seat_)) == overtaking) Work(*job);
     }
   }
@@ -118,7 +137,7 @@ void Flow::Work(Job& job) {
   const bool held = job.awake_ && job.in_flight_bytes_ >= allowance;
   if (job.errand_ && job.awake_ && job.in_flight_bytes_ == 0) {
     // Only claims that show life can hold it.
-    job.errand_->NoteMoved(held ? loop_.Now() : group.answered_at);
+    job.errand_->NoteMoved(held ? loop_.Now() : group.moved_at);
   }
   if (job.seat_) Publish(job, held);
 }
@@ -150,7 +169,9 @@ void Flow::Publish(Job& job, bool waiting) {
   const std::uint64_t reserved = std::min(in_flight + job.left_bytes_, kMostReservedBytes);
   Board::Claim claim{.bytes = std::max(in_flight, job.OwnShareOf(reserved)),
                      .alive_at = LastLifeOf(job)};
-  if (job.group_.jobs.begin()->second == &job) claim.on_cards = CardsFor(job.seat_->traffic).own();
+  const auto is_seated = [](const auto& entry) { return entry.second->seat_.has_value(); };
+  if (std::ranges::find_if(job.group_.jobs, is_seated)->second == &job)
+    claim.on_cards = CardsFor(job.seat_->traffic).own();
   if (waiting) claim.ring_at = in_flight == 0 ? 1 : in_flight + kRingBytes;
   if (board_->Update(*job.seat_, claim)) return;
   // With no seat to be had, it goes by the allowance of whoever has its old one.
@@ -196,22 +217,28 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
          std::shared_ptr<Errand> errand)
     : flow_(flow),
       errand_(std::move(errand)),
-      seat_(flow.Sit({traffic, generation, bytes, errand_ ? errand_->stream() : 0})),
-      group_(seat_ ? flow.seated_[static_cast<std::size_t>(traffic)] : flow.unseated_),
+      traffic_(traffic),
+      group_(bytes >= flow.least_seated_bytes_ ? flow.seated_[static_cast<std::size_t>(traffic)]
+                                               : flow.unseated_),
       place_(generation, flow.next_serial_++),
       total_bytes_(bytes),
       left_bytes_(bytes),
       began_at_(flow.loop_.Now()),
       moved_at_(began_at_) {
   group_.jobs.emplace(place_, this);
+  if (&group_ != &flow.unseated_ && !group_.lacks_seats) flow.Seat(*this);
   Wake();
-  if (seat_) flow.Publish(*this, false);  // At once, or those who arrive next would pass it.
 }
 
 void Job::Retire() {
   group_.jobs.erase(place_);
+  LeaveSeat();
+}
+
+void Job::LeaveSeat() {
   if (!seat_) return;
-  flow_.board_->Leave(*seat_);
+  flow_.board_->Leave(*std::exchange(seat_, std::nullopt));
+  --group_.seats;
   flow_.Schedule(group_);
 }
 
@@ -243,11 +270,13 @@ void Job::NoteAsked(NodeId node) {
   if (seat_) flow_.board_->NoteAsked(node);
 }
 
+void Job::NoteMoved() {
+  group_.moved_at = flow_.loop_.Now();
+  if (errand_) errand_->NoteMoved(group_.moved_at);
+}
+
 std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
-  if (Succeeded(answer)) {
-    group_.answered_at = flow_.loop_.Now();
-    if (errand_) errand_->NoteMoved(group_.answered_at);
-  }
+  if (Succeeded(answer)) NoteMoved();
   if (!seat_ || !answer) return std::nullopt;
   std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
   if (!delay) return delay;

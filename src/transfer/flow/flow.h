@@ -41,19 +41,22 @@ class Flow {
  private:
   friend Job;
 
-  // The jobs that share a bound on this process's memory: those of one kind of traffic that have
-  // seats, or all that have none.
+  // The jobs that share a bound on this process's memory: those of one kind of traffic that
+  // queue, or all that are too small for that.
   struct Group {
     std::map<std::pair<Generation, std::uint64_t>, Job*> jobs;  // In the order of the queue.
+    std::size_t seats = 0;
+    bool lacks_seats = false;  // So some jobs do nothing but wait for one.
     std::uint64_t in_flight_bytes = 0;
     Duration path{};      // Of the last answer.
     bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
     bool due = false;
-    Instant answered_at = Instant::min();
+    Instant moved_at = Instant::min();
     Instant visited_all_at = Instant::min();
   };
 
-  [[nodiscard]] std::optional<Board::Seat> Sit(const Board::Seat& wanted);
+  void Seat(Job& job);
+  void SeatWaiting(Group& group);
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
@@ -111,6 +114,7 @@ class Job : public Transfer {
 
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
+  void NoteMoved();
   // Gives the request's delay, if the job has a seat and that is known.
   std::optional<Delay> NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);
 
@@ -139,6 +143,7 @@ class Job : public Transfer {
   void Report(DataPath::Done<T> done, std::type_identity_t<Result<T>> result) {
     Sleep();
     left_bytes_ = 0;
+    LeaveSeat();
     flow_.Schedule(group_);
     flow_.loop_.Post(
         lifetime_.Guard([done = std::move(done), result = std::move(result)]() mutable {
@@ -155,11 +160,13 @@ class Job : public Transfer {
   virtual void Prepare() {}
 
   void Retire();
+  void LeaveSeat();
   // Of `bytes` that the queue would let it have.
   [[nodiscard]] std::uint64_t OwnShareOf(std::uint64_t bytes) const;
 
   Flow& flow_;
   std::shared_ptr<Errand> errand_;
+  Traffic traffic_;
   std::optional<Board::Seat> seat_;
   Flow::Group& group_;
   std::pair<Generation, std::uint64_t> place_;  // in the group

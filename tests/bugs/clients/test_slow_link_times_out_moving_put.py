@@ -1,13 +1,9 @@
-"""The default timeout ends a put whose bytes are still moving.
-
-Trigger: a link on which no fragment arrives whole within a minute. The error can be retried.
-Cause: only a whole fragment counts as a move (`Errand::NoteMoved` in src/transfer).
-"""
+"""The default timeout does not end a put that moves, though no fragment arrives within a minute."""
 
 import subprocess
 import sys
 
-from lab import MIB, Lab, expect, open_bug, run
+from lab import MIB, Lab, expect, run
 from lab.links import WORKERS_HOST, routed_cluster
 
 MODEL = f"""import os, numpy, sluice, lab
@@ -16,12 +12,12 @@ sluice.connect().writer("s").put(0, {{"a": values}}, lab.declaration(values.size
 """
 
 
-@open_bug("slow_link_times_out_moving_put")
 def test_slow_link_times_out_moving_put(lab: Lab, trigger: bool) -> None:
     cluster, network = routed_cluster(lab)
     place = network.on(WORKERS_HOST)
     if trigger:
         card = run(*place, "ip", "route", "show", "default").must().text.split()[4]
+        run(*place, "ip", "link", "set", card, "mtu", 1500).must()  # No packet may pass the burst.
         limit = ["root", "tbf", "rate", "100kbit", "burst", "4kb", "limit", "16kb"]
         run(*place, "tc", "qdisc", "add", "dev", card, *limit).must()
     model = lab.spawn(*place, "env", f"SLUICE_CLUSTER={cluster.file}", sys.executable, "-c", MODEL)

@@ -1,19 +1,9 @@
-"""After one node's crash, readers of columns stall for minutes on rebuilding fragments that were
-repaired within seconds.
-
-Trigger: a node dies just before 128 readers on a host with 100 Mbit/s get columns of 32 producers'
-rows. The cluster is protected again after 5 s. The readers need 3 s, but after a minute only 47
-were done, and 720 MiB had been fetched. That grows with the number of readers. The manual gives the
-cost of a rebuild, but not that gets go on paying it once the fragment is back.
-Cause: src/client/getting.cpp (`Fetch`) locates once, and again only after a failure. A get that
-waits its turn at the host's budget keeps that plan, so `GetTransfer` in src/transfer/get.cpp still
-seeks each fragment on the dead node, and rebuilds its whole hull.
-"""
+"""Gets that wait their turn while a dead node's fragments are repaired do not rebuild those."""
 
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, Network, eventually, expect, open_bug
+from lab import MIB, Lab, Network, eventually, expect
 from lab.links import limit_link_to, received_by
 
 HOST, PRODUCERS, READERS = 30, 32, 128
@@ -34,7 +24,6 @@ ANALYSIS = """
 """
 
 
-@open_bug("gets_rebuild_long_after_repair")
 def test_gets_rebuild_long_after_repair(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(12, network=network)

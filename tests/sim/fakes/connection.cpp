@@ -39,6 +39,11 @@ class Connection::Handle final : public io::Channel {
     end_.max_body_bytes = body_bytes;
   }
   [[nodiscard]] std::size_t UnsentBytes() const override { return end_.unsent_bytes; }
+  [[nodiscard]] std::size_t UndeliveredBytes() const override {
+    const End& peer = connection_->PeerOf(end_);
+    const std::size_t heads = std::ranges::count(peer.inbound, Packet::Kind::kHead, &Packet::kind);
+    return end_.unsent_bytes + peer.inbound_bytes + heads * kFramingBytes;
+  }
   [[nodiscard]] Instant LastArrival() const override { return end_.last_arrival; }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return end_.received_bytes; }
   [[nodiscard]] Address Peer() const override {

@@ -9,9 +9,10 @@ class LongCallsTest : public Backlog {
   static constexpr std::uint64_t kSlowBytesPerS = 128 * kKiB;
 
   // A step's bytes take that long on a slow link, and its parity half as long again.
-  void StartWithStepsOf(Duration duration, std::uint64_t node_bytes = 16 * kMiB) {
+  void StartWithStepsOf(Duration duration, std::uint64_t node_bytes = 16 * kMiB,
+                        std::uint32_t fragment_bytes = 2 * kBlockBytes) {
     Plan plan = PlanFor(4, 0);
-    plan.policy.min_fragment_bytes = plan.policy.max_fragment_bytes = 2 * kBlockBytes;
+    plan.policy.min_fragment_bytes = plan.policy.max_fragment_bytes = fragment_bytes;
     plan.arena_bytes = node_bytes;
     plan.ledger_bytes = 64 * kMiB;
     users_.emplace(GetParam(), std::move(plan));
@@ -104,6 +105,16 @@ TEST_P(LongCallsTest, ItSparesCallsBehindTheirHostsAndTheirWritersPuts) {
                                       core::Attachment::kClosed)};
   EXPECT_TRUE(Ok(Finish(ahead)));
   for (const Call<void>& call : calls) EXPECT_TRUE(Ok(Finish(call)));
+}
+
+TEST_P(LongCallsTest, APutWhoseFragmentsTakeMinutesIsNotTakenForAbandoned) {
+  StartWithStepsOf(12s, 16 * kMiB, 256 * kKiB);
+  Link link = users_->plan.link;
+  link.bytes_per_s = 8 * kKiB;
+  link.window_bytes = kKiB;
+  world().network().SetLink("user", link);
+  EXPECT_TRUE(Ok(Finish(StartPut(user(), writer_, 0))));
+  EXPECT_LT(took_, 400s) << "it was sent twice";
 }
 
 TEST_P(LongCallsTest, ACallersOwnMinuteEndsAPutThatMoves) {

@@ -261,6 +261,30 @@ TEST(Flow, ARankThatWasPausedForSecondsFinishesItsPut) {
   host.AwaitAll();
 }
 
+TEST(Flow, AClientWithMorePutsThanSeatsLeavesSomeToItsNeighbour) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
+  const Rig::Client crowded = host.rig.NewClient();
+  std::vector<std::unique_ptr<Transfer>> puts(600);
+  std::size_t stored = 0;
+  for (auto& put : puts) {
+    put = crowded.path->Put(PutOf(bytes), [&](const auto& result) { stored += result ? 1 : 0; });
+  }
+  EXPECT_LT(host.Await(host.Put(bytes)), TimeFor(100 * bytes.size()));
+  EXPECT_TRUE(host.rig.world().RunUntil([&] { return stored == puts.size(); }, 10s));
+}
+
+TEST(Flow, AGetMovesBeforeAnyFragmentIsWhole) {
+  Host host({.bytes_per_s = kMiB, .window_bytes = 4 * kKiB});
+  Bytes bytes = host.rig.RandomBytes(2 * kMiB);
+  GetJob job = GetOf(host.rig.MustPut(bytes), bytes);
+  job.errand = std::make_shared<Errand>("s");
+  const Rig::Client client = host.rig.NewClient();
+  const auto get = client.path->Get(job, [](const Status&) {});
+  host.rig.world().RunFor(200ms);
+  EXPECT_GT(job.errand->moved_at(), host.rig.world().Now() - 100ms);
+}
+
 TEST(Flow, MoreRanksThanSeatsAllFinish) {
   Host host(sim::Link{});
   const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
