@@ -105,8 +105,10 @@ std::uint64_t DirectoryDesk::MostLoan() const {
 }
 
 void DirectoryDesk::BorrowFor(std::uint64_t bytes) {
-  constexpr std::uint64_t kLumpBytes = 256 * kKiB;
-  store_.LendToDirectories(loan_bytes_ = RoundUp(core::Excess(bytes, left_by_ledger_), kLumpBytes));
+  // What it rounds up must lie within the part of the arena that is never promised.
+  const std::uint64_t lump =
+      std::min(256 * kKiB, RoundUp(self_.info.memory_bytes / 128, kBlockBytes));
+  store_.LendToDirectories(loan_bytes_ = RoundUp(core::Excess(bytes, left_by_ledger_), lump));
 }
 
 void DirectoryDesk::Locate(const directory::Subject& subject, std::uint32_t share,
