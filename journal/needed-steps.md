@@ -51,7 +51,7 @@ Under a cap it is done whenever a step outruns its reservation, since what a cap
 
 ## What stays a limit
 
-- An admitted step's margin does not yield, so two steps that fit only without their margins take turns. Seed 1280 of the search stalls on that after a drain, as does `test_margin_holds_other_streams_step`. Floors would have to be priced without margins when they do not all fit.
+- Margins [yield only to floors](bugs/margin_holds_other_streams_step.md), or under a quota.
 - Unread streams without number take the reserve and undeclared second steps. Each of their steps is a first step, and a program whose reader needs them all makes the same calls.
 - Repair waits for a release where memory and flash are really full.
 - A step whose put timed out stays in line, since nothing tells a producer that skipped it from one that will try again. Later steps' errors say to abort it.

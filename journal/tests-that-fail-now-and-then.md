@@ -109,7 +109,6 @@ Three tests with limits of 1 to 5 s had been loosened or taken out. They have th
 
 | Test | When | What it needs |
 |---|---|---|
-| `dead_node_stalls_fitting_step` | A node stays shunned through its put | The product's fix |
 | `crowded_out_copy_called_lost` | Under stalls, fewer than 40 steps reached flash. Probably narrow stripes fill some nodes' flash first | To wait for a full flash, and not for a count |
 | `BadFlash.WhenFull*` | In 1 run of 12 under stalls, the leader logged no warning of a full flash. Not traced | |
 | History runs under ThreadSanitizer | Two failed at a load of 170, with gets 3 to 6 s past their timeouts. In a run that passed, clients waited 54 s for a core and ran for 19 s, while the probe of stalls, which mostly sleeps, saw 0.3 s. That this caused the failures is inferred | Each client could record its own wait for a core |

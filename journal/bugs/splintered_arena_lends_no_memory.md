@@ -9,7 +9,7 @@ borrowed that room, and nodes of 128 MiB took 152.
 
 **Fix.** An arena lends only whole pages, and keeps count of its free bytes that lie in others. A node reports those
 whenever they have changed by a 64th of its arena, and the ledger does not borrow them. Puts still use them. Moving
-fragments together would make that room lendable, but needs a crash-safe move inside the arena, and was not built.
+fragments together [came later](splinters_stall_needed_step.md).
 
 **Test.** `test_splintered_arena_lends_no_memory` and `ExtentAllocatorTest.TakesOnlyWholePagesAndAllThatItCounts`.
 

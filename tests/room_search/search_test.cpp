@@ -184,6 +184,13 @@ TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
   }
 }
 
+TEST(RoomSearchOfRareSeeds, FindsNoneOfTheirBugsAgain) {
+  for (const std::uint64_t seed : {1280, 1748, 2315, 2525, 2991, 3458, 4892, 6695, 8623, 11321}) {
+    const std::string failure = room::Run(seed).Play();
+    EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shard, RoomSearch, testing::Range<std::uint64_t>(0, kShards));
 
 }  // namespace

@@ -1,0 +1,17 @@
+# large_group_cannot_free_full_ledger
+
+**Found by** a model, trying the limit of [an earlier fix](full_ledger_refuses_awaited_subscriber.md).
+
+**How it showed.** With `--ledger-memory 6MiB`, 675 steps that waited for a subscriber filled the ledger. A group of
+8,192 ranks then got `backpressure` for good.
+
+**Cause.** Every step gets a bit for each rank at once. Nothing can be lent, and a subscription may pass the budget by
+only half.
+
+**Fix.** **Still open.** A larger overdraft would only move the limit, and take the room of the group's pins. The bits
+would have to be made at a step's first release, which may never be refused. A smaller group can subscribe, or the large
+one can do so before the backlog grows.
+
+**Test.** `test_large_group_cannot_free_full_ledger`.
+
+**Cost.** None so far.

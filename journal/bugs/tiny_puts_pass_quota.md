@@ -1,0 +1,15 @@
+# tiny_puts_pass_quota
+
+**Found by** a model, reviewing quotas.
+
+**How it showed.** A step of 3.5 MiB in undeclared puts of 4 KiB took more than its cap of 6 MiB.
+
+**Cause.** A put of one block cannot be striped, so it is mirrored. The step was admitted at the price of large puts.
+
+**Fix.** **Still open.** Such a step cannot fit its cap, so its puts must pass the cap, wait for good or be refused.
+Refusing [was tried](quota_ends_admitted_step.md), and ended models that 0.4.0 finishes. Pricing every step for such
+puts would refuse those that are put whole. Declaring `puts_per_rank` gives the true price.
+
+**Test.** `test_tiny_puts_pass_quota`.
+
+**Cost.** None so far.
