@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <cmath>
 
 #include "archive/series/checked_file.h"
 #include "archive/series/growing_chunk.h"
@@ -30,6 +31,7 @@ class HeldNumbers {
     constexpr std::uint64_t kMostExact = std::uint64_t{1} << 53U;
     const std::uint64_t candidate = ((bits & ones_) ^ extreme_) - Margin();
     if (candidate < taken_.size()) taken_.set(candidate);
+    has_other_end_ = has_other_end_ || (bits & ones_) == OtherEnd();
     const std::uint64_t size = is_unsigned_ ? bits : std::min(bits, -bits);
     pass_doubles_ = pass_doubles_ || (bytes_ == sizeof bits && size > kMostExact);
   }
@@ -44,18 +46,19 @@ class HeldNumbers {
 
   [[nodiscard]] bool pass_doubles() const { return pass_doubles_; }
 
-  // Empty if there is none.
-  [[nodiscard]] Bytes FreeElement() const {
+  // The best first. The type's other end is for arrays whose valid range excludes only that.
+  [[nodiscard]] std::vector<Bytes> FreeElements(bool with_other_end) const {
+    std::vector<Bytes> free;
+    const auto add = [&](std::uint64_t bits) { free.emplace_back(FillValue(bits)).resize(bytes_); };
     for (std::size_t candidate = 0; candidate < taken_.size(); ++candidate) {
-      if (taken_[candidate]) continue;
-      Bytes element = FillValue<std::uint64_t>((candidate + Margin()) ^ extreme_);
-      element.resize(bytes_);
-      return element;
+      if (!taken_[candidate]) add((candidate + Margin()) ^ extreme_);
     }
-    return {};
+    if (with_other_end && !has_other_end_ && Margin() == 0) add(OtherEnd());
+    return free;
   }
 
  private:
+  [[nodiscard]] std::uint64_t OtherEnd() const { return extreme_ ^ ones_; }
   // Models use the very ends of a type's range, so a type that can afford it keeps off them.
   [[nodiscard]] std::uint64_t Margin() const { return bytes_ >= 4 ? 1000 : 0; }
 
@@ -64,8 +67,16 @@ class HeldNumbers {
   bool is_unsigned_;
   std::uint64_t extreme_;   // The number that is farthest from zero.
   std::bitset<128> taken_;  // The candidates, from there inwards.
+  bool has_other_end_ = false;
   bool pass_doubles_ = false;
 };
+
+// Statistics know nothing of `_Unsigned`. With it, only the ends of the type are certain.
+std::pair<long double, long double> EndsOfTypeAsRead(const ArraySpec& array) {
+  const long double span = std::ldexp(1.0L, 8 * static_cast<int>(SizeOf(array.dtype)));
+  const long double least = packing::TypeAsRead(array) > array.dtype ? 0 : -span / 2;
+  return {least, least + span - 1};
+}
 
 class IntegerMarker {
  public:
@@ -107,7 +118,6 @@ class IntegerMarker {
            });
   }
 
-  // Statistics know nothing of `_Unsigned`.
   Result<bool> MayLeaveValidRange() {
     for (SourceStep& step : steps_) {
       const std::optional<std::size_t> array = step.Find(series_.declared.name);
@@ -115,7 +125,11 @@ class IntegerMarker {
       const ArraySpec& spec = step.manifest().declaration.arrays[*array];
       const std::optional<ValidRange> valid = ValidRange::Of(spec);
       if (!valid) continue;
-      if (packing::TypeAsRead(spec) != spec.dtype) return true;
+      if (packing::TypeAsRead(spec) != spec.dtype) {
+        const auto [least, most] = EndsOfTypeAsRead(spec);
+        if (valid->Covers(least, most)) continue;
+        return true;
+      }
       const Result<Statistics> found = step.GetStatistics(client_, spec.name);
       if (!found) return Fail(found.error());
       const DType wide = spec.dtype == DType::kUint64 ? spec.dtype : DType::kInt64;
@@ -126,14 +140,29 @@ class IntegerMarker {
     return false;
   }
 
+  [[nodiscard]] bool IsInvalid(const Bytes& element) const {
+    bool is_known = false;
+    for (const SourceStep& step : steps_) {
+      const std::optional<std::size_t> array = step.Find(series_.declared.name);
+      if (!array) continue;
+      if (!ValidRange::Excludes(step.manifest().declaration.arrays[*array], element)) return false;
+      is_known = true;
+    }
+    return catalog_.recipe.Reduces() &&
+           (is_known || ValidRange::Excludes(series_.declared, element));
+  }
+
   Status GiveMark() {
-    Status noted =
-        NoteSteps().and_then([&] { return NoteRows(); }).and_then([&] { return NoteSums(); });
-    if (!noted) return noted;
+    if (Status noted = NoteRows().and_then([&] { return NoteSums(); }); !noted) return noted;
+    // An invalid number is missing in any case, so it may be in the steps.
+    std::vector<Bytes> marks = OwnMarks(series_.declared);
+    std::ranges::copy_if(held_.FreeElements(true), std::back_inserter(marks),
+                         [this](const Bytes& element) { return IsInvalid(element); });
+    if (Status noted = NoteSteps(); !noted) return noted;
+    std::ranges::copy(held_.FreeElements(false), std::back_inserter(marks));
     const bool is_bool = series_.declared.dtype == DType::kBool;
-    const std::vector<Bytes> own = OwnMarks(series_.declared);
     series_.form = {is_bool ? DType::kUint8 : series_.declared.dtype,
-                    own.empty() ? held_.FreeElement() : own.front()};
+                    marks.empty() ? Bytes() : marks.front()};
     series_.has_late_mark = true;
     series_.hides_mark = MayHideMark() && held_.pass_doubles();
     if (!series_.form.fill.empty()) return {};

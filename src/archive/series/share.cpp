@@ -90,7 +90,9 @@ class Share::Pass {
       values[each] = batch.back().In(buffer_);
       used += RoundUp(bytes, alignof(std::max_align_t));
     }
-    return source.Get(*client_, batch, buffer_).map([&] { return std::move(values); });
+    return source.Get(*client_, batch, buffer_, catalog_.recipe.Reduces()).map([&] {
+      return std::move(values);
+    });
   }
 
   // The half of the buffer that Read does not reach.

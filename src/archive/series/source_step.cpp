@@ -1,5 +1,6 @@
 #include "archive/series/source_step.h"
 
+#include "archive/series/valid_range.h"
 #include "archive/survey.h"
 #include "base/text.h"
 #include "protocol/declaration.h"
@@ -39,13 +40,18 @@ Result<OpenStep> SourceStep::OpenFor(const Client& client) {
   return step;
 }
 
-Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer) {
+Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer,
+                       bool masks_invalid) {
   if (batch.empty()) return {};
   return OpenFor(client)
       .and_then([&](const OpenStep& step) {
         return GetChunks(step, manifest_, batch, buffer, patience_);
       })
-      .and_then([&](const std::set<std::size_t>& clashes) -> Status {
+      .and_then([&](std::set<std::size_t> clashes) -> Status {
+        std::erase_if(clashes, [&](std::size_t array) {
+          const Bytes& mark = std::ranges::find(batch, array, &Chunk::array)->storage->fill();
+          return masks_invalid && ValidRange::Excludes(manifest_.declaration.arrays[array], mark);
+        });
         if (clashes.empty()) return {};
         return Fail(Code::kConflict,
                     "array {} of {} holds the number that marks its holes in this archive: go on "

@@ -23,7 +23,9 @@ class SourceStep {
   [[nodiscard]] std::optional<std::size_t> Find(std::string_view array) const;
 
   // Leaves each chunk in `buffer` as it is stored. Any thread may call it, with its own client.
-  [[nodiscard]] Status Get(const Client& client, const Batch& batch, ByteSpan buffer);
+  // No data may equal the mark, but with `masks_invalid` a value outside the valid range may.
+  [[nodiscard]] Status Get(const Client& client, const Batch& batch, ByteSpan buffer,
+                           bool masks_invalid = false);
   // Of all that was put of the array, its marks included.
   [[nodiscard]] Result<Statistics> GetStatistics(const Client& client, const std::string& array);
 

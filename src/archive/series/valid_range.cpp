@@ -80,6 +80,13 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
   return says_nothing ? std::nullopt : std::optional(range);
 }
 
+bool ValidRange::Excludes(const ArraySpec& array, ByteView element) {
+  const std::optional<ValidRange> range = Of(array);
+  if (!range) return false;
+  const long double value = packing::RealOf(packing::TypeAsRead(array), element);
+  return !range->Covers(value, value);
+}
+
 bool ValidRange::Covers(long double least, long double most) const {
   return std::ranges::any_of(readings, [&](const auto& reading) {
     return reading.first <= least && most <= reading.second;

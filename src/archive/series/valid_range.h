@@ -15,6 +15,8 @@ struct ValidRange {
 
   // Where the attributes can be read in two ways, a value is valid if it is so in either.
   [[nodiscard]] static std::optional<ValidRange> Of(const ArraySpec& array);
+  // Whether the array has a range, and this integer of its own type lies outside.
+  [[nodiscard]] static bool Excludes(const ArraySpec& array, ByteView element);
   [[nodiscard]] bool Covers(long double least, long double most) const;
   // Puts `mark` in place of the others.
   void MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const;
