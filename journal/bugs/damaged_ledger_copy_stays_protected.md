@@ -12,4 +12,4 @@ need room for a second snapshot. A bad file is replaced, and the node protects n
 
 **Test.** `test_damaged_ledger_copy_stays_protected`.
 
-**Cost.** The reads go through the page cache, so damage on the device shows only once the kernel has dropped those pages.
+**Cost.** The reads, which [now reach the device](page_cache_hides_rotten_ledger_copy.md).

@@ -146,6 +146,8 @@ class RealDirectory final : public Directory {
       if (error != ENOENT || !ProvablyGone(name)) return Cannot("open", source, error);
       return Fail(Code::kDataLost, "cannot open {}: it was deleted", source.string());
     }
+    // The kernel's copy would hide damage on the device until the next boot.
+    if (caching_ == Caching::kBuffered) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     while (!into.empty()) {
       const ssize_t length = Uninterrupted(
           [&] { return pread(file.get(), into.data(), into.size(), static_cast<off_t>(offset)); });

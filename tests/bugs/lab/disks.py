@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import struct
 import tempfile
 from pathlib import Path
@@ -39,6 +40,16 @@ class Disk:
         disk = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(disk, SHUT_DOWN, WITHOUT_FLUSHING)
         os.close(disk)
+
+    def rot(self, sound: bytes, rotten: bytes) -> None:
+        """Changes the device, and not what the kernel has cached of its files."""
+        assert len(sound) == len(rotten)
+        places = [
+            found.start() for found in re.finditer(re.escape(sound), self._image.read_bytes())
+        ]
+        with self._image.open("r+b") as image:
+            for place in places:
+                os.pwrite(image.fileno(), rotten, place)
 
     def mount_again(self) -> None:
         run("umount", self.folder).must()

@@ -1,6 +1,8 @@
 """A running node replaces its damaged copy of the ledger, so that a reboot can still spare a
 disk."""
 
+import os
+
 from lab import Lab, eventually, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
@@ -29,3 +31,20 @@ def test_damaged_ledger_copy_stays_protected(lab: Lab, trigger: bool) -> None:
     status = cluster.await_status(lambda now: now["quorum"] or "Mount them" in now["awaiting"])
     expect(status["quorum"], f"one disk was lost since it said protected: {status['awaiting']}")
     expect(not unreadable(cluster, durable, wait=10), "durable steps are gone")
+
+
+def test_page_cache_hides_rotten_ledger_copy(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    disk = lab.disk("disk", "16m")
+    cluster.start(1, "--state-dir", disk.folder / "state")
+    cluster.start_all()
+    cluster.put(0, b"step", stream="ocean")
+    (copy,) = disk.folder.rglob("ledger.copy")
+    assert eventually(lambda: b"ocean" in copy.read_bytes())
+    with copy.open("rb") as old:
+
+        def is_replaced() -> bool:
+            disk.rot(b"ocean", b"ocdan")  # Again, since an append may have rewritten that block.
+            return os.fstat(old.fileno()).st_nlink == 0
+
+        expect(eventually(is_replaced), "the node keeps a copy that no reboot could read")
