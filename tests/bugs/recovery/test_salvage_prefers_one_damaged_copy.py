@@ -10,8 +10,9 @@ import struct
 import time
 from pathlib import Path
 
-from lab import THREE, Lab, expect, wait_until
+from lab import THREE, Lab, expect, open_bug, wait_until
 from lab.flash import FLASH, content
+from lab.nodes import Nodes
 
 HEAD_BYTES = 24  # Of a record file, and of each record.
 
@@ -35,7 +36,8 @@ def damage(copy: Path) -> None:
     copy.write_bytes(new)
 
 
-def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
+def cut_power_at_rest(lab: Lab) -> tuple[Nodes, int, list[Path]]:
+    """Returns the cluster, a durable step and the copies of the ledger."""
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()
     for step in range(15):
@@ -47,9 +49,31 @@ def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
     wait_until(lambda: all(time.time() - copy.stat().st_mtime > 4 for copy in copies), "quiet")
 
     cluster.power_off(*THREE)
+    return cluster, step, copies
+
+
+def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
+    cluster, step, copies = cut_power_at_rest(lab)
     damage(copies[0 if trigger else 1])
     for node in THREE:
         cluster.start(node)
     cluster.await_status(lambda now: now["quorum"])
     given = cluster.gives(step, content(step), stream="ocean", wait=10)
     expect(given, f"the streams are {[stream['name'] for stream in cluster.status()['streams']]}")
+
+
+@open_bug("salvage_guesses_between_two_copies")
+def test_salvage_guesses_between_two_copies(lab: Lab, trigger: bool) -> None:
+    """The third disk is lost too. The cluster should wait, as it does in any other tie."""
+    cluster, step, copies = cut_power_at_rest(lab)
+    cluster.wipe(2)
+    if trigger:
+        damage(copies[0])
+    for node in THREE:
+        cluster.start(node)
+    wait_until(
+        lambda: "differ" in (told := cluster.sluice("status", "--wait", 1)).err or told.code == 0,
+        "a tie, or the end of the repair",
+    )
+    got = cluster.get(step, "ocean", wait=5)
+    expect(got.out == content(step) or "differ" in got.err, got)
