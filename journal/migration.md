@@ -116,7 +116,7 @@ now goes through the same combining and encoding. A later release's files are re
 A damaged message could cause it, though. The leader logs other nodes' batches unread, and only TCP's 16 bits had checked them. One that could not be decoded
 would be committed, and then stop every node, at each start too. So a batch now travels with its checksum. The leader drops one that does not match, and its node sends it again.
 Decoding each batch on the leader would also have worked, but adds to the busiest node's time for every put, and passes damage that still decodes. Neither cost was measured.
-An entry that is damaged on its way from the leader still stops the node that gets it, and those that it feeds. If that node is a voter, the entry stays in its log in memory.
+Entries on their way from the leader [got a checksum later](bugs/damaged_entry_stops_node.md).
 
 ### How I know
 

@@ -221,6 +221,11 @@ class StagingNode final : public Node {
 
   template <class Message>
   void Receive(NodeId from, Message message) {  // NOLINT(performance-*): some kinds are moved on.
+    if constexpr (requires { message.Sum(); }) {
+      if (message.checksum != message.Sum()) {
+        return spdlog::warn("a message from node {} was damaged on its way, and is dropped", from);
+      }
+    }
     if constexpr (std::is_same_v<Message, wire::Consensus>) {
       member_->Receive(from, message.message, self_.loop.Now());
       FollowLeadership();

@@ -12,8 +12,11 @@
 
 namespace sluice::wire {
 
+// What would go into a log or a ledger has a checksum, since TCP's has only 16 bits.
 struct Consensus {
   Bytes message;
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(message); }
 };
 
 // The leader's sign of life, passed down the feed.
@@ -73,9 +76,13 @@ struct Entry {
   LogIndex index = 0;
   Bytes entry;
   std::uint64_t outcomes_hash = 0;  // The sender's, before it applied this entry.
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(entry) + index; }
 };
 struct Snapshot {
   Bytes snapshot;
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(snapshot); }
 };
 
 // From a node whose replica differs from the others'. Answered by Reloaded.
@@ -83,6 +90,8 @@ struct Reload {};
 struct Reloaded {
   LogIndex index = 0;
   Bytes snapshot;
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(snapshot) + index; }
 };
 
 struct Propose {

@@ -37,6 +37,10 @@ bool HasSoundEntries(const wire::PeerMessage& message) {
 
 // A batch that the fuzzer has changed into another is logged. The rest were damaged on their way.
 wire::PeerMessage AsSent(wire::PeerMessage message) {
+  const auto mend = [](auto& held) {
+    if constexpr (requires { held.Sum(); }) held.checksum = held.Sum();
+  };
+  std::visit(mend, message);
   if (auto* upward = std::get_if<wire::Upward>(&message)) {
     for (wire::Propose& proposal : upward->batches) {
       if (IsBatch(proposal.batch)) proposal.checksum = ChecksumOf(proposal.batch);
