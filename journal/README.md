@@ -48,6 +48,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A promise whose size is unknown](promised-room.md) | A step's room grows with what its puts cost, and later steps give theirs back |
 | [Needed steps](needed-steps.md) | They wait only for stored bytes and for other streams' floors |
 | [Leads of room, scale and the store](leads-room.md) | What became of each |
+| [Leads of languages and recipes](leads-clients.md), and [of sites](leads-sites.md) | What became of each |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
 | [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |

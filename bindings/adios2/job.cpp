@@ -12,6 +12,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "catalog.h"
+#include "io/launchers.h"
 
 namespace sluice::adios {
 namespace {
@@ -31,7 +32,11 @@ std::uint64_t JobName() {
 
 // For a job whose MPI is not ADIOS2's.
 std::optional<std::uint32_t> LaunchedRank() {
-  for (const char* variable : {"PMIX_RANK", "PMI_RANK"}) {
+  // Under MPICH's mpiexec, all of a host's ranks inherit the one that Slurm gave its helper.
+  const bool is_inherited =
+      io::CameWithSlurmTask("PMIX_RANK") && !io::CameWithSlurmTask("PMI_RANK");
+  for (const char* variable :
+       is_inherited ? std::array{"PMI_RANK", "PMIX_RANK"} : std::array{"PMIX_RANK", "PMI_RANK"}) {
     std::istringstream text{std::string(FromLauncher(variable))};
     if (std::uint32_t rank = 0; text >> rank) return rank;
   }

@@ -12,7 +12,7 @@ nodes seem silent, and reads became rebuilds.
 thousands of transfers cannot shut its neighbours out. More seats would only have moved the edge, and each costs every
 transfer time.
 
-**Test.** `test_crowded_host_chokes_its_link`, which now takes 7 s, and
-`Flow.AClientWithMorePutsThanSeatsLeavesSomeToItsNeighbour`.
+**Test.** `Flow.RanksThatFindNoSeatWaitTheirTurn` and `Flow.AClientWithMorePutsThanSeatsLeavesSomeToItsNeighbour`.
+`test_crowded_host_chokes_its_link` now takes 7 s, but can still meet [another bug](thin_reads_rebuild_around_slow_node.md).
 
 **Cost.** A waiting client looks for a seat every 25 ms, and clients get theirs in no order.

@@ -16,6 +16,13 @@ int main(int, char** words) {
                       {"StatsLevel", "0"},
                       {"OpenTimeoutSecs", "5"}});
   }
+  if (which == "turn") {
+    out.SetParameter("FirstStep", "0");
+    adios2::Engine turn = out.Open("s", adios2::Mode::Append);
+    turn.Put(out.DefineVariable<double>("ice_mean"), 1.0);
+    turn.Close();
+    return 0;
+  }
   adios2::Engine writer = out.Open("s", adios2::Mode::Write);
   out.DefineAttribute<int>("seed", 42);
   if (which == "unused-variable") out.DefineVariable<double>("t", {4}, {0}, {4});

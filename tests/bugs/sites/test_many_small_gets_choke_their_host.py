@@ -10,7 +10,7 @@ KiB each, all is well. A mesh does the same. At 1 Gbit/s, 500 readers of 120 KiB
 import json
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, Network, expect, run
+from lab import MIB, SLUICE, Lab, Network, expect, open_bug, run
 from lab.links import limit_link_to, received_by
 
 HOST = 30
@@ -58,6 +58,10 @@ def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 256, [400 if trigger else 800, 16384])
 
 
+@open_bug("thin_reads_rebuild_around_slow_node")
 def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
-    """There are more readers than the 512 seats of a host's queue."""
+    """There are more readers than the 512 seats of a host's queue.
+
+    It passes unless nodes are shunned meanwhile, as on a machine that keeps pausing them.
+    """
     expect_columns_to_be_read(lab, 1024 if trigger else 256, [400, 16384])

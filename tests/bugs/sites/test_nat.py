@@ -2,7 +2,8 @@
 
 import subprocess
 
-from lab import MIB, SLUICE, Cluster, Lab, eventually, expect, noise, shell
+import sluice
+from lab import MIB, SLUICE, Cluster, Lab, error_of, eventually, expect, noise, shell
 from lab.site import Host, add_switch
 
 PORTS = ["--control-port", 7000, "--data-port", 7001]
@@ -87,6 +88,8 @@ def test_nodes_that_reach_nobody_say_so(lab: Lab) -> None:
     expect(says(hosts[1], "yet to reach any node"), "the node does not say why")
     told = eventually(lambda: "check firewalls" in cluster.sluice("status", "--wait", 4).err)
     expect(told, "the client blames one node")
+    told = eventually(lambda: "check firewalls" in str(error_of(lambda: sluice.connect(timeout=4))))
+    expect(told, "a program that chooses a short timeout is not told why")
 
 
 def test_a_blocked_command_says_why_and_goes_on_trying(lab: Lab) -> None:

@@ -285,6 +285,13 @@ TEST(Flow, AGetMovesBeforeAnyFragmentIsWhole) {
   EXPECT_GT(job.errand->moved_at(), host.rig.world().Now() - 100ms);
 }
 
+TEST(Flow, RanksThatFindNoSeatWaitTheirTurn) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
+  for (int rank = 0; rank < 600; ++rank) host.Put(bytes);
+  EXPECT_GT(host.Await(host.ranks.back()), host.Await(host.ranks[400]));
+}
+
 TEST(Flow, MoreRanksThanSeatsAllFinish) {
   Host host(sim::Link{});
   const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
