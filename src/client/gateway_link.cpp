@@ -105,6 +105,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   failures_ = silences_ = 0;
   left_.reset();
   silent_.clear();
+  tried_.clear();
   scouts_.Recall();
   const core::Landmark& landmark = reply->landmark;
   if (landmark.index > (landmark.era == seen_.era ? seen_.index : 0)) seen_ = landmark;
@@ -128,6 +129,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
 void GatewayLink::OnClosed(const Error& why) {
   Error error = why;  // It may be the channel's.
   if (!ever_answered_) {
+    tried_.push_back(address_);
     if (wire::IsWrongKey(error)) wrong_key_ = error;
     error = wrong_key_.value_or(error);
   }
@@ -249,10 +251,11 @@ Address GatewayLink::Choose() {
   }
   // A first answer must come within one call's time, so each contact has its turn before any
   // repeat.
-  const auto tried = [&](const Address* choice) {
-    return std::ranges::count(silent_, *choice) > 0;
-  };
-  if (std::ranges::all_of(choices, tried)) silent_.clear();
+  const auto tried = [&](const Address* choice) { return std::ranges::count(tried_, *choice) > 0; };
+  if (std::ranges::all_of(choices, tried)) {
+    tried_.clear();
+    silent_.clear();
+  }
   std::erase_if(choices, tried);
   return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];
 }

@@ -129,6 +129,7 @@ class GatewayLink final : private io::Receiver {
   core::Landmark seen_;
   bool ever_answered_ = false;
   std::vector<Address> silent_;     // Until then.
+  std::vector<Address> tried_;      // Those, and the ones that have refused.
   std::size_t failures_ = 0;        // In a row.
   std::size_t silences_ = 0;        // Among those.
   std::size_t turn_ = 0;            // Of the cards. A pong does not prove one, since it is small.
