@@ -144,6 +144,10 @@ bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
     const bool unsettled =
         reports.contains(node) ? feed_.shunning().Silent(node) : !peers_.BrokeSince(node, asked_at);
     if (!gone && unsettled) return false;
+    // With no leader nobody can rejoin, so one that is listed as dead may coordinate a salvage.
+    const bool may_be_back = gone && !state_.nodes[node].removed && !feed_.InTouch();
+    if (may_be_back && !reports.contains(node) && (node == self_.id() || peers_.Reaches(node)))
+      return false;
   }
   return std::ranges::all_of(Unlisted(), [&](NodeId node) {
     return reports.contains(node) || peers_.FailedSince(node, asked_at);

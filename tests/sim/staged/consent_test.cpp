@@ -48,6 +48,24 @@ TEST_P(ConsentTest, WhileHalfOfTheNodesAreDownCostsNothingAsTheyReturn) {
   for (Step step = 0; step < kBacklog; ++step) EXPECT_TRUE(Ok(Read(step))) << step;
 }
 
+// status_misses_returned_coordinator
+TEST_P(ConsentTest, RestsOnAStatusThatHearsRunningNodesWhichAreListedAsDead) {
+  StartWithBacklogOnDisk(5);
+  CutPower({0});
+  world().RunFor(30s);
+  RebootSwapping({3, 4});
+  for (int asked = 0; asked < 20; ++asked) {
+    User asker(world(), cluster(), fmt::format("asker-{}", asked));
+    machine(0).process->Pause();
+    const auto asking = asker.Start(5s, &client::Session::GetStatus);
+    world().RunFor(20ms);
+    machine(0).process->Resume();
+    const ClusterStatus status = Must(asker.Wait(asking));
+    // A node in the wrong folder knows of none.
+    ASSERT_TRUE(!status.has_quorum && (status.nodes.empty() || status.nodes[0].up)) << asked;
+  }
+}
+
 TEST_P(ConsentTest, InAdvanceCountsOnlyUnbrokenTime) {
   const Steps evicted = StartWithBacklogOnDisk(5);
   cluster().AcceptLossAfter(30s);
