@@ -63,6 +63,23 @@ def test_a_view_is_sent_once_with_no_temporary(one_thread_client: Client, stream
     assert_array_equal(view, expected)
 
 
+def test_a_view_needs_no_temporary_on_several_threads_either(client: Client, stream: str) -> None:
+    """Each of up to four has 8 MiB in flight. A client takes them once one has been its limit."""
+    view = field(40, 1028, 516)[::-1, 2:-2, 2:-2].transpose(1, 0, 2)
+    assert view.nbytes == 160 * MIB
+    reader = client.reader(stream, "analysis")
+
+    def hand_over_three() -> None:
+        with client.writer(stream) as writer:
+            for number in range(3):
+                writer.put(number, {"t": view}, declaration_of({"t": view}))
+                with reader.next() as step:
+                    step["t"].read(out=view)
+                    step.release()
+
+    assert peak_growth(hand_over_three) < view.nbytes / 2
+
+
 def test_every_type_keeps_its_values(client: Client, stream: str) -> None:
     arrays = {code: (np.arange(-3, 4) * 17).astype(code) for code in "bBhHiIlLqQfdFD"}
     with hand_over(client, stream, arrays) as step:
