@@ -32,8 +32,10 @@ def lose_a_node_beside_a_full_disk(lab: Lab, *options: object) -> Backlog:
     cluster.start_all()
     backlog.put(DEEP)
     wait_until(lambda: backlog.away() >= len(DEEP) * 2 // 3, "catalogs to leave")
-    lab.spawn("sh", "-c", f"while :; do cat /dev/zero >>{disk}/other 2>&-; sleep 0.02; done")
-    wait_until(lambda: shutil.disk_usage(disk).free == 0, "the disk to fill")
+    lab.spawn(
+        "sh", "-c", f"while :; do cat /dev/zero >>{disk}/other 2>&-; : >full; sleep 0.02; done"
+    )
+    wait_until((lab.folder / "full").exists, "the disk to fill")  # A few blocks may stay free.
     cluster.wipe(3)
     cluster.await_status(lambda now: now["nodes"][3]["state"] == "dead")
     return backlog

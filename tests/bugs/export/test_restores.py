@@ -171,6 +171,7 @@ def test_export_drops_restored_steps_again(lab: Lab) -> None:
 
 def test_dormant_streams_crowd_out_import(lab: Lab) -> None:
     """The new cluster has room for fewer names, and its one unread step has the last."""
+    lab.tmpfs("second", "512m")  # The import waits for the disks once for each stream.
     cluster = lab.up("--memory", "256MiB")
     cluster.put(0, b"unread", stream="z")
     client = cluster.connect()

@@ -16,10 +16,10 @@ def test_power_cut_loses_founding_notes(lab: Lab, trigger: bool) -> None:
     cluster.put(0, b"acknowledged")
 
     cluster.pause(0, 1, 2)
-    for root in roots:
-        assert list(root.folder.glob("etc/cluster.founded*"))
-        if trigger:
-            root.cut_power()
+    # A put waits for only two of the three.
+    assert sum(any(root.folder.glob("etc/cluster.founded*")) for root in roots) >= 2
+    for root in roots if trigger else []:
+        root.cut_power()
     cluster.wipe(0, 1, 2)
     for node, root in enumerate(roots):
         root.mount_again()
