@@ -31,7 +31,7 @@ FoundingNotes::FoundingNotes(const std::filesystem::path& cluster_file, bool is_
   ended_file_ = EndedFileOf(record);
 }
 
-node::Past FoundingNotes::Recall(const NodeRecord& record) const {
+node::Past FoundingNotes::Recall(const NodeRecord& record, const std::string& run) const {
   const FoundingId noted = wire::ReadFounding(founded_file_, cluster_id_);
   const bool writable = ::access(founded_file_.parent_path().c_str(), W_OK) == 0;
   node::Past past{
@@ -42,7 +42,8 @@ node::Past FoundingNotes::Recall(const NodeRecord& record) const {
       .ended = !is_own_ && writable ? ReadEnd() : wire::FoundingEnd(),
       .has_left = record.has_left,
       .last_served = noted,
-      .on_disk = ReadLandmark()};
+      .on_disk = ReadLandmark(),
+      .is_new_job = RunOr(run) != run};
   past.foundings.erase(0);
   return past;
 }
@@ -64,10 +65,16 @@ std::map<FoundingId, wire::NodeAddresses> FoundingNotes::Unlisted(
   return nodes;
 }
 
-void FoundingNotes::NoteServing(FoundingId founding) const {
+void FoundingNotes::NoteServing(FoundingId founding, const std::string& run) const {
   if (!is_own_ && ::unlink(ended_file_.c_str()) == 0) wire::SyncNameOf(ended_file_);
-  if (wire::ReadFounding(founded_file_, cluster_id_) == founding) return;
-  std::ignore = wire::WriteFounding(founded_file_, cluster_id_, founding);
+  if (wire::ReadFounding(founded_file_, cluster_id_) != founding &&
+      !wire::WriteFounding(founded_file_, cluster_id_, founding)) {
+    return;
+  }
+  const auto rewrite = [&](nlohmann::json note) -> Status {
+    return std::exchange(note["run"], run) == run ? Status() : wire::WriteJson(founded_file_, note);
+  };
+  if (!is_own_) std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
 }
 
 void FoundingNotes::NoteLandmark(FoundingId founding, const core::Landmark& landmark) const {
@@ -102,6 +109,13 @@ void FoundingNotes::NoteEnd(const wire::FoundingEnd& end) const {
   std::ignore = wire::WriteJson(ended_file_, {{"cluster_id", cluster_id_},
                                               {"founding", end.founding},
                                               {"discarded_steps", end.discarded_steps}});
+}
+
+std::string FoundingNotes::RunOr(const std::string& unknown) const {
+  const auto interpret = [&](const nlohmann::json& note) -> Result<std::string> {
+    return note.value("run", unknown);
+  };
+  return wire::ReadJson(founded_file_, interpret, wire::Trust::kOwn).value_or(unknown);
 }
 
 core::Landmark FoundingNotes::ReadLandmark() const {

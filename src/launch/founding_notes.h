@@ -18,12 +18,12 @@ class FoundingNotes {
   FoundingNotes(const std::filesystem::path& cluster_file, bool is_own, const NodeRecord& record);
 
   [[nodiscard]] const std::filesystem::path& founded_file() const { return founded_file_; }
-  [[nodiscard]] node::Past Recall(const NodeRecord& record) const;
+  [[nodiscard]] node::Past Recall(const NodeRecord& record, const std::string& run) const;
   // As in node::Past.
   [[nodiscard]] std::map<FoundingId, wire::NodeAddresses> Unlisted(
       const wire::NodeAddresses& listed) const;
 
-  void NoteServing(FoundingId founding) const;
+  void NoteServing(FoundingId founding, const std::string& run) const;
   // The entry at which this node's disk replaced another. Every sound salvage has that entry, and
   // the folder that was replaced lacks it.
   void NoteLandmark(FoundingId founding, const core::Landmark& landmark) const;
@@ -33,6 +33,7 @@ class FoundingNotes {
   void NoteEnd(const wire::FoundingEnd& end) const;
 
  private:
+  [[nodiscard]] std::string RunOr(const std::string& unknown) const;
   [[nodiscard]] core::Landmark ReadLandmark() const;
   [[nodiscard]] wire::FoundingEnd ReadEnd() const;
 

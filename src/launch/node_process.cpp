@@ -494,7 +494,7 @@ class NodeProcess {
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
-    config.past = Notes().Recall(record_);
+    config.past = Notes().Recall(record_, options_.run);
     config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
     config.state_dir = folder_.path();
@@ -579,7 +579,7 @@ class NodeProcess {
   void NoteFounding(FoundingId founding, const GivenUpFoundings& given_up) {
     const std::scoped_lock lock(record_mutex_);
     const FoundingNotes notes = Notes();
-    const node::Past past = notes.Recall(record_);
+    const node::Past past = notes.Recall(record_, options_.run);
     record_.succeeded.insert(past.foundings.begin(), past.foundings.end());
     record_.succeeded.erase(founding);
     record_.unrelated = record_.succeeded;
@@ -600,7 +600,7 @@ class NodeProcess {
     if (!OwnsClusterFile()) record_.founded_file = notes.founded_file();
     SaveOrWarn();
     WriteMemoryNote(record_);
-    notes.NoteServing(founding);
+    notes.NoteServing(founding, options_.run);
     notes.NoteStarts(record_.starts);
   }
 

@@ -77,6 +77,18 @@ class Spill : public FlowTest {
     for (const fs::path& segment : Segments(node)) Corrupt(segment, 5'000);
   }
 
+  // Puts and gets leave out a node while it is shunned, as any may be on a busy machine.
+  NodeId FullestFlash() {
+    const auto used = [](const NodeStatus& node) { return node.usage.flash_used; };
+    return std::ranges::max(GetStatus().nodes, {}, used).id;
+  }
+  void ReadUntilFlashFails(Step step) {
+    EXPECT_TRUE(Eventually([&] {
+      Must(flow().Read(step++ % kBacklog));
+      return TotalNow(&NodeUsage::flash_errors) > 0;
+    }));
+  }
+
  private:
   std::optional<Flow> flow_;
 };
@@ -307,9 +319,9 @@ TEST_F(BadFlash, WhenNoDeviceCanBeReadGetsAreRetryableAndNothingIsLost) {
 TEST_F(BadFlash, WhenOneDeviceIsCorruptedGetsStayExact) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
-  CorruptFlash(2);
+  CorruptFlash(FullestFlash());
   EXPECT_TRUE(Ok(flow().Read(0, kBacklog)));
-  EXPECT_GT(TotalNow(&NodeUsage::flash_errors), 0);
+  ReadUntilFlashFails(0);
   AwaitProtected();
   EXPECT_TRUE(Ok(flow().Consume(0, kBacklog)));
   AwaitEmpty();
@@ -332,10 +344,11 @@ TEST_F(BadFlash, WhenProtectedAfterOneBadReadCoversAnotherDevice) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
   AwaitSettled();
-  CorruptFlash(0);
-  Must(flow().Read(Evicted()));
+  const NodeId bad = FullestFlash();
+  CorruptFlash(bad);
+  ReadUntilFlashFails(Evicted());
   AwaitProtected();
-  CorruptFlash(1);
+  CorruptFlash((bad + 1) % nodes());
   EXPECT_TRUE(Ok(flow().Consume(0, kBacklog)));
 }
 

@@ -94,7 +94,9 @@ std::string Enrolment::Awaiting() const {
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore()) return "";
   if (const consensus::Lack lack = Lacking(); !lack.empty()) {
     std::vector<core::NodeInfo> nodes;
-    for (const NodeId node : lack.disks) nodes.push_back(seekers_.at(node).seek.node);
+    for (const NodeId node : lack.disks) {
+      if (!lack.silent.contains(node)) nodes.push_back(seekers_.at(node).seek.node);
+    }
     return fmt::format(
         "{}, and no node has its ledger, so it is not founded anew until these have their own "
         "folders again: {}. {}",
@@ -103,7 +105,12 @@ std::string Enrolment::Awaiting() const {
               "cluster has run before (if it is new, let nodes write there and restart them, or "
               "run `sluice recover --accept-loss` and then `sluice forget`)"
             : "the cluster has run before",
-        NameFolders(nodes), impasse_.WayOut(LossAtStake::kEveryStep));
+        NameFolders(nodes),
+        lack.silent.empty()
+            ? impasse_.WayOut(LossAtStake::kEveryStep)
+            : fmt::format("Node {} had joined it, and may have the ledger: start it. Or `sluice "
+                          "recover --accept-loss` gives up every step",
+                          fmt::join(lack.silent, ", ")));
   }
   if (Absent().empty()) return "the listed nodes are empty, and give others a moment to speak";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
@@ -114,7 +121,8 @@ consensus::Lack Enrolment::Lacking() const {
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore() || !Absent().empty())
     return {};
   const bool has_run = !Recalled().empty() || CannotTell();
-  consensus::Lack lack;
+  consensus::Lack lack{.silent = SilentJoiners()};
+  lack.disks = lack.silent;
   for (const NodeId node : contacts_) {
     if (has_run || seekers_.at(node).seek.node.disk == core::kNoDisk) lack.disks.insert(node);
   }
@@ -162,6 +170,17 @@ std::set<FoundingId> Enrolment::Recalled() const {
         contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended.founding == founding; });
   });
   return foundings;
+}
+
+std::set<NodeId> Enrolment::SilentJoiners() const {
+  std::set<NodeId> silent;
+  for (const FoundingId founding : Recalled()) {
+    if (past_.is_new_job || !past_.unlisted.contains(founding)) continue;
+    for (const NodeId node : std::views::keys(past_.unlisted.at(founding))) {
+      if (!seekers_.contains(node) || !Fresh(seekers_.at(node))) silent.insert(node);
+    }
+  }
+  return silent;
 }
 
 bool Enrolment::CannotTell() const {

@@ -82,10 +82,12 @@ void Impasse::Receive(wire::Stalled stalled) {
 LossAtStake Impasse::AtStake(const consensus::Lack& lack) const {
   if (lack.empty()) return LossAtStake::kNothing;
   if (lack.disks.empty()) return LossAtStake::kStepsInMemory;
+  // Every listed node is empty, and the others never have most votes.
+  if (state_.index == 0) return LossAtStake::kEveryStep;
   if (!core::ParityCovers(state_, lack.silent)) return LossAtStake::kNothing;
   // A folder of another history stops a salvage by itself, but costs no more than an empty one.
   const bool covered =
-      state_.index != 0 && !state_.withheld && core::ParityCovers(state_, lack.disks);
+      !state_.withheld && core::ParityCovers(state_, lack.disks);
   return covered ? LossAtStake::kStepsInMemory : LossAtStake::kEveryStep;
 }
 

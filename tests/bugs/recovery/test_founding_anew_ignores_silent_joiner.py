@@ -12,12 +12,12 @@ cluster file lists. A join does not rewrite that list, and nobody reads the join
 `cluster.founded-3`.
 """
 
-from lab import THREE, Lab, expect, open_bug
+import pytest
+from lab import THREE, Lab, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("founding_anew_ignores_silent_joiner")
 def test_founding_anew_ignores_silent_joiner(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3 if trigger else 4, *FLASH, init=["--accept-loss-after", "8s"])
     devices = Devices(lab.folder, "data")
@@ -39,3 +39,27 @@ def test_founding_anew_ignores_silent_joiner(lab: Lab, trigger: bool) -> None:
     cluster.start(3)
     cluster.await_protected(4)
     expect(not unreadable(cluster, durable, wait=30), "durable steps are gone")
+
+
+@pytest.mark.parametrize("way_out", ["next_job", "consent"])
+def test_a_joiner_that_is_gone_holds_nobody_up(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch, way_out: str
+) -> None:
+    monkeypatch.setenv("SLURM_JOB_ID", "1")
+    cluster = lab.nodes(3, init=["--accept-loss-after", "1s"])
+    cluster.start_all()
+    cluster.start(3)
+    cluster.await_protected(4)
+    cluster.put(0, b"unread")
+
+    cluster.wipe(*THREE, 3)
+    if way_out == "next_job":
+        monkeypatch.setenv("SLURM_JOB_ID", "2")
+    for node in THREE:
+        cluster.start(node)
+    if way_out == "consent":
+        waiting = cluster.await_status(lambda now: now["missing_nodes"] == [*THREE, 3])
+        expect("Node 3 had joined" in waiting["awaiting"], waiting["awaiting"])
+        cluster.sluice("recover", "--accept-loss").must()
+    cluster.await_protected(3)
+    expect(cluster.status()["may_lack_streams"], "the loss is not told")
