@@ -1,0 +1,35 @@
+"""When a declared group grows, a rank that restarts gets the unfinished steps again (model.md).
+
+NoteRestarted runs only at a reader's first call, and does nothing unless the group has grown by
+then. So a new rank that waits in `Next` before the model declares its first step keeps its old
+release. It alone never gets that step, which is freed with its new part unread, and no error.
+"""
+
+import sluice
+from lab import Lab, declaration, error_of, expect, filled, open_bug, wait_until
+
+
+@open_bug("early_rank_of_grown_group_skips_step")
+def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up()
+    model = cluster.connect().writer("s")
+    model.put(0, filled(4), declaration(4, consumers={"g": 2}))
+    model.detach()
+    assert lab.rank('client.reader("s", "g", 1).next().release(); print()').wait() == 0
+
+    # The next job has four ranks, so rank 1 now reads a part that was rank 0's.
+    readers = [cluster.connect().reader("s", "g", rank) for rank in range(4)]
+    if trigger:
+        readers[1].timeout = 1
+        waits = sluice.errors.NotYetError
+        wait_until(lambda: isinstance(error_of(readers[1].next), waits), "rank 1 to ask")
+        readers[1].timeout = sluice.DEFAULT_TIMEOUT
+    with cluster.connect().writer("s") as model:
+        model.put(1, filled(4), declaration(4, consumers={"g": 4}))
+
+    read: list[list[int]] = [[] for _ in readers]
+    for own, reader in zip(read, readers, strict=True):
+        for step in reader:
+            own.append(step.number)
+            step.release()
+    expect(read == [[0, 1]] * 4, f"the ranks got {read}, and the cluster has {cluster.steps()}")
