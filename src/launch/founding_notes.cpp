@@ -26,8 +26,7 @@ FoundingNotes::FoundingNotes(const std::filesystem::path& cluster_file, bool is_
       cluster_id_(record.cluster_id),
       founded_file_(wire::FoundedFileFor(cluster_file)) {
   if (is_own) return;
-  // Beside a file from `sluice init`, each node has its own, since it may be taken down alone.
-  founded_file_ += fmt::format("-{}", record.id);
+  founded_file_ = wire::FoundedFileFor(cluster_file, record.id);
   ended_file_ = EndedFileOf(record);
 }
 
@@ -57,7 +56,7 @@ std::map<FoundingId, wire::NodeAddresses> FoundingNotes::Unlisted(
     const std::string name = note.filename();
     NodeId node = 0;
     std::from_chars(name.data() + prefix.size(), name.data() + name.size(), node);
-    if (listed.contains(node)) continue;
+    if (listed.contains(node) || wire::WasDelisted(note)) continue;
     const auto record = ReadRecordNote(cluster_file_, node);
     if (record && !record->removed)
       nodes[wire::ReadFounding(note, cluster_id_)][node] = record->control;
@@ -72,7 +71,9 @@ void FoundingNotes::NoteServing(FoundingId founding, const std::string& run) con
     return;
   }
   const auto rewrite = [&](nlohmann::json note) -> Status {
-    return std::exchange(note["run"], run) == run ? Status() : wire::WriteJson(founded_file_, note);
+    const bool was_delisted = note.erase("delisted") > 0;
+    const bool is_same = std::exchange(note["run"], run) == run && !was_delisted;
+    return is_same ? Status() : wire::WriteJson(founded_file_, note);
   };
   if (!is_own_) std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
 }

@@ -20,6 +20,7 @@ struct Pin {
   bool takes = false;             // A worker's open. See core/steps/workers.h.
   bool early = false;             // Its step may be undeclared. See core/streams/early_pins.h.
   NodeId gateway = kNoNode;       // Where the reader waits, if it expects few bytes.
+  LogIndex held_at = 0;           // For a get: when its open is last known to have had the step.
 };
 struct Unpin {
   Pin pin;

@@ -296,6 +296,15 @@ std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder
   return KeyFileFor(ClusterFileIn(file_or_folder)).replace_extension(".founded");
 }
 
+std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder, NodeId node) {
+  return FoundedFileFor(file_or_folder) += fmt::format("-{}", node);
+}
+
+bool WasDelisted(const std::filesystem::path& founded_file) {
+  const auto interpret = [](const json& note) -> Result<bool> { return note.contains("delisted"); };
+  return ReadJson(founded_file, interpret, Trust::kOwn).value_or(false);
+}
+
 FoundingId ReadFounding(const std::filesystem::path& founded_file, const std::string& cluster_id) {
   const auto interpret = [&](const json& document) -> Result<FoundingId> {
     return document.at("cluster_id") == cluster_id ? document.at("founding").get<FoundingId>() : 0;
@@ -362,6 +371,15 @@ Status ListNodesOf(const std::filesystem::path& file_or_folder, const ClusterSta
     auto address = ParseAddress(node.address);
     if (!address) return Fail(address.error());
     nodes.emplace(node.id, std::move(*address));
+  }
+  const auto before = ReadClusterFile(file_or_folder).map(&ClusterFile::Contacts);
+  for (const auto& [node, address] : before.value_or(NodeAddresses())) {
+    const std::filesystem::path file = FoundedFileFor(file_or_folder, node);
+    const auto delist = [&](json note) {
+      note["delisted"] = true;
+      return WriteJson(file, note);
+    };
+    if (!nodes.contains(node)) std::ignore = ReadJson(file, delist, Trust::kOwn);
   }
   return ListNodes(file_or_folder, nodes, {status.founding, status.as_of});
 }

@@ -187,8 +187,10 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
                       ? AddedRanksMetadata(staged.declaration().consumers[place].ranks, ranks)
                       : SubscribedGroupMetadata(group.subscriber, ranks);
   }
-  for (const RankSet& ranks : std::views::values(staged.holders.released_earlier)) {
-    subscribed += RanksCost(ranks.members.size());
+  for (const EarlierReleases& earlier : std::views::values(staged.holders.released_earlier)) {
+    for (const auto* ranks : {&earlier.in_other_size, &earlier.before_restart}) {
+      subscribed += RanksCost(*ranks ? (*ranks)->members.size() : 0);
+    }
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();

@@ -100,6 +100,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   StagedStep& staged = *context.state.FindLive(context.stream, pin.step);
   const auto unpinned = staged.opens.unpinned_at.find(pin.consumer);
   if (unpinned != staged.opens.unpinned_at.end() && unpinned->second > pin.as_of) return {};
+  RestoreLostClaim(context.state, context.stream, staged, pin);
   if (Status free = CheckMayPin(context.stream, staged, pin); !free) return free;
   if (SkipIfTooFarAhead(context.state, context.stream, staged, pin.consumer)) {
     FreeIfReleased(context.state, staged);
@@ -198,6 +199,10 @@ Status Apply(StreamContext& context, const Release& release) {
 
   const bool gives_up = *verdict;
   if (!gives_up) SkipIfTooFarAhead(state, context.stream, *staged, consumer);
+  // A salvage may have lost its open.
+  if (release.opened_at != 0 && release.opened_at < state.era_began_at && !release.saw_incomplete) {
+    NoteHanded(context.stream, *staged, *index);
+  }
   EndPinsOf(*staged, consumer.group, gives_up ? 0 : consumer.rank,
             gives_up ? kMaxRanks : consumer.rank + 1);
   group.gave_up = gives_up;

@@ -404,6 +404,10 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
     // A reader that has started before the import is owed what it was in the other cluster.
     if (took_record) {
       subscriber.lag = exported.lag;
+      if (subscriber.arrays_seen != ArraysSeen::kYes &&
+          subscriber.terms.arrays == exported.terms.arrays) {
+        subscriber.arrays_seen = exported.arrays_seen;
+      }
       const Step stated =
           is_new || takes_terms ? kMaxStep : subscriber.terms.first_step.value_or(kMaxStep);
       subscriber.first = std::min(exported.first, stated);

@@ -56,10 +56,28 @@ void ForEachResized(State& state, const Stream& stream, Step step, const Declara
   }
 }
 
-bool HasReleasedEarlier(const StagedStep& staged, std::size_t place, Rank rank) {
+bool HasReleasedEarlier(
+    const StagedStep& staged, std::size_t place, Rank rank,
+    std::optional<RankSet> EarlierReleases::*when = &EarlierReleases::in_other_size) {
   const auto earlier = staged.holders.released_earlier.find(place);
-  return earlier != staged.holders.released_earlier.end() &&
-         rank < earlier->second.members.size() && earlier->second.Has(rank);
+  if (earlier == staged.holders.released_earlier.end()) return false;
+  const std::optional<RankSet>& ranks = earlier->second.*when;
+  return ranks && rank < ranks->members.size() && ranks->Has(rank);
+}
+
+// The model may have yet to declare that the group has grown.
+void NoteReleasesBeforeRestart(State& state, const Stream& stream, const Consumer& consumer) {
+  for (const Generation generation : std::views::values(stream.steps.live)) {
+    StagedStep& staged = state.steps.at(generation);
+    const std::optional<std::size_t> place = FindGroup(staged.declaration(), consumer.group);
+    if (!place || !StillHolds(staged.holders.groups[*place])) continue;
+    const RankSet& released = staged.holders.groups[*place].released;
+    if (consumer.rank >= released.members.size() || !released.Has(consumer.rank)) continue;
+    std::optional<RankSet>& ranks = staged.holders.released_earlier[*place].before_restart;
+    if (!ranks) ranks = RankSet{std::vector<bool>(released.members.size())};
+    ranks->Add(consumer.rank);
+    ReckonStep(state, staged);
+  }
 }
 
 // Calls `visit(staged, place)` for each such step that the consumer's group still holds.
@@ -98,11 +116,14 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
     RankSet earlier{std::vector<bool>(ranks)};
     for (Rank rank = 0; rank < std::min<std::size_t>(ranks, group.released.members.size());
          ++rank) {
-      if (HasReleased(staged, place, rank)) earlier.Add(rank);
+      if (HasReleased(staged, place, rank) &&
+          !HasReleasedEarlier(staged, place, rank, &EarlierReleases::before_restart)) {
+        earlier.Add(rank);
+      }
     }
     staged.holders.released_earlier.erase(place);
     if (earlier.count > 0) {
-      staged.holders.released_earlier[place] = std::move(earlier);
+      staged.holders.released_earlier[place].in_other_size = std::move(earlier);
       state.streams.at(staged.stream).readers.resized[staged.GroupName(place)].gone_on = {};
     }
   }
@@ -153,12 +174,12 @@ void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer) {
 }
 
 void NoteRestarted(State& state, Stream& stream, const Consumer& consumer) {
-  if (!stream.readers.resized.contains(consumer.group)) return;
   ForEachReleasedEarlier(state, stream, consumer, [&](StagedStep& staged, std::size_t place) {
-    staged.holders.released_earlier.at(place).Erase(consumer.rank);
+    staged.holders.released_earlier.at(place).in_other_size.value().Erase(consumer.rank);
     staged.holders.groups[place].released.Erase(consumer.rank);
     ApplyRetirements(stream, staged);
   });
+  NoteReleasesBeforeRestart(state, stream, consumer);
 }
 
 }  // namespace sluice::core

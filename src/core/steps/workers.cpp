@@ -120,6 +120,20 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
               Quoted(group), with_another->Name());
 }
 
+void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pin& pin) {
+  const std::string& group = pin.consumer.group;
+  Claim* const claim = FindClaim(WorkersOf(stream, group), staged.step);
+  if (claim == nullptr || claim->token == pin.token || pin.held_at <= claim->asked_at ||
+      pin.held_at >= state.era_began_at) {
+    return;
+  }
+  *claim = {
+      .token = pin.token, .asked_at = pin.held_at, .taken_at = claim->taken_at, .earlier = DeliveriesOf(state, staged, group)};
+  EndPinsOf(staged, group, 0, 1);
+  ReckonStep(state, staged);
+  state.Touch(staged);
+}
+
 Status CheckMayPin(const Stream& stream, const StagedStep& staged, const Pin& pin) {
   const std::string& group = pin.consumer.group;
   const Claim* const claim = FindClaim(FindWorkers(stream, group), staged.step);

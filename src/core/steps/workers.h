@@ -35,6 +35,8 @@ struct Applicant {
 [[nodiscard]] inline bool TellsOfDroppedStep(const Error& error) {
   return error.code == Code::kConflict && error.step;
 }
+// A salvage may have gone back to the claim of a worker that had the step before this one.
+void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pin& pin);
 // Refuses a pin if another open has the step or, unless it `takes`, has had it since.
 [[nodiscard]] Status CheckMayPin(const Stream& stream, const StagedStep& staged, const Pin& pin);
 

@@ -647,8 +647,10 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
     if (locate.pin.consumer.observes() || Holds(**found, locate.pin)) break;
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
-    auto pinned = Submit(
-        core::StreamCommand{locate.stream, locate.epoch, ForLedger(locate.pin), locate.life});
+    core::Pin pin = ForLedger(locate.pin);
+    pin.held_at = locate.index;
+    auto pinned =
+        Submit(core::StreamCommand{locate.stream, locate.epoch, std::move(pin), locate.life});
     core::Outcome outcome = co_await pinned;
     const bool is_anothers = outcome.error && outcome.error->code == Code::kConflict;
     if (IsRefusalOfPin(outcome) || is_anothers) co_return std::move(outcome.error).value();

@@ -6,10 +6,9 @@ release. It alone never gets that step, which is freed with its new part unread,
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug, wait_until
+from lab import Lab, declaration, error_of, expect, filled, wait_until
 
 
-@open_bug("early_rank_of_grown_group_skips_step")
 def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     model = cluster.connect().writer("s")

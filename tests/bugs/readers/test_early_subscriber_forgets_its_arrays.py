@@ -7,10 +7,9 @@ For a group that has subscribed before the import, ImportSubscriptions drops the
 import numpy as np
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("early_subscriber_forgets_its_arrays")
 def test_early_subscriber_forgets_its_arrays(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     client = cluster.connect()

@@ -11,13 +11,12 @@ src/core/steps/workers.cpp takes any claim with another token for a later worker
 was taken before the caller's open. `CheckNotTaken` does compare those times.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from lab.flash import FLASH
 
 TRIES = 4  # The copy may happen to be written between the second take and the reboot.
 
 
-@open_bug("reboot_hands_step_back_to_earlier_worker")
 def test_reboot_hands_step_back_to_earlier_worker(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()
