@@ -9,6 +9,6 @@ the other cluster.
 
 **Fix.** It takes the export's word for the same arrays.
 
-**Test.** `test_early_subscriber_forgets_its_arrays`.
+**Test.** `test_early_subscriber_forgets_its_arrays`, and `test_early_subscriber_is_called_mistyped`, from a model testing the tools.
 
 **Cost.** None.

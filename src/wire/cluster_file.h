@@ -62,7 +62,8 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // Nodes note beside the cluster file that it was founded, which outlives their own folders.
 [[nodiscard]] std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder);
 // Beside a file from `sluice init`, each node has its own, since it may be taken down alone.
-[[nodiscard]] std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder, NodeId node);
+[[nodiscard]] std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder,
+                                                   NodeId node);
 // Whether ListNodesOf has dropped that node since it last served.
 [[nodiscard]] bool WasDelisted(const std::filesystem::path& founded_file);
 // 0 unless that file can be read, and speaks of this cluster.

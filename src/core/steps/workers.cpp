@@ -127,8 +127,10 @@ void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pi
       pin.held_at >= state.era_began_at) {
     return;
   }
-  *claim = {
-      .token = pin.token, .asked_at = pin.held_at, .taken_at = claim->taken_at, .earlier = DeliveriesOf(state, staged, group)};
+  *claim = {.token = pin.token,
+            .asked_at = pin.held_at,
+            .taken_at = claim->taken_at,
+            .earlier = DeliveriesOf(state, staged, group)};
   EndPinsOf(staged, group, 0, 1);
   ReckonStep(state, staged);
   state.Touch(staged);

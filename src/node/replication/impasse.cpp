@@ -86,8 +86,7 @@ LossAtStake Impasse::AtStake(const consensus::Lack& lack) const {
   if (state_.index == 0) return LossAtStake::kEveryStep;
   if (!core::ParityCovers(state_, lack.silent)) return LossAtStake::kNothing;
   // A folder of another history stops a salvage by itself, but costs no more than an empty one.
-  const bool covered =
-      !state_.withheld && core::ParityCovers(state_, lack.disks);
+  const bool covered = !state_.withheld && core::ParityCovers(state_, lack.disks);
   return covered ? LossAtStake::kStepsInMemory : LossAtStake::kEveryStep;
 }
 

@@ -22,7 +22,7 @@ struct Past {
   bool has_left = false;       // An earlier process was removed from this cluster, and so saw it.
   FoundingId last_served = 0;  // By the record beside the cluster file alone.
   core::Landmark on_disk{};    // Of that founding, by the same record. Usually empty.
-  bool is_new_job = false;  // So the nodes that joined the last one need not start again.
+  bool is_new_job = false;     // So the nodes that joined the last one need not start again.
   // The nodes that the cluster file lacks, but whose notes beside it show that they have joined.
   std::map<FoundingId, std::map<NodeId, Address>> unlisted{};
 };
