@@ -22,6 +22,7 @@ struct BeginReign {
 struct Attest {
   Landmark seen;
   bool by_node = false;  // Unlike a client, a node is surely of this founding.
+  Generation held{};     // The newest of which a node has found fragments at its start.
 };
 // A node of another founding of this cluster has been heard, and clients have used that one.
 struct MeetFounding {

@@ -54,7 +54,7 @@ struct Changes {
 
   std::set<std::string> streams;
   std::set<Generation> steps;     // Freed ones too.
-  std::set<Generation> evicted;   // By admission, so none has been opened or freed since.
+  std::set<Generation> evicted;   // None has been opened or freed since.
   std::set<Generation> catalogs;  // Their CatalogRecords.
   std::vector<Uncommitted> uncommitted;
   std::map<Generation, StepProgress> progress;  // Nobody waits for this. It has any put or release.

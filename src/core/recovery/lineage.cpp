@@ -44,7 +44,8 @@ Status Apply(State& state, const Attest& attest) {
       attest.by_node || (seen.era < EraAfterLeap(state.era, 0) && seen.index >= kEraSpan &&
                          seen.on_disk >= EraStart(seen.index));
   const bool later = credible && seen.era > state.era && (seen.index >= state.index || unnoticed);
-  if (later || (trusted && !HasPassed(state, seen))) {
+  if (later || (trusted && !HasPassed(state, seen)) || attest.held > state.last_generation) {
+    state.last_generation = std::max(state.last_generation, attest.held);
     SkipGenerationsOf(state, seen);
     PutAllInDoubt(state, EraAfter(state, seen));
   }

@@ -204,6 +204,7 @@ void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& i
     const GroupReleases exported = ReleasesOf(context.stream, import, staged, group);
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
+    for (const Rank rank : exported.ranks) NoteReleaseBeforeRestart(staged, group, rank);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
       // A record has the true progress, in which a retired rank's releases do not count.
       if (!context.stream.origin) NoteProgress(context.stream, name, staged.step + 1);

@@ -109,6 +109,8 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!staged.opens.pins.contains({pin.consumer, pin.token})) {
     if (Status room = MakeRoomForPin(context.state, staged); !room) return room;
   }
+  // Nodes evict once the whole entry is applied, so the gateway must pin it in a later one.
+  if (context.state.changes->evicted.contains(staged.generation)) return {};
   if (!TryClaim(context.state, context.stream, staged, pin)) return {};
   if (staged.state() == BufferState::kReady) context.state.Touch(staged);
   if (!staged.has_room()) context.state.changes->room = true;  // It may be due now.

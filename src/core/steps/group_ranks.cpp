@@ -73,9 +73,7 @@ void NoteReleasesBeforeRestart(State& state, const Stream& stream, const Consume
     if (!place || !StillHolds(staged.holders.groups[*place])) continue;
     const RankSet& released = staged.holders.groups[*place].released;
     if (consumer.rank >= released.members.size() || !released.Has(consumer.rank)) continue;
-    std::optional<RankSet>& ranks = staged.holders.released_earlier[*place].before_restart;
-    if (!ranks) ranks = RankSet{std::vector<bool>(released.members.size())};
-    ranks->Add(consumer.rank);
+    NoteReleaseBeforeRestart(staged, *place, consumer.rank);
     ReckonStep(state, staged);
   }
 }
@@ -162,6 +160,14 @@ void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declarati
 
 bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank) {
   return staged.holders.groups[place].released.Has(rank) || HasReleasedEarlier(staged, place, rank);
+}
+
+void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank) {
+  const GroupProgress& group = staged.holders.groups[place];
+  if (!group.subscriber.empty() || !StillHolds(group)) return;
+  std::optional<RankSet>& ranks = staged.holders.released_earlier[place].before_restart;
+  if (!ranks) ranks = RankSet{std::vector<bool>(group.released.members.size())};
+  ranks->Add(rank);
 }
 
 void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer) {

@@ -25,6 +25,7 @@ void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declarati
 
 // In a group of any size. `place` is in StepHolders::groups.
 [[nodiscard]] bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank);
+void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank);
 // The consumer has released a step.
 void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer);
 void NoteRestarted(State& state, Stream& stream, const Consumer& consumer);

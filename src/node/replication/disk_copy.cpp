@@ -158,7 +158,10 @@ Status DiskCopy::LoadNote() {
   if (intact) return {};
   has_file_ = false;
   note_ = {owner_, {self_.loop.Random(), ballot_}};
-  if (Status written = StoreNote(files_->note, true, note_); !written) Warn(written.error());
+  if (Status written = StoreNote(files_->note, true, note_); !written) {
+    is_damaged_ = true;
+    Warn(written.error());
+  }
   return {};
 }
 

@@ -53,11 +53,11 @@ void Feed::Restart() {
 
 void Feed::AllowForRestore(const wire::Pulse& pulse) {
   if (pulse.term >= pulse_.term || InTouch() || pulse.founding != pulse_.founding) return;
-  if (pulse.salvaged_into == pulse_.salvaged_into) return;
   // A pulse may also be late, or of a leader that has yet to step down.
   const Instant now = self_.loop.Now();
-  if (lower_term_.first != pulse.term) lower_term_ = {pulse.term, now};
-  if (now - lower_term_.second >= kLeaderProvesItself) ForgetLeader();
+  const bool has_paused = now - std::exchange(lower_term_.heard_at, now) > kLeaderProvesItself / 2;
+  if (lower_term_.term != pulse.term || has_paused) lower_term_ = {pulse.term, now, now};
+  if (now - lower_term_.since >= kLeaderProvesItself) ForgetLeader();
 }
 
 void Feed::ForgetLeader() {

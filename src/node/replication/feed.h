@@ -50,7 +50,7 @@ class Feed {
   // The same, if that may be behind where it was.
   void GoBack();
   // Before a pulse is received. Terms count anew in a cluster that was put back, so a node that has
-  // lost its leader listens to one of another salvage, as it would after a restart.
+  // lost its leader listens to one of a lower term, as it would after a restart.
   void AllowForRestore(const wire::Pulse& pulse);
   // On the leader, about every 50 ms.
   void Pulse(std::uint64_t term, const wire::Shunning& shunning, wire::Lifeline lifeline = {},
@@ -91,8 +91,11 @@ class Feed {
   Peers& peers_;
   consensus::Host& replica_;
 
-  std::pair<std::uint64_t, Instant>
-      lower_term_;     // Of another salvage, and when it was first heard.
+  struct LowerTerm {
+    std::uint64_t term = 0;
+    Instant since;  // Its leader has been heard without a break.
+    Instant heard_at;
+  } lower_term_;
   wire::Pulse pulse_;  // The newest.
   std::optional<Instant> heard_at_;
   std::optional<Instant> current_at_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/recovery/lineage.h"
+
 namespace sluice::node {
 namespace {
 
@@ -16,6 +18,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       state_(state),
       steps_(state),
       store_(store),
+      proposer_(proposer),
       repairer_(repairer),
       trusts_replica_(std::move(trusts_replica)),
       room_(self, state, store, proposer),
@@ -34,7 +37,11 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       catalogs_(self, state, proposer),
       auditor_(self, state, store,
                {room_, helpers_, rebuilds_, spills_, mover_, shedder_, strays_, write_offs_,
-                planner_, catalogs_}) {}
+                planner_, catalogs_}) {
+  for (const Generation generation : store.Generations()) {
+    newest_found_ = std::max(newest_found_, generation);
+  }
+}
 
 std::function<void(Generation)> Keeper::Rechecker() {
   return [this](Generation generation) { auditor_.Recheck(generation); };
@@ -94,6 +101,7 @@ void Keeper::StartOver(bool doubt) {
 
 void Keeper::TakeTurn(Auditor::Turn turn) {
   if (!Enrolled() || !trusts_replica_()) return;
+  AttestWhatWasFound();
   store_.AllowFlashUpkeep();
   room_.Lend();
   const store::StoreNews news = store_.TakeNews();
@@ -124,6 +132,13 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   catalogs_.Ask();
   room_.Report({spills_.UncountedBytes() + news.directory_bytes,
                 lacks || (room_.Full() && planner_.SeeksOwn()), news.splintered_bytes});
+}
+
+// Fragments of a step that the ledger has yet to declare show that it was put back.
+void Keeper::AttestWhatWasFound() {
+  const Generation found = std::exchange(newest_found_, {});
+  if (steps_.HeardOf(found) || !state_.other_foundings.empty()) return;
+  proposer_.Propose(core::Attest{core::LandmarkOf(state_), /*by_node=*/true, found});
 }
 
 void Keeper::StartRebuilds() {

@@ -43,6 +43,7 @@ class Keeper {
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
   void TakeTurn(Auditor::Turn turn);
+  void AttestWhatWasFound();
   void StartRebuilds();
   void Hear(const store::StoreNews& news);
   void Log(const store::StoreNews& news);
@@ -58,6 +59,7 @@ class Keeper {
   const core::Overview& state_;
   Steps steps_;
   store::Store& store_;
+  Proposer& proposer_;
   Repairer& repairer_;
   std::function<bool()> trusts_replica_;
 
@@ -77,6 +79,7 @@ class Keeper {
   Auditor auditor_;
 
   bool crowds_ledger_ = false;
+  Generation newest_found_{};  // At the start, until that has been compared with the ledger.
   bool audited_ = false;
   bool verifying_ = false;
   bool gathering_ = false;      // The store is part of the way through GatherFreePages.

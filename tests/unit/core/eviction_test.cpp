@@ -128,6 +128,24 @@ TEST(Eviction, MakesRoomForALargePutAmongUnevenNodes) {
   EXPECT_FALSE(core::RoomIsVital(rig.state()));
 }
 
+// The declaration's loan evicts at once, and not at the end of the entry.
+TEST(Eviction, AStepThatAnEntryHasEvictedIsOpenedOnlyByTheNext) {
+  Rig rig({.nodes = 4, .flash_bytes = 64 * kMiB, .ledger_bytes = 256 * kKiB, .lends = true});
+  rig.Apply("s", DeclareOf(1, StepOf(24 * kMiB)));
+  rig.Apply("s", rig.Store("s", {1, 0, 0, 24 * kMiB}));
+  const core::StagedStep& old = *rig.Find("s", 1);
+  rig.Apply(core::StepCommand{old.generation, core::StartSpill{}});
+  rig.Advance(1s);
+  ASSERT_FALSE(old.evicted());
+
+  const core::Command pin = rig.About("s", core::Pin{1, {"analysis", 0}, Token{1}});
+  rig.Apply({rig.About("s", DeclareOf(0, StepOf(20 * kMiB, 30'000))), pin});
+  ASSERT_TRUE(old.evicted());
+  EXPECT_TRUE(old.MayLeaveMemory());
+  rig.Apply(pin);
+  EXPECT_FALSE(old.MayLeaveMemory());
+}
+
 // One step is ready. The node under test has its share of it on flash.
 class ReportedRepair : public testing::Test {
  protected:

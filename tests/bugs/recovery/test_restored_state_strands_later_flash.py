@@ -1,0 +1,46 @@
+"""After the state folders are restored from a backup, the later steps' spill files fill the flash
+for good, and nothing says that those steps are lost.
+
+Promise: a loss is reported as long as anything outlives it (docs/guarantees.md). After a restore,
+the later steps' spill files stay until `sluice forget` (docs/recovery.md).
+
+Trigger: the state folders are restored, and the nodes' own `--flash-dir` is as they left it. No
+client from before is running. `forget` then frees nothing, `status` shows full flash in a cluster
+without a step, and `sluice down` refuses.
+
+Cause: the files have generations past the restored ledger's last. `HeardOf` in src/node/steps.h
+takes them for steps that the node has yet to learn of, so they never reach `Unclaimed`. Nor do they
+count as a sign of a later history, so `kept_files` and `may_lack_streams` stay unset.
+"""
+
+from lab import THREE, Lab, expect, shell
+from lab.flash import put_backlog, start_with_devices
+
+
+def test_restored_state_strands_later_flash(lab: Lab, trigger: bool) -> None:
+    cluster = start_with_devices(lab, 3)
+    names = " ".join([cluster.folder.name, *(cluster.state_folder(node).name for node in THREE)])
+
+    def reboot_after(command: str) -> None:
+        cluster.stop()
+        cluster.power_off(*THREE)
+        shell(f"cd {lab.folder} && {command}")
+        for node in THREE:
+            cluster.start(node)
+        cluster.await_status(lambda now: now["quorum"])
+
+    cluster.put(0, b"early", stream="early")
+    cluster.release(0, stream="early").must()
+    reboot_after(f"tar cf backup.tar {names}")
+    cluster.await_protected(3)
+    put_backlog(cluster)
+    reboot_after(f"rm -r {names} && tar xf backup.tar" if trigger else "true")
+
+    expect(cluster.reaches(lambda now: now["may_lack_streams"] == trigger, 60), "nobody is told")
+    cluster.await_protected(3)
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.sluice("forget").must()
+    assert not cluster.status()["buffers"]
+    emptied = cluster.reaches(lambda now: not any(node["flash_used"] for node in now["nodes"]), 30)
+    used = [node["flash_used"] for node in cluster.status()["nodes"]]
+    expect(emptied, f"no step is left, and after `forget` the nodes use {used} bytes of flash")
