@@ -111,11 +111,7 @@ ClusterStatus StatusOf(const State& state) {
     for (const Card& card : info.cards) status.nodes.back().cards.push_back(card.host);
   }
   status.host_exposure = WhyHostsAreExposed(state);
-  if (state.flash_spread != 0 && !SalvageCouldSpareDisks(state)) {
-    status.not_durable =
-        "so few disks have the ledger that a reboot could spare none; start the nodes that are "
-        "dead, or remove them, and mount any state folder that is absent";
-  }
+  if (state.flash_spread != 0) status.not_durable = WhyNoDiskIsSpare(state);
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);
   Waits waits(state);

@@ -42,11 +42,10 @@ Script Operator::Forget() {
   co_return {};
 }
 
-// A consent is refused if a fault hid the loss as it began. This operator then looks again, and
-// repeats it only for the loss that it had meant.
+// A consent is refused if a fault hid the loss as it began, or has added to it. This operator then
+// looks again, and consents to what it sees.
 Script Operator::AcceptLoss() {
   constexpr int kMostRefusals = 2;
-  const LossAtStake meant = loss_seen_;
   const auto has_verdict = [](const ClusterStatus& status) {
     return status.has_quorum || status.loss_at_stake != LossAtStake::kNothing;
   };
@@ -54,7 +53,7 @@ Script Operator::AcceptLoss() {
     const Status done = co_await Insist("accept loss", &client::Session::AcceptLoss);
     const bool refused = !done && done.error().code == Code::kConflict;
     if (refused) co_await AwaitStatus("what is at stake", has_verdict);
-    if (refused && loss_seen_ <= meant && refusals < kMostRefusals) continue;
+    if (refused && refusals < kMostRefusals) continue;
     caller_.Expect(done);
     co_return {};
   }

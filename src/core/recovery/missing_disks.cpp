@@ -90,8 +90,10 @@ bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes) {
   return domains + strangers <= DisksThatMayBeLost(state);
 }
 
-bool SalvageCouldSpareDisks(const Overview& state) {
-  const auto is_absent = [](const Node& node) { return node.dead || node.runs_without_disk; };
+std::string WhyNoDiskIsSpare(const Overview& state, const std::set<NodeId>& troubled) {
+  const auto is_absent = [&](const Node& node) {
+    return node.dead || node.runs_without_disk || troubled.contains(node.info.id);
+  };
   std::set<NodeId> unsure;
   for (const Node& node : state.nodes) {
     if (!node.removed && (is_absent(node) || !HasItsDisk(state, node.info.id, node.info.disk)))
@@ -106,7 +108,9 @@ bool SalvageCouldSpareDisks(const Overview& state) {
       lost.insert(node.domain);
     disks[node.info.id] = is_absent(node) || lost.contains(node.domain) ? kNoDisk : node.info.disk;
   }
-  return DisksVouch(state, Forgetful(state, disks));
+  if (DisksVouch(state, Forgetful(state, disks))) return {};
+  return "so few disks have the ledger that a reboot could spare none; start the nodes that are "
+         "dead, or remove them, and mount any state folder that is absent";
 }
 
 void AwaitTheDead(Overview& state, const DiskIds& disks) {

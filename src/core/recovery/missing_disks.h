@@ -29,9 +29,10 @@ using DiskIds = std::map<NodeId, std::uint64_t>;
 [[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
 // Whether they are in no more domains than may be lost. Each that the state lacks counts as one.
 [[nodiscard]] bool ParityCovers(const Overview& state, const std::set<NodeId>& nodes);
-// Whether the disks would vouch after a reboot that costs as many disks as may be lost, with none
-// from the dead.
-[[nodiscard]] bool SalvageCouldSpareDisks(const Overview& state);
+// Empty if the disks would vouch after a reboot that costs as many disks as may be lost, with none
+// from the dead or the `troubled`.
+[[nodiscard]] std::string WhyNoDiskIsSpare(const Overview& state,
+                                           const std::set<NodeId>& troubled = {});
 
 struct AcceptedLoss {
   FoundingId founding = 0;    // The new one.

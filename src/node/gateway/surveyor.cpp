@@ -7,6 +7,7 @@
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/domains.h"
 #include "core/membership/membership.h"
+#include "core/recovery/missing_disks.h"
 #include "node/absences.h"
 
 namespace sluice::node {
@@ -188,6 +189,13 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
 
 // A folder that every reboot empties has spent the parity before any disk is lost.
 void Surveyor::DoubtDurability(const Reports& reports, ClusterStatus& status) const {
+  std::set<NodeId> troubled;
+  for (const auto& [node, report] : reports) {
+    if (!report.folder_trouble.empty()) troubled.insert(node);
+  }
+  if (!troubled.empty() && state_.flash_spread != 0 && status.not_durable.empty()) {
+    status.not_durable = core::WhyNoDiskIsSpare(state_, troubled);
+  }
   for (const auto& [node, report] : std::views::reverse(reports)) {
     if (report.folder_in_memory.empty() || state_.flash_spread == 0) continue;
     status.not_durable =
