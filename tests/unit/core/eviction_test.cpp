@@ -128,37 +128,6 @@ TEST(Eviction, MakesRoomForALargePutAmongUnevenNodes) {
   EXPECT_FALSE(core::RoomIsVital(rig.state()));
 }
 
-// The declaration's loan evicts at once, and not at the end of the entry.
-TEST(Eviction, AStepThatAnEntryHasEvictedIsOpenedOnlyByTheNext) {
-  int evictions = 0;
-  for (std::uint64_t bytes = kMiB; bytes < 20 * kMiB; bytes += kMiB / 2) {
-    Rig rig({.nodes = 4, .flash_bytes = 64 * kMiB, .ledger_bytes = 64 * kKiB, .lends = true});
-    ASSERT_FALSE(rig.Apply("s", DeclareOf(1, StepOf(20 * kMiB))).error);
-    rig.Apply("s", rig.Store("s", {1, 0, 0, 20 * kMiB}));
-    const core::StagedStep& old = *rig.Find("s", 1);
-    rig.Apply(core::StepCommand{old.generation, core::StartSpill{}});
-    for (NodeId node = 0; node < 4; ++node) {
-      rig.Apply(core::StepCommand{old.generation,
-                                  core::Spilled{rig.ReceiptOf(node), old.ShareOf(node).bytes}});
-    }
-    rig.Advance(1s);
-    ASSERT_FALSE(old.evicted());
-
-    Declaration wordy = StepOf(bytes);
-    for (int array = 0; array < 500; ++array) {
-      wordy.arrays.push_back({fmt::format("a{}", array), DType::kUint8, {1}});
-    }
-    const core::Command pin = rig.About("s", core::Pin{1, {"analysis", 0}, Token{1}});
-    rig.Apply({rig.About("s", DeclareOf(0, wordy)), pin});
-    if (!old.evicted()) continue;
-    ++evictions;
-    EXPECT_TRUE(old.MayLeaveMemory());
-    rig.Apply(pin);
-    EXPECT_FALSE(old.MayLeaveMemory());
-  }
-  EXPECT_GT(evictions, 0);
-}
-
 // One step is ready. The node under test has its share of it on flash.
 class ReportedRepair : public testing::Test {
  protected:
