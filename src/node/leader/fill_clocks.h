@@ -92,7 +92,7 @@ class FillClocks {
     bool knows_begun = false;
     std::optional<Rank> late{};  // As in the ledger.
     Step step = 0;
-    Waits of_all{};   // Those that block their programs.
+    Waits of_all{};  // Those that block their programs.
     // For the ranks in `held`, also those whose programs wait for another call,
     Waits of_attended{};
     Waits of_held{};  // and until such a rank has begun the step, any.

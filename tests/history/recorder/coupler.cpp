@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "client/archive_calls.h"
 #include "rank.h"
 
 namespace sluice::history {
@@ -18,6 +19,7 @@ struct Member {
   Kind kind;
   std::string stream;
   Writer writer;
+  bool has_lease = true;
   Step next = 0;
 };
 
@@ -37,8 +39,10 @@ class Coupler {
     }
     for (const Member& member : members_) {
       if (!status) return status;
-      status = process_.Do("close", {{"member", member.stream}},
-                           [&](Timeout timeout) { return member.writer.Close(timeout); });
+      status = process_.Do("close", {{"member", member.stream}}, [&](Timeout timeout) {
+        return member.has_lease ? member.writer.Close(timeout)
+                                : client_.CloseStream(member.stream, timeout);
+      });
     }
     while (status) status = ReadAny();
     return Failed(status, Code::kEndOfStream) ? Status() : status;
@@ -48,9 +52,14 @@ class Coupler {
   Status Begin(Kind kind, std::uint64_t round) {
     const std::string stream =
         fmt::format("crowd-{}-{}-{}", process_.options().stream.name, round, members_.size());
-    const Result<Writer> writer = Persist([&] { return client_.OpenWriter(stream, 0); });
+    const bool has_lease = process_.dice().OneIn(2);
+    const Result<Writer> writer = Persist([&] {
+      return has_lease
+                 ? client_.OpenWriter(stream, 0)
+                 : client::ArchiveCalls(client_).OpenWithoutLease(stream, 0, {}, kDefaultTimeout);
+    });
     if (!writer) return tl::unexpected(writer.error());
-    Member& member = members_.emplace_back(Member{kind, stream, *writer});
+    Member& member = members_.emplace_back(Member{kind, stream, *writer, has_lease});
     Status status;
     for (auto backlog = process_.dice().Between(2, 4); status && backlog > 0; --backlog) {
       status = PutStep(member, false);

@@ -84,7 +84,7 @@ class ManyStreamsTest : public testing::TestWithParam<std::uint64_t> {
 
   template <class T, class... Parameters>
   Result<T> Insist(Session::Steps<T> (Session::*method)(client::Tries&, Parameters...),
-                   std::type_identity_t<Parameters>... arguments) {
+                   const std::type_identity_t<Parameters>&... arguments) {
     for (int left = 1000;; --left) {
       const Call<T> call = user_.Start(rng().OneOf<Timeout>({200ms, 5s}), method, arguments...);
       if (!has_fault_ && rng().Percent(5)) StartFault();
