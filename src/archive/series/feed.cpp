@@ -97,7 +97,7 @@ Status Feed::ReleaseAll(const std::vector<Step>& steps) const {
 Result<Timeout> Feed::YieldToModel() {
   using Clock = std::chrono::steady_clock;
   Probation& probation = probation_.value();
-  if (probation.IsEveryRight()) return shelf_.Clear().map([&] { return options_.patience; });
+  if (probation.HasMetMultiple()) return shelf_.Clear().map([&] { return options_.patience; });
   if (!probation.MayYield()) return options_.patience;
   if (Clock::now() < next_look_) return kYieldPause;
   const auto waiting = client_.GetStatus(options_.patience).map([&](const ClusterStatus& status) {

@@ -10,13 +10,14 @@ namespace sluice::archive {
 Probation::Probation(const Catalog& catalog, bool is_trusted, const Options& options)
     : recipe_(catalog.recipe),
       options_(options),
-      is_every_right_(is_trusted || recipe_.every == 1 || !catalog.series.empty()) {
+      is_trusted_(is_trusted),
+      has_met_multiple_(recipe_.every == 1 || !catalog.series.empty()) {
   if (!is_trusted) unmet_ = recipe_.arrays;
   for (const Series& series : catalog.series) unmet_.erase(series.declared.name);
 }
 
 void Probation::Meet(Step step, const Declaration& declaration) {
-  is_every_right_ |= recipe_.Takes(step);
+  has_met_multiple_ |= recipe_.Takes(step);
   if (MayYield()) std::ignore = PassesMultiple(step);
   if (!recipe_.Takes(step)) return;
   for (const ArraySpec& array : declaration.arrays) unmet_.erase(array.name);

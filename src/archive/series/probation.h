@@ -18,8 +18,8 @@ class Probation {
 
   // For every step that comes.
   void Meet(Step step, const Declaration& declaration);
-  [[nodiscard]] bool IsEveryRight() const { return is_every_right_; }
-  [[nodiscard]] bool IsOver() const { return is_every_right_ && unmet_.empty(); }
+  [[nodiscard]] bool HasMetMultiple() const { return has_met_multiple_; }
+  [[nodiscard]] bool IsOver() const { return IsEveryRight() && unmet_.empty(); }
 
   // For a step that the archive is done with.
   void Hold(const LiveStep& step) { held_[step.step] = step.fingerprint; }
@@ -29,15 +29,17 @@ class Probation {
 
   // Steps that only precede the stream's first multiple of --every show no mistake. If the model
   // waits for room for `waiting`, and that shows none either, the oldest may go to the shelf.
-  [[nodiscard]] bool MayYield() const { return !is_every_right_ && !held_.empty(); }
+  [[nodiscard]] bool MayYield() const { return !IsEveryRight() && !held_.empty(); }
   [[nodiscard]] std::optional<LiveStep> YieldTo(Step waiting);
 
  private:
+  [[nodiscard]] bool IsEveryRight() const { return is_trusted_ || has_met_multiple_; }
   [[nodiscard]] bool PassesMultiple(Step step);
 
   const Recipe recipe_;
   const Options& options_;
-  bool is_every_right_;
+  const bool is_trusted_;
+  bool has_met_multiple_;
   std::set<std::string> unmet_;
   std::map<Step, std::uint64_t> held_;  // With their fingerprints.
   bool has_told_of_every_ = false;

@@ -1,12 +1,8 @@
-"""The only copy of the steps that a thinned archive has released is deleted, with no word.
-
-Promise: the archive deletes `.sluice/before-N-ID` once a multiple of N has come. If none comes,
-the folder stays until you delete it (docs/archive.md).
-"""
+"""The steps that a thinned archive has saved stay until a multiple of `--every` has come."""
 
 from pathlib import Path
 
-from lab import PATIENCE, Cluster, Lab, expect, open_bug
+from lab import PATIENCE, Cluster, Lab, expect
 from lab.archives import archive, opened, start_archive
 from lab.models import put
 
@@ -14,7 +10,7 @@ from lab.models import put
 def saved_values() -> set[int]:
     return {
         int(opened(step, consolidated=False).a.values[0])
-        for step in Path("out/.sluice").glob("before-*/s/[0-9]*")
+        for step in Path("out/.sluice").glob("before-*/**/s/[0-9]*")
     }
 
 
@@ -28,14 +24,8 @@ def run_job(lab: Lab, name: str, steps: range, plus: int = 0) -> Cluster:
     return cluster
 
 
-@open_bug("trust_filters_deletes_saved_steps")
 def test_trust_filters_deletes_saved_steps(lab: Lab, trigger: bool) -> None:
-    """Trigger: the command is repeated with `--trust-filters`, of which its first run spoke.
-
-    It fails too, and still says to check the options.
-    Cause: `Feed::YieldToModel` in src/archive/series/feed.cpp clears the shelf as soon as
-    `IsEveryRight`, which that option makes true from the start.
-    """
+    """Trigger: the command is repeated with `--trust-filters`, of which its first run spoke."""
     cluster = run_job(lab, "cluster", range(1, 7))
     assert saved_values() >= {1, 2, 3, 4, 5}
     done = archive(cluster, "--every", 30, *(["--trust-filters"] if trigger else []))
@@ -43,13 +33,8 @@ def test_trust_filters_deletes_saved_steps(lab: Lab, trigger: bool) -> None:
     expect(saved_values() >= {1, 2, 3, 4, 5}, f"{saved_values()} is left by {done}")
 
 
-@open_bug("next_job_overwrites_saved_steps")
 def test_next_job_overwrites_saved_steps(lab: Lab, trigger: bool) -> None:
-    """Trigger: another job archives other steps of the same numbers there, without `--replace`.
-
-    Cause: `ShelfBefore` in src/archive/series/set_aside.cpp names the shelf by stream and N alone,
-    and `Shelf::Keep` replaces a step that has another fingerprint.
-    """
+    """Trigger: another job archives other steps of the same numbers there, without `--replace`."""
     run_job(lab, "first", range(1, 7))
     assert saved_values() >= {1, 2, 3, 4, 5}
     run_job(lab, "second", range(1, 7) if trigger else range(7, 13), plus=100)

@@ -1,0 +1,26 @@
+# Leads on readers
+
+What became of each suspicion about who is owed a step.
+
+| Lead | Outcome | Evidence |
+|---|---|---|
+| Steps that a subscriber missed are freed when their holder leaves | Fixed | `OwedSteps.WaitAgainIfTheOtherGroupHasOnlyMissedThem` |
+| The leader's abort of a passed-over step takes it from a group that has just joined | Fixed | `OwedSteps.AreNotAbortedByTheLeaderOnceAFullGroupHasJoined` |
+| Unsubscribing erases news of a rewind | Fixed | [Its page](bugs/unsubscribe_erases_news_of_rewind.md) |
+| Narrowing `every` drops earlier steps | Fixed | [Its page](bugs/narrowing_drops_steps_before_its_start.md) |
+| An old job of equal size releases for a new one | Fixed for programs, open for scripts | [Its page](bugs/program_takes_scripts_steps.md) |
+| The command of `sluice work` reads the next attempt's step | A limit, which the manual states | In one try `work` exited with 5, and the command had written nothing. A result would bear the old attempt's number, so the rewind voids it |
+| A dropped step stays with its worker after a reboot | Fixed | [Its page](bugs/dropped_step_stays_with_its_worker.md) |
+| A pin outlives its gateway | Fixed | [A pin lasts only while it is listed](bugs/abandoned_next_keeps_step_from_workers.md) |
+| A monitor that keeps many steps open stalls the model | A limit | An open step may be neither freed nor evicted. Not tried again |
+| A worker gets steps that do not name its group | Seen, and kept | A worker subscribes its group to the stream. Nothing is lost |
+| A monitor's backlog makes a drain fail | Not shown | A drain of one of four nodes passed with the 26 steps that the cluster had kept of 60. Tighter clusters were not tried |
+| A monitor of two ranks stalls a model whose steps come out of order, under a quota | Not tried | It was seen once |
+| A reboot lets a group skip an opened step | Fixed | [Its page](bugs/reboot_skips_opened_step.md) |
+| `delivery` falls short after a reboot | Not tried | |
+| After a salvage with a loss, a worker stands by for itself | Not tried | |
+| A repeated import releases for a new subscription | Fixed | [Its page](bugs/repeated_import_releases_for_new_subscription.md) |
+| A refused declaration has already freed the kept step | Ruled out for `too_large` | The step stayed. By reading, a declaration that waits for the ledger does free it. That was not tried |
+| Python's `any_of` names the last reader if a repeated release fails | Not tried | By reading, it still does |
+| `sluice history` lists a missed step as released | Not shown | It did not after `every` was widened. Other ways to miss a step were not tried |
+| A skip is told a step late | Not tried | It was seen once, and the skip was told |
