@@ -165,6 +165,8 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     }
     core::Ledger converted(migration::Open);
     ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
+    // The entry may admit a step, for whose records a finished stream then goes dormant.
+    const auto streams_before_entry = converted.state().streams;
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
     EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
@@ -198,7 +200,8 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
       ExpectSame(is.history.freed, was.history.freed);
-      ExpectSame(is.news.groups, was.news.groups);
+      const bool went_dormant = in_use != nullptr && kept == nullptr;
+      ExpectSame((went_dormant ? streams_before_entry.at(name) : is).news.groups, was.news.groups);
       ExpectSame(is.subscriptions.groups, was.subscriptions.groups);
       subscribers += is.subscriptions.groups.size();
       dormant += state.dormant.Find(name) != nullptr ? 1 : 0;
