@@ -128,6 +128,42 @@ TEST(Eviction, MakesRoomForALargePutAmongUnevenNodes) {
   EXPECT_FALSE(core::RoomIsVital(rig.state()));
 }
 
+// The readers' loan evicts at once, and not at the end of the entry.
+TEST(Eviction, AStepThatAnEntryHasEvictedIsOpenedOnlyByTheNext) {
+  constexpr Rank kReaders = 30'000;
+  int evictions = 0;
+  for (const std::uint64_t bytes : {kMiB, 4 * kMiB, 8 * kMiB}) {
+    Rig rig({.nodes = 4, .flash_bytes = 64 * kMiB, .ledger_bytes = 512 * kKiB, .lends = true});
+    ASSERT_FALSE(rig.Apply("s", DeclareOf(1, StepOf(20 * kMiB))).error);
+    rig.Apply("s", rig.Store("s", {1, 0, 0, 20 * kMiB}));
+    ASSERT_FALSE(rig.Apply("s", DeclareOf(0, StepOf(bytes, 1, kReaders))).error);
+    rig.Apply("s", rig.Store("s", {0, 0, 0, bytes}));
+    const core::StagedStep& old = *rig.Find("s", 1);
+    rig.Apply(core::StepCommand{old.generation, core::StartSpill{}});
+    for (NodeId node = 0; node < 4; ++node) {
+      rig.Apply(core::StepCommand{old.generation,
+                                  core::Spilled{rig.ReceiptOf(node), old.ShareOf(node).bytes}});
+    }
+    rig.Advance(1s);
+    if (old.evicted()) continue;
+
+    std::vector<core::Command> pins;
+    pins.reserve(kReaders + 1);
+    for (Rank rank = 0; rank < kReaders; ++rank) {
+      pins.push_back(rig.About("s", core::Pin{0, {"analysis", rank}, Token{rank + 2}}));
+    }
+    const core::Command pin = rig.About("s", core::Pin{1, {"analysis", 0}, Token{1}});
+    pins.push_back(pin);
+    rig.Apply(std::move(pins));
+    if (!old.evicted()) continue;
+    ++evictions;
+    EXPECT_TRUE(old.MayLeaveMemory());
+    rig.Apply(pin);
+    EXPECT_FALSE(old.MayLeaveMemory());
+  }
+  EXPECT_GT(evictions, 0);
+}
+
 // One step is ready. The node under test has its share of it on flash.
 class ReportedRepair : public testing::Test {
  protected:
