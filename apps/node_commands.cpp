@@ -351,8 +351,8 @@ class Dismiss {
               : fmt::format(". It may also be unable to move lost steps, such as step {} of {}",
                             lost->step, Quoted(lost->stream));
       return Fail(Code::kNotYet,
-                  "node {} is still leaving, and holds {}: run this again to wait. It keeps steps "
-                  "that are striped over more hosts than stay, until they are released{}",
+                  "node {} is still leaving, and holds {}: run this again to wait. If any steps "
+                  "are striped over more hosts than stay, it keeps those until their release{}",
                   node_, FormatSize(node->usage.memory_used + node->usage.flash_used), lost_step);
     });
   }
