@@ -105,20 +105,46 @@ The checker's operator now runs that, and flash must then be empty. `history.dis
 `refusal_of` used to repeat a call that gave `unavailable`, for fear of slow machines. In all these rounds no call of it did, so it now fails on that.
 Three tests with limits of 1 to 5 s had been loosened or taken out. They have their limits again, passed 3 runs of 3 under the load, and run alone in CI.
 
-### What can still fail by chance
-
-| Test | When | What it needs |
-|---|---|---|
-| `crowded_out_copy_called_lost` | Under stalls, fewer than 40 steps reached flash. Probably narrow stripes fill some nodes' flash first | To wait for a full flash, and not for a count |
-| `BadFlash.WhenFull*` | In 1 run of 12 under stalls, the leader logged no warning of a full flash. Not traced | |
-| History runs under ThreadSanitizer | Two failed at a load of 170, with gets 3 to 6 s past their timeouts. In a run that passed, clients waited 54 s for a core and ran for 19 s, while the probe of stalls, which mostly sleeps, saw 0.3 s. That this caused the failures is inferred | Each client could record its own wait for a core |
-| The tie test | The sound voter is away for a whole round, so one witness and its copy win | `ReplicaChecker::OnApplied` could close such a round only once the absent voter is dead. Not built |
-
-The paused writer did not vanish again, and the late report of a dead rank was not looked into.
-
 ## A checker that had the old fill clock
 
 `history.ailments` once reported `incomplete` 0.61 s after a put, under a timeout of 1 s. The record showed that the named
 rank had closed 3 s before, with no put of that step, and that the put was another rank's. Since each rank has
 [a clock of its own](fill-clocks.md), that report is due. The checker now judges each named rank by its own clock, and
 passes the same record.
+
+## One slow disk
+
+The suite had grown by another 550 tests on real processes. This time it ran under three kinds of delay, and also unhindered beside other work, at a load average of 50 to 400.
+
+| Delay | Runs of a test | Failed by chance |
+|---|---|---|
+| None | 3,366 | 4 |
+| Every thread, for up to 0.4 s, every 2 or 4 s | 659 | 6 |
+| Every sync, for up to 0.1 s | 950 | 3 |
+
+I expected shunned nodes to be the main cause again. But in 120 tests with no faults, at a load of about 100, no node was shunned at all. What failed without injected delays was mostly
+a test that acted just after the founding: `protected` and the first put wait for two disks of three, and the third node may still be writing its notes.
+
+| Failure | Cause | Whose fault |
+|---|---|---|
+| A step was `data_lost` while its devices were late | [A flash folder that lacked its founding passed for a copy by hand](bugs/copy_beneath_flash_mount_gives_data_lost.md) | The product's |
+| A command never reached a serving cluster | [It called only the contacts that refused](bugs/refusing_contacts_hide_slow_one.md) | The product's |
+| An accepted loss was refused, as having grown | [A status lacked the coordinator's report](bugs/status_misses_returned_coordinator.md). I first meant to loosen the command, which would have undone another fix | The product's |
+| No tie arose, in earlier runs | Probably [a late voter had no say](bugs/late_voter_misses_its_round.md) | The product's |
+| A partition cut off the client, and no node | A status during an election names no voters. `status()` now outwaits one | The harness's |
+| A cluster stayed unprotected after a reboot | The last step was half way to flash, and so was lost. `put_backlog`, which some 30 tests use, now waits for the spills to end | The harness's |
+| `crowded_out_copy_called_lost`, in 11 of 12 runs under stalls | Five nodes' flash was full with fewer than 40 steps. It now takes what is durable once flash has filled, and passed 8 of 8 | The test's |
+| Two backlogs did not fit | They needed full stripes | The tests' |
+| A copy of the cluster's folder met a draft, and a note was not there yet | The third node was still noting the founding | The tests' |
+| A full disk never had 0 bytes free | Probably ext4 kept a few blocks. The test now waits for a write to fail | The test's |
+| The import of 4,500 streams took over 4 minutes | It waits for the disks once for each. That cluster's folder is now in memory | The test's |
+| History runs under ThreadSanitizer had late gets, in earlier runs | Probably their clients had no core. Each now records the kernel's count of that, and a timeout leaves it out | The check's |
+
+[Another page](tests-that-gave-way.md) accounts for the tests that had been loosened, and for the failures that were seen only once.
+
+### What can still fail by chance
+
+| Tests | When |
+|---|---|
+| Those that count bytes, such as `many_small_gets_choke_their_host` | A node is shunned, so that reads rebuild or stripes are narrow. This was seen only under injected stalls |
+| Those that give a read 1 to 5 s | An election falls into it. This was not seen |

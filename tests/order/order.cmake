@@ -57,4 +57,5 @@ set_tests_properties(
   bugs.clients.busy_link_hides_backpressure
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
+  bugs.streams.k23_silent_node_delays_loss
   PROPERTIES RUN_SERIAL ON COST -1 LABELS "alone;bugs")

@@ -1,6 +1,6 @@
 // Preloaded, this makes every thread late now and then, as an overloaded machine does. About once
 // in $STALL_EVERY_MS, one that has waited sleeps on for up to $STALL_MS. Each sync also takes up
-// to $STALL_SYNC_MS, as on a busy disk. See ../README.md.
+// to $STALL_SYNC_MS, as on a busy disk, in one process in $STALL_SYNC_ONE_IN. See ../README.md.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -40,8 +40,13 @@ int poll(struct pollfd* files, nfds_t count, int timeout) {
   return late(NEXT(poll)(files, count, timeout));
 }
 
+static int has_slow_disk;
+__attribute__((constructor)) static void draw_disk(void) {
+  has_slow_disk = up_to("STALL_SYNC_ONE_IN") == 0;
+}
+
 static int slowly(int (*sync)(int), int file) {
-  usleep(1000 * up_to("STALL_SYNC_MS"));
+  if (has_slow_disk) usleep(1000 * up_to("STALL_SYNC_MS"));
   return late(sync(file));
 }
 

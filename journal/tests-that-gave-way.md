@@ -1,0 +1,50 @@
+# Tests that gave way
+
+A review of the changes between 0.3.0 and 0.4.0 found thirteen places where a test had been deleted, widened or taken out of CI, and four rules of an outside checker that had been narrowed without good reason.
+
+| What gave way | Now |
+|---|---|
+| Two tests of a late rank with small puts were deleted | Restored: `Promise.AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat` and `Promise.AlsoBehindRanksThatRunSideBySide` |
+| The history excused a step that a cut-off abort destroyed | [Fixed](bugs/failed_abort_destroys_durable_step.md), and the excuse is gone |
+| It gave a restarted rank up to 8 s | [Terms add up](bugs/elections_hold_restarted_rank.md). The rank has 2 s in which there is a leader. Time without one cannot count, since nobody could hear the old writer then |
+| `refusal_of` repeated a call that was `unavailable` | It fails on that |
+| The real test of a short put left CI, and its neighbour got 3 s | Both have their limits, and run alone |
+| Three tests waited for the ledger's copy before a power cut | `test_power_cuts_before_copies.py` has cases without the waits |
+| The history's producers always put a first step | They may close without one again. See below |
+| A lost stream's reader was not checked | It must get `data_lost`, or hear of the doubt |
+| A test expects steps in memory to be lost with most voters | It stays, as a stated limit: the loss is past the parity, and is reported |
+| Repair had 60 s for 5 | It has 5 s, and runs alone |
+| Tests of copies used one thread | Each thread's bytes in flight were already bounded. A new test moves 160 MiB on the default threads, within half of that. Views of 64 MiB took at most 17 MiB in 32 puts |
+| A thin read was repeated until it was cheap | Only while a node is shunned |
+| One missed poll was an outage, and the tie test checked no exit code | It is one only with a fault or an election. The tie test wants its gets refused |
+
+| The narrowed rule | Now |
+|---|---|
+| A worker's stream ended before its dropped step | [Fixed](bugs/worker_ends_with_its_dropped_step.md) |
+| Quotas were not judged during a fault | [Fixed](bugs/repair_passes_quota.md) |
+| `incomplete` was late after an election | [Clocks are handed over](fill-clocks.md), also [between quick elections](bugs/quick_elections_hide_dead_rank.md) |
+| A repeated put is `unavailable` while more nodes recover than the parity covers | Unchanged. Only that put's own nodes count. The ledger cannot know which fragments a recovering node still has, and success would vouch for bytes that may be lost. Asking the nodes was not built |
+
+## A stream with no step
+
+With producers that close at once, the history broke a rule in one of its first two runs: a reader got `end_of_stream` after one rank had closed, and before the others had. Only a step says how many ranks there are, so the cluster cannot know better.
+After a salvage, such a stream also gives `data_lost` once, since it looks just like one whose steps were lost. The check allows both, but only for a stream that never has an acknowledged put.
+
+## Failures that were seen once
+
+| Failure | Outcome |
+|---|---|
+| No tie arose | [Its probable cause is fixed](bugs/late_voter_misses_its_round.md) |
+| Up to 19 of 1,548 tests failed under injected delays | Later rounds failed about 1 in 100, and [each of the last round's is traced](tests-that-fail-now-and-then.md#one-slow-disk) |
+| Spill files vanished while a salvage waited. A released step came back. A running rank was called lost. Parts of an archive stopped after a rewind | Each has a fix for an inferred cause, and a staged test. None has recurred |
+| A cluster stayed unprotected with earlier copies of its ledger put back | Not traced. Its test no longer puts copies back, and restores from older folders have since been fixed and tested in `tests/bugs/recovery` |
+| A client left a live gateway, in 1 run of 60 | Not traced further. Leaving is a guess that now costs nothing, and its test is back in CI |
+| A dead rank was reported after 5.3 s, where 4 are allowed | Its control threads were being held. The test keeps its limit, and runs alone |
+| A stopped writer's process vanished | Not traced, and it has not recurred |
+| `LossyLink.CostsTheLeaderItsLead` had 45 steps for 46 | Not traced. It is simulated, so it passes or fails for good on each commit |
+| A host's ranks lagged for minutes in the run of 2 TB. A step stalled for 21 s among 4,096 readers. A repair of two million fragments did not end in 3 minutes | Not tried: they need many machines |
+| Seeds 122107 and 307964 of earlier commits | Not traced |
+
+## Planted bugs
+
+Eight of the simulator's planted bugs no longer applied. All were mended, and each was seen to be caught. `ignore-the-names-of-runs` was missed at first, because a step of two runs now also waits for repeats. It takes out both guards.
