@@ -120,10 +120,10 @@ The suite had grown by another 550 tests on real processes. This time it ran und
 |---|---|---|
 | None | 3,366 | 4 |
 | Every thread, for up to 0.4 s, every 2 or 4 s | 659 | 6 |
-| Every sync, for up to 0.1 s | 950 | 3 |
+| Every sync, for up to 0.1 s | 949 | 3 |
 
-I expected shunned nodes to be the main cause again. But in 120 tests with no faults, at a load of about 100, no node was shunned at all. What failed without injected delays was mostly
-a test that acted just after the founding: `protected` and the first put wait for two disks of three, and the third node may still be writing its notes.
+I expected shunned nodes to be the main cause again. But in 120 tests with no faults, at a load of about 100, no node was shunned at all. Two of the four failures without injected delays were of
+tests that acted just after the founding: `protected` and the first put wait for two disks of three, and the third node may still be writing its notes.
 
 | Failure | Cause | Whose fault |
 |---|---|---|

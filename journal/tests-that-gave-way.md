@@ -36,7 +36,7 @@ After a salvage, such a stream also gives `data_lost` once, since it looks just 
 |---|---|
 | No tie arose | [Its probable cause is fixed](bugs/late_voter_misses_its_round.md) |
 | Up to 19 of 1,548 tests failed under injected delays | Later rounds failed about 1 in 100, and [each of the last round's is traced](tests-that-fail-now-and-then.md#one-slow-disk) |
-| Spill files vanished while a salvage waited. A released step came back. A running rank was called lost. Parts of an archive stopped after a rewind | Each has a fix for an inferred cause, and a staged test. None has recurred |
+| Spill files vanished while a salvage waited. A released step came back. A running rank was called lost. Parts of an archive stopped after a rewind | Each has a fix for an inferred cause, and a test. None has recurred |
 | A cluster stayed unprotected with earlier copies of its ledger put back | Not traced. Its test no longer puts copies back, and restores from older folders have since been fixed and tested in `tests/bugs/recovery` |
 | A client left a live gateway, in 1 run of 60 | Not traced further. Leaving is a guess that now costs nothing, and its test is back in CI |
 | A dead rank was reported after 5.3 s, where 4 are allowed | Its control threads were being held. The test keeps its limit, and runs alone |

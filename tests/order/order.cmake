@@ -52,8 +52,9 @@ set_tests_properties(
   python.sizes
   PROPERTIES RESOURCE_LOCK memory COST 1000)
 
-# These have limits of a few seconds, so they run alone, and last.
+# These have limits of a few seconds, or need every node to keep up, so they run alone, and last.
 set_tests_properties(
+  HeavyMemory.AcknowledgedBytesFillTwoThirdsOfNineNodes
   bugs.clients.busy_link_hides_backpressure
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
