@@ -82,6 +82,11 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
     for (const wire::StepImage& step : image.steps) {
       if (step.awaits_subscriber) saved.record.subscriptions.waiting.Add(step.step);
     }
+    // Steps that a model has put for an archive need no consent, wherever they go.
+    const bool has_imported = std::ranges::any_of(image.steps, &wire::StepImage::is_imported);
+    for (auto& [group, subscriber] : saved.record.subscriptions.groups) {
+      subscriber.is_provisional &= has_imported;
+    }
   }
   return clashes;
 }

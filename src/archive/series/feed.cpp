@@ -44,8 +44,7 @@ std::optional<Step> FindWaiting(const ClusterStatus& status, const std::string& 
 Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
   const auto& groups = view.record.subscriptions.groups;
-  const auto claim = std::ranges::find(view.image.claims, group_, &wire::ClaimImage::group);
-  const bool was_provisional = claim != view.image.claims.end() && claim->is_provisional;
+  const bool was_provisional = groups.contains(group_) && groups.at(group_).is_provisional;
   may_meet_backlog_ = was_provisional || (!catalog.has_begun && !groups.contains(group_));
   const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
   return Subscribe(is_thinned || (probation.IsOver() && !was_provisional) ? recipe_.every : 1)

@@ -102,7 +102,8 @@ Result<core::StepSet> StepsDueToOthers(const std::string& stream, const std::str
     const auto& groups = record.subscriptions.groups;
     const auto is_firm = [&](const core::GroupReleases& other) {
       return other.subscriber != group && groups.contains(other.subscriber) &&
-             !groups.at(other.subscriber).terms.max_lag;
+             !groups.at(other.subscriber).terms.max_lag &&
+             !groups.at(other.subscriber).is_provisional;
     };
     core::StepSet due;
     for (const wire::StepImage& step : image->steps) {

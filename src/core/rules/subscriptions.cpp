@@ -398,6 +398,7 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
     if (stream.subscriptions.left.contains(name)) continue;
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
     Subscriber& subscriber = entry->second;
+    subscriber.is_provisional &= exported.is_provisional;
     const bool takes_terms =
         std::exchange(subscriber.has_default_terms, false) && exported.terms.ranks == 1;
     if (takes_terms) subscriber.terms = exported.terms;

@@ -131,7 +131,7 @@ Subscriptions Portable(const Subscriptions& subscriptions) {
   portable.waiting = subscriptions.waiting;
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
-    subscriber.has_default_terms = subscriber.has_rejoined = subscriber.is_provisional = false;
+    subscriber.has_default_terms = subscriber.has_rejoined = false;
     if (subscriber.workers) subscriber.workers = Workers{};
   }
   ForgetWhenChanged(portable);

@@ -74,11 +74,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   if (!stream.Unknown()) image.record = migration::PortableRecord(request.record_format, stream);
   image.owed_end = stream.beginning.owed_end;
-  for (const auto& [group, claim] : stream.claims) {
-    const auto& subscribers = stream.subscriptions.groups;
-    image.claims.push_back(
-        {group, claim, subscribers.contains(group) && subscribers.at(group).is_provisional});
-  }
+  for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);

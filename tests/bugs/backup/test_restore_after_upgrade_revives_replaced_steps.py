@@ -27,8 +27,7 @@ def test_restore_after_upgrade_revives_replaced_steps(lab: Lab, trigger: bool) -
     if trigger:
         upgrade(cluster)
 
-    cluster.reboot(*cluster.two_holders())
-    cluster.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+    cluster.lose_every_step()
     assert cluster.sluice("import", "--from", "saved", "--restore").code == 6
     restored = cluster.sluice("import", "--from", "saved", "--restore", "--skip-gaps")
     expect(

@@ -23,8 +23,7 @@ def test_restore_by_hand_revives_discarded_steps(
     if not trigger:
         cluster.sluice("export", "--to", "saved").must()
 
-    cluster.reboot(*cluster.two_holders())
-    cluster.await_status(lambda now: now["buffers"] and now["buffers"][0]["state"] == "lost")
+    cluster.lose_every_step()
     restored = cluster.sluice("import", "--from", "saved", "--restore")
     assert ("Give --skip-gaps" in restored.err) == trigger
     if trigger and not by_hand:

@@ -18,8 +18,7 @@ def test_restore_recipe_drops_saved_step(lab: Lab, trigger: bool) -> None:
     if trigger:  # The same export, after the releases.
         cluster.sluice("export", "--to", "saved").must()
 
-    cluster.reboot(*cluster.two_holders())
-    cluster.await_status(lambda now: now["buffers"] and now["buffers"][0]["state"] == "lost")
+    cluster.lose_every_step()
     restored = cluster.sluice("import", "--from", "saved", "--restore").must()
     cluster.sluice("close", "s", "--attempt", cluster.status()["streams"][0]["attempt"]).must()
 

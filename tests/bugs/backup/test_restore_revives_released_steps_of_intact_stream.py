@@ -29,8 +29,7 @@ def test_restore_revives_released_steps_of_intact_stream(
     for _ in made_again:
         reader.next().release()
 
-    cluster.reboot(*cluster.two_holders())
-    cluster.await_status(lambda now: [step["state"] for step in now["buffers"]] == ["lost"])
+    cluster.lose_every_step()
     words = ["import", "--from", "saved", "--restore", *([] if trigger else ["s"])]
     restored = cluster.sluice(*words)
     if "--skip-gaps" in restored.err:

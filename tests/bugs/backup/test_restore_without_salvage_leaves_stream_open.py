@@ -12,8 +12,7 @@ def test_restore_without_salvage_leaves_stream_open(lab: Lab, trigger: bool) -> 
         cluster.sluice("close", "s").must()
     cluster.sluice("export", "--to", "saved").must()
     cluster.sluice("close", "s").must()
-    cluster.reboot(*cluster.two_holders())
-    cluster.await_status(lambda now: now["buffers"] and now["buffers"][0]["state"] == "lost")
+    cluster.lose_every_step()
 
     cluster.sluice("import", "--from", "saved", "--restore").must()
     steps, code = read_all(cluster, wait=10)

@@ -2,7 +2,7 @@
 
 Promise (O49, docs/export.md): a restore rewinds if the folder has a sound copy of every live or
 released step that the rewind would discard. Only what is gone is called lost.
-Trigger: all hosts of the cluster that imported the folder reboot. In the control only two do.
+Trigger: all hosts of the cluster that imported the folder reboot. In the control only three do.
 """
 
 from lab import MIB, Lab, expect, noise
@@ -23,7 +23,6 @@ def test_salvage_hides_released_steps_of_import(lab: Lab, trigger: bool) -> None
     if trigger:
         reboot(second)
     else:
-        second.reboot(*second.two_holders())
-        second.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+        second.lose_every_step()
     restored = second.sluice("import", "--from", "saved", "--restore")
     expect(restored.code == 0 and second.steps() == [0, 1, 2, 3], restored)

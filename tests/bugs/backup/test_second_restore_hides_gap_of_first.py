@@ -15,8 +15,7 @@ def test_second_restore_hides_gap_of_first(lab: Lab, trigger: bool) -> None:
     codes = []
     for _ in range(2 if trigger else 1):
         cluster.await_protected()
-        cluster.reboot(*cluster.two_holders())
-        cluster.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+        cluster.lose_every_step()
         restored = cluster.sluice("import", "--from", "saved", "--restore", "--skip-gaps")
         assert "Rewound" in restored.text, restored
         codes.append(restored.code)

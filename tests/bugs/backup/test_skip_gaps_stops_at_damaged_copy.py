@@ -30,8 +30,7 @@ def test_skip_gaps_stops_at_damaged_copy(lab: Lab, trigger: bool, fate: str) -> 
     if fate == "salvaged":
         reboot(cluster)
     else:
-        cluster.reboot(*cluster.two_holders())
-        cluster.await_status(lambda now: {step["state"] for step in now["buffers"]} == {"lost"})
+        cluster.lose_every_step()
     restored = cluster.sluice("import", "--from", "saved", "--restore", "--skip-gaps")
     states = {step["step"]: step["state"] for step in cluster.status()["buffers"]}
     expect({0, 1, 3} <= states.keys() and "lost" not in states.values(), f"{states}: {restored}")

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from typing import Any
 
 from lab.cluster import Cluster, Status
 from lab.waiting import PATIENCE, await_exit
@@ -38,3 +39,16 @@ class LocalCluster(Cluster):
     def reboot(self, *ids: int) -> None:
         self.power_off(*ids)
         self.up()
+
+    def lose_every_step(self) -> None:
+        """Reboots two nodes, and then two others if a step had left one of those out."""
+
+        def all_lost(now: Any) -> bool:
+            return {step["state"] for step in now["buffers"]} == {"lost"}
+
+        first = self.two_holders()
+        self.reboot(*first)
+        if not self.reaches(all_lost, 10):
+            self.await_status(lambda now: all(node["state"] == "up" for node in now["nodes"]))
+            self.reboot(*[node["id"] for node in self.nodes() if node["id"] not in first][:2])
+            self.await_status(all_lost)
