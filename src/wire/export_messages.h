@@ -43,7 +43,6 @@ struct StepImage {
 struct ClaimImage {
   std::string group;
   core::GroupClaim claim;
-  bool is_provisional = false;  // The group's subscription. See core::Subscribe.
 };
 
 // One stream at one entry of the log.

@@ -50,7 +50,7 @@ struct Subscriber {
   std::optional<Workers> workers{};
   bool resized = false;  // It may have had another number of ranks, whose job may still run.
   ArraysSeen arrays_seen = ArraysSeen::kYes;
-  // What matters if an import comes. No export has these three.
+  // What matters if an import comes. No export has the first two.
   bool has_default_terms = false;  // A worker made it, and nobody has chosen any.
   bool has_rejoined = false;       // An export's releases are those of an earlier subscription.
   bool is_provisional = false;     // As in Subscribe.
