@@ -29,7 +29,26 @@ reaches. The list is part of the stream's exported record.
 An index also keeps the saved steps that have been released, since their files stay anyway. So a folder that is exported
 to regularly seldom has a gap.
 
+## One record of gaps
+
+At first a step left the list when the stream passed it, and lived on only as a `Loss`. But a `Loss` is news: one
+interval, which a rewind cuts off and the next loss replaces. Each path that did either had to rescue the gap, and three
+did not. Now `Stream::gaps` keeps a lost step until a step of its number is declared, or a rewind that is no restore's
+reaches it. The step is `ahead` or `passed`. Passing makes news, and a restore's rewind puts it ahead again. A `Loss` that
+is replaced or cut off first leaves there the steps that it is known to have cost, and the first that it may have cost.
+An import adds each complete step that it cannot bring. `core/streams/gaps.cpp` has all of these rules.
+
+| Other option | Outcome |
+|---|---|
+| Add every step that a salvage drops, at once | Rejected. Some were owed only to laggards or observers, or had been released, and every consumer would hear of them |
+| Let the export mark a step that is lost past the parity | Rejected. It would miss a copy that is damaged later, and every earlier release's export |
+| Give a move after a salvage a restore's rewind | Not built. Consumers would get `rewound` in place of `data_lost`, but the two clusters would count attempts differently |
+
+Each set keeps 256 notes, and beyond that counts the numbers between its oldest gaps as lost too.
+
 ## What stays
+
+Every group hears of a gap, even one that had released the step, or does not take it.
 
 Parts of an import do not rewind, since a part may find a step unreadable that part 0 has not read. The operator begins
 with one process, and interrupts it after the rewind.

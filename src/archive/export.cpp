@@ -324,9 +324,8 @@ class Exporter {
         continue;
       }
       const Index::Stream& stream = index_.streams.at(name);
-      Status whole = CheckNoLoss(stream);
-      if (whole) whole = CheckImported(name);
-      if (!whole) {
+      for (const Status& whole : {CheckNoLoss(stream), CheckImported(name)}) {
+        if (whole) continue;
         shortfall.Note(fmt::format("stream {} was not exported whole", Quoted(name)),
                        whole.error());
       }

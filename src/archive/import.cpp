@@ -86,7 +86,7 @@ class StreamImport {
       return {};
     }
     if (!whole && !unreadable && EndsTheImport(whole.error())) return Fail(whole.error());
-    if (!whole) NoteGap(whole.error());
+    if (Status noted = whole ? Status() : NoteGap(whole.error()); !noted) return noted;
     // Unfinished steps at the end are no gap before any other.
     const auto is_saved = [](const auto& step) { return step.second.fingerprint.has_value(); };
     const bool stops =
@@ -146,9 +146,10 @@ class StreamImport {
   // To declare a step that a restore has given up would end the news of its loss.
   Status DropDamaged(const StreamNow& now) {
     if (!choices_.restore || !choices_.skip_gaps) return {};
-    for (const Step step : now.record.beginning.unrestored) {
-      const auto place = saved_.steps.find(step);
-      if (place == saved_.steps.end() || !place->second.fingerprint) continue;
+    for (auto next = saved_.steps.begin(); next != saved_.steps.end();) {
+      const auto place = next++;
+      const Step step = place->first;
+      if (!now.record.gaps.ahead.Has(step) || !place->second.fingerprint) continue;
       Status sound = VerifySaved(context_.folder, {name_, step, place->second.fingerprint.value()},
                                  context_.crew);
       if (sound) continue;
@@ -278,10 +279,17 @@ class StreamImport {
     if (!IsPastLast(next) && Prepare(next_, next)) std::ignore = next_->Declare();
   }
 
-  void NoteGap(const Error& error) {
+  Status NoteGap(const Error& error) {
+    const auto& [step, entry] = *at_;
+    if (entry.fingerprint && !verdicts_.aborted.contains(step)) {
+      const Result<core::Epoch> noted = context_.calls.Import(
+          name_, epoch_.value(), wire::MissStep{step, *entry.fingerprint, choices_.skip_gaps},
+          context_.options.patience);
+      if (!noted && EndsTheImport(noted.error())) return Fail(noted.error());
+    }
     had_gap_ = true;
-    shortfall_.Note(name_, at_->first, error);
-    if (step_ && choices_.skip_gaps) step_->Abort();
+    shortfall_.Note(name_, step, error);
+    return {};
   }
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.

@@ -113,11 +113,6 @@ Status StepImport::AskForRoom() {
   return told.and_then([&] { return PutNothing({false, kShortWait}); });
 }
 
-void StepImport::Abort() const {
-  std::ignore = context_.calls.Import(
-      stream_, epoch_, wire::AbortImport{step_, manifest_.fingerprint}, options_.patience);
-}
-
 Status StepImport::Put(const std::function<void()>& before_seal) {
   std::vector<Rank> ranks;
   for (Rank rank = 0; rank < declaration_.participants; ++rank) {

@@ -57,8 +57,6 @@ class StepImport {
   // It fails at once, with a retryable error, if it must wait for room or for another part.
   // `before_seal` is called while the step is sure to be unfinished still.
   [[nodiscard]] Result<bool> Advance(const std::function<void()>& before_seal);
-  // So that readers do not wait for it. A step that is complete, or is another's, stays.
-  void Abort() const;
 
   // The cluster has the step, and all patience was spent on trying to read it.
   [[nodiscard]] bool unreadable() const { return unreadable_; }

@@ -30,14 +30,11 @@ std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
   return entries;
 }
 
-// A step that the cluster has lost is not missing if the export has it.
-void NarrowLoss(Index::Stream& saved) {
-  const auto is_saved = [&](Step step) {
-    const auto entry = saved.steps.find(step);
-    return entry != saved.steps.end() && entry->second.fingerprint;
-  };
-  std::optional<core::Loss>& loss = saved.record.loss;
-  while (loss && loss->Covers(loss->first) && is_saved(loss->first)) ++loss->first;
+// A step that the cluster has lost is not missing if the export has it. Its consumers must still
+// hear of the loss, since their releases went with it.
+Step FirstUnsaved(const Index::Stream& saved, Step step) {
+  while (saved.steps.contains(step) && saved.steps.at(step).fingerprint) ++step;
+  return step;
 }
 
 }  // namespace
@@ -77,7 +74,6 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   if (!image.record.empty()) {
     saved.record = std::move(*record);
     saved.epoch = image.epoch;
-    NarrowLoss(saved);
     // The record lacks those that began to wait under release 0.4.0.
     for (const wire::StepImage& step : image.steps) {
       if (step.awaits_subscriber) saved.record.subscriptions.waiting.Add(step.step);
@@ -92,19 +88,22 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
 }
 
 Status CheckNoLoss(const Index::Stream& saved) {
-  const std::set<Step>& unrestored = saved.record.beginning.unrestored;
+  const std::optional<Step> gap = saved.record.gaps.ahead.FirstFrom(0);
   const std::vector<core::PastRewind>& rewinds = saved.record.epochs.rewinds;
-  if (!unrestored.empty() && (rewinds.empty() || !rewinds.back().was_followed)) {
+  if (gap && (rewinds.empty() || !rewinds.back().was_followed)) {
     return Fail(Code::kDataLost,
                 "step {} was lost, and no restore has brought it back. Restart the model there, or "
                 "its consumers are told of the loss",
-                *unrestored.begin());
+                *gap);
   }
   if (!core::HasUntoldLoss(saved.record)) return {};
+  const core::Loss& loss = saved.record.loss.value();
+  const Step first = FirstUnsaved(saved, loss.first);
+  if (!loss.Covers(first)) return {};
   return Fail(Code::kDataLost,
               "from step {} on, steps that the folder lacks may have been lost in a salvage, or "
-              "before a restore. Consumers are told so after an import",
-              saved.record.loss.value().first);
+              "before an import. Consumers are told so after an import",
+              first);
 }
 
 }  // namespace sluice::archive

@@ -122,11 +122,11 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   verdicts.was_reopened = is_salvaged && !loss->was_closed && lineage.saved.record.closed() &&
                           !lineage.now.record.news.groups_lost_in;
   if (is_salvaged) verdicts.unsaved = UnsavedSteps(lineage, *loss);
-  for (const Step step : lineage.now.record.beginning.unrestored) {
-    const auto entry = lineage.saved.steps.find(step);
-    if (entry == lineage.saved.steps.end() || !entry->second.fingerprint)
-      verdicts.unsaved.Add(step);
+  core::StepSet gaps = lineage.now.record.gaps.ahead;
+  for (const auto& [step, entry] : lineage.saved.steps) {
+    if (entry.fingerprint) gaps.Erase(step);
   }
+  verdicts.unsaved.AddAll(gaps);
   verdicts.was_closed =
       verdicts.unsaved.empty() &&
       ((is_salvaged && loss->was_closed) || core::WasClosedBeforeRestore(lineage.now.record));

@@ -101,15 +101,19 @@ struct ImportStep {
   bool for_observers = false;   // It is the stream's `lost_to_observers`, if that is still missed.
 };
 
-// These two do nothing unless an import is still filling that very step.
+// It does nothing unless an import is still filling that very step.
 struct ContinueImport {
   Step step = 0;
   std::uint64_t fingerprint = 0;
   std::uint64_t receipt_for = 0;  // The source of an export that has been put up to this step.
 };
-struct AbortImport {
+
+// The step was complete, and the import cannot bring it. Unless the stream has had that number, its
+// consumers are told. See core/streams/gaps.h.
+struct MissStep {
   Step step = 0;
   std::uint64_t fingerprint = 0;
+  bool aborts = false;  // If an import is still filling that very step.
 };
 
 // Closes the stream, unless it has a writer, or a step from `end` on.
@@ -118,7 +122,7 @@ struct CloseImported {
 };
 
 struct Import {
-  using Action = std::variant<ImportStream, ImportStep, ContinueImport, AbortImport, CloseImported>;
+  using Action = std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported>;
   Action action;
 };
 

@@ -195,15 +195,16 @@ struct ContinueImport {
   std::uint64_t fingerprint = 0;
   std::uint64_t receipt_for = 0;
 };
-struct AbortImport {
+struct MissStep {
   Step step = 0;
   std::uint64_t fingerprint = 0;
+  bool aborts = false;
 };
 struct CloseImported {
   Step end = 0;
 };
 struct Import {
-  using Action = std::variant<ImportStream, ImportStep, ContinueImport, AbortImport, CloseImported>;
+  using Action = std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported>;
   Action action;
 };
 

@@ -219,10 +219,10 @@ Script ImportARewoundStream() {
           On(importing(1), 1),
           RestoreReplica{},
           On(Putting(0, 1), 1),
-          On(Import{AbortImport{0, 1}}, 1),
+          On(Import{MissStep{0, 1, true}}, 1),
           wire::Open{"s", 1, {0, {"g", 0}}},
           On(Import{ContinueImport{1, 2}}, 1),
-          On(Import{AbortImport{1, 2}}, 1),
+          On(Import{MissStep{1, 2, true}}, 1),
           On(Import{CloseImported{3}}, 1),
           On(Rewind{1, Token{1}}, 1)};
 }

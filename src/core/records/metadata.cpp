@@ -213,13 +213,13 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
 }
 
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
-  const std::size_t notes = stream.history.freed.notes() + stream.writers.former.missed.notes() +
-                            stream.writers.former.detached.notes() +
-                            stream.writers.former.closed.notes() + stream.history.given_up.size() +
-                            stream.history.aborted.size() + stream.epochs.rewinds.size() +
-                            stream.beginning.unrestored.size() + stream.writers.lost.size() +
-                            stream.writers.missed.size() + stream.ending.reopeners.size() +
-                            stream.lists.checked_cuts.size() + stream.history.rewound_aborts.size();
+  const std::size_t notes =
+      stream.history.freed.notes() + stream.writers.former.missed.notes() +
+      stream.writers.former.detached.notes() + stream.writers.former.closed.notes() +
+      stream.history.given_up.size() + stream.history.aborted.size() +
+      stream.epochs.rewinds.size() + stream.gaps.ahead.notes() + stream.gaps.passed.notes() +
+      stream.writers.lost.size() + stream.writers.missed.size() + stream.ending.reopeners.size() +
+      stream.lists.checked_cuts.size() + stream.history.rewound_aborts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
       kStream + 3 * NameCost(name) + notes * kNote + stream.readers.retired.size() * kNamedNote;

@@ -35,6 +35,7 @@ struct Loss {
   std::map<std::string, Step> earlier_for{};
   // If known: from here up to its last, `dropped` has every step that was lost.
   std::optional<Step> listed_from{};
+  bool is_of_gaps = false;  // Nothing is in doubt but the stream's `gaps`.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
   [[nodiscard]] Step FirstFor(const std::string& group) const {
@@ -205,9 +206,14 @@ struct Beginning {
   // The lowest step that a writer has declared here and no rewind has discarded, since the last
   // salvage, restore or implied rewind. What an archive has from before then is of another history.
   std::optional<Step> written_from{};
-  bool is_resumed = false;      // It was rewound after a salvage, and no writer has gone on yet.
-  Step owed_end = 0;            // As in ImportStream.
-  std::set<Step> unrestored{};  // As in Rewind, until they are put again or the stream passes them.
+  bool is_resumed = false;  // It was rewound after a salvage, and no writer has gone on yet.
+  Step owed_end = 0;        // As in ImportStream.
+};
+
+// Lost steps that nothing has replaced. streams/gaps.h has its rules.
+struct Gaps {
+  StepSet ahead{};   // Consumers are told if the stream goes past one of these.
+  StepSet passed{};  // It has gone past these, and a restore may take it back before them.
 };
 
 // Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.
@@ -247,6 +253,7 @@ struct Stream {
   Beginning beginning;
   Ending ending;
   std::optional<Loss> loss;
+  Gaps gaps;
   std::optional<StreamOrigin> origin;
   Bytes mark;  // See Mark.
 

@@ -188,13 +188,14 @@ struct Tags<core::Stream> {
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(692, stream.beginning.owed_end);
-    field(693, stream.beginning.unrestored);
     field(771, stream.room.largest);
     field(802, stream.room.records);
     field(830, stream.history.rewound_aborts);
     field(831, stream.beginning.unused_to);
     field(870, stream.room.accepted_bytes);
     field(850, stream.writers.taken_at);
+    field(845, stream.gaps.ahead);
+    field(846, stream.gaps.passed);
   }
 };
 

@@ -18,6 +18,7 @@
 #include "core/steps/waiting.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/gaps.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
@@ -289,9 +290,17 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   return Apply(context, ContinueImport{import.step, import.fingerprint});
 }
 
-Status Apply(StreamContext& context, const AbortImport& abort) {
-  if (FindUnfinished(context, abort.step, abort.fingerprint) == nullptr) return {};
-  return Apply(context, Abort{abort.step});
+Status Apply(StreamContext& context, const MissStep& miss) {
+  Stream& stream = context.stream;
+  if (miss.aborts && FindUnfinished(context, miss.step, miss.fingerprint) != nullptr) {
+    if (Status aborted = Apply(context, Abort{miss.step}); !aborted) return aborted;
+  } else if (miss.step > kMaxStep || stream.steps.live.contains(miss.step) ||
+             stream.history.freed.Has(miss.step)) {
+    return {};
+  }
+  NoteNotImported(stream, miss.step);
+  context.Changed();
+  return {};
 }
 
 Status Apply(StreamContext& context, const CloseImported& close) {
@@ -313,6 +322,9 @@ Status Apply(StreamContext& context, Epoch epoch, Import& import) {
   }
   Status current = CheckEpoch(context.name, stream, epoch);
   if (current && !TookRecordInThisEra(stream)) current = CheckResumed(context.name, stream);
+  // The importer would answer a loss with a rewind, and then have nothing to restore.
+  if (!current && record != nullptr)
+    return OpenRecord(record->record).and_then([&](const Stream& /*opened*/) { return current; });
   if (!current) return current;
   return std::visit([&](const auto& action) { return Apply(context, action); }, import.action);
 }

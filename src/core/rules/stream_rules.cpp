@@ -11,6 +11,7 @@
 #include "core/steps/skips.h"
 #include "core/steps/suspects.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/gaps.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/holders.h"
@@ -71,6 +72,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   if (rewind.kind == RewindKind::kRequested && !rewind.spares_steps) {
     ClearSuspects(state, stream, rewind.first);
   }
+  RewindGaps(stream, rewind);
   const Step owed_end = std::min(stream.beginning.owed_end, rewind.first);
   stream.beginning.owed_end = stream.End() < owed_end ? owed_end : 0;
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
@@ -84,7 +86,6 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   // A restore undoes nothing but the loss.
   const bool restores = rewind.kind == RewindKind::kRestore;
   const bool was_closed = restores && (stream.closed() || WasClosedBeforeRestore(stream));
-  NoteUnrestored(stream, rewind);
   RewindEndings(stream, rewind);
   ForgetGiveUpsFrom(stream, rewind.first);
   RewindSubscriptions(stream, rewind.first);

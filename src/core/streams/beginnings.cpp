@@ -2,22 +2,16 @@
 
 #include <algorithm>
 
+#include "core/streams/gaps.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
+#include "core/streams/origin.h"
 
 namespace sluice::core {
 namespace {
 
 // As if the stream had been rewound to past its last step: writers may go on, and all is in doubt.
 constexpr Step kNotBegun = kMaxStep + 1;
-
-// The steps from `lost` on are gone, and the stream goes on with `next`.
-void NoteGap(Stream& stream, Step lost, Step next) {
-  const bool untold = stream.loss && stream.loss->Covers(stream.loss->first) &&
-                      !AllKnowOfLoss(stream, *stream.loss);
-  const Step first = untold ? std::min(lost, stream.loss->first) : lost;
-  NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
-}
 
 // It passes the numbers that the stream is known to have skipped.
 Step FirstMaybeLostFrom(const Loss& loss, Step step) {
@@ -35,13 +29,7 @@ void NoteStepAfterRestore(const State& state, Stream& stream, Step restored_to, 
       stream.End() < restored_to ? stream.End() : std::max(restored_to, stream.beginning.unused_to);
   const Step end = stream.history.freed.FirstAbsentFrom(reached);
   if (std::min(next, stream.beginning.written_from.value_or(next)) <= end || !in_doubt) return;
-  NoteGap(stream, end, next);
-}
-
-void PassUnrestored(Stream& stream, Step next) {
-  std::set<Step>& unrestored = stream.beginning.unrestored;
-  if (!unrestored.empty() && *unrestored.begin() < next) NoteGap(stream, *unrestored.begin(), next);
-  unrestored.erase(unrestored.begin(), unrestored.upper_bound(next));
+  NoteStepsInDoubt(stream, end, next);
 }
 
 // The stream's lowest step is `first`.
@@ -63,8 +51,12 @@ void NoteFirstStep(Stream& stream, std::optional<Step> first) {
 
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
   const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
-  if (closed_unused && step) stream.loss->resumed_at = step;
-  PassUnrestored(stream, step.value_or(kNotBegun));
+  // The steps that come with the stream's record are from before its close.
+  if (closed_unused && step && !ComesByImport(stream, *step)) {
+    ReturnBeforeGaps(stream, *step);
+    stream.loss->resumed_at = step;
+  }
+  PassGaps(stream, step.value_or(kNotBegun));
   if (stream.beginning.restored_to) {
     return NoteStepAfterRestore(state, stream, *stream.beginning.restored_to,
                                 step.value_or(kNotBegun));
@@ -126,20 +118,6 @@ void NoteRestoredWhole(Stream& stream, Step end) {
   if (!AwaitsWriter(stream) || stream.loss.value().dropped.End() > end) return;
   stream.beginning.restored_to.reset();
   stream.beginning.is_resumed = false;
-}
-
-void NoteUnrestored(Stream& stream, const Rewind& rewind) {
-  std::set<Step>& unrestored = stream.beginning.unrestored;
-  if (rewind.kind != RewindKind::kRestore) {
-    unrestored.erase(unrestored.lower_bound(rewind.first), unrestored.end());
-    return;
-  }
-  // The rewind ends the news of a gap that an earlier restore has left.
-  const std::optional<Loss>& gap = stream.loss;
-  if (gap && gap->resumed_at > gap->first && gap->first >= rewind.first)
-    unrestored.insert(gap->first);
-  unrestored.insert(rewind.unrestored.begin(), rewind.unrestored.upper_bound(kMaxStep));
-  while (unrestored.size() > Rewind::kMostUnrestored) unrestored.erase(*unrestored.rbegin());
 }
 
 void NoteWriterWentOn(Stream& stream) {

@@ -32,8 +32,6 @@ void NoteEndedBeforeLoss(Stream& stream, const Stream& record);
 // It is known to have had no step from `end` on.
 void NoteRestoredWhole(Stream& stream, Step end);
 
-// Before the rewind is noted. Consumers get kDataLost if the stream passes a step that it lacks.
-void NoteUnrestored(Stream& stream, const Rewind& rewind);
 void NoteWriterWentOn(Stream& stream);
 // And no writer has gone on since.
 [[nodiscard]] bool WasClosedBeforeRestore(const Stream& stream);

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <span>
 
+#include "core/streams/gaps.h"
 #include "core/streams/origin.h"
 #include "core/streams/read_marks.h"
 #include "protocol/declaration.h"
@@ -241,6 +242,7 @@ void NoteUnknownGroups(Stream& stream) {
 }
 
 void NoteLoss(Stream& stream, Loss loss) {
+  KeepGapsOfLoss(stream);
   stream.loss = std::move(loss);
   stream.loss->era = stream.epochs.era;
   NoteUnknownProgress(stream);

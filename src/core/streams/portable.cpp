@@ -45,8 +45,8 @@ bool IsSound(const Stream& stream) {
   return stream.epochs.attempt < kAttemptsPerEra &&
          stream.epochs.rewinds.size() <= stream.epochs.attempt &&
          stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
-         stream.beginning.unrestored.size() <= Rewind::kMostUnrestored &&
-         stream.history.freed.Sound() && std::ranges::all_of(stream.give_ups.older, sound_untold) &&
+         stream.gaps.ahead.Sound() && stream.gaps.passed.Sound() && stream.history.freed.Sound() &&
+         std::ranges::all_of(stream.give_ups.older, sound_untold) &&
          sound_ranks(stream.give_ups.newest) &&
          (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
          std::ranges::all_of(stream.news.groups, sound_group) &&
@@ -83,7 +83,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.epochs.attempt = from.epochs.attempt;
   to.epochs.rewinds = from.epochs.rewinds;
   for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
-  to.beginning.unrestored = from.beginning.unrestored;
+  to.gaps = from.gaps;
   to.beginning.is_resumed = from.beginning.is_resumed;
   if (to.beginning.is_resumed) {
     to.beginning.restored_to = from.beginning.restored_to;
@@ -100,7 +100,9 @@ Bytes PortableRecord(const Stream& stream) { return Encode(RecordOf(stream)); }
 Result<Stream> OpenRecord(ByteView record) {
   const Result<Stream> decoded = Decode<Stream>(record);
   if (!decoded || !IsSound(*decoded)) {
-    return Fail(Code::kInvalidArgument, "the stream's record is not one that this release knows");
+    return Fail(Code::kInvalidArgument,
+                "the stream's record is not one that this release knows; use the `sluice` of the "
+                "nodes' release");
   }
   return RecordOf(*decoded);
 }
@@ -114,7 +116,7 @@ bool HasUntoldLoss(const Stream& stream) {
 
 bool OwesNews(const Stream& stream) {
   const auto untold = [&](const Behind& behind) { return behind.heard < stream.epochs.attempt; };
-  return HasUntoldLoss(stream) || !stream.give_ups.newest.empty() ||
+  return HasUntoldLoss(stream) || !stream.gaps.ahead.empty() || !stream.give_ups.newest.empty() ||
          !stream.give_ups.older.empty() ||
          std::ranges::any_of(std::views::values(stream.news.groups),
                              [&](const Group& group) { return group.behind.AnyValue(untold); });

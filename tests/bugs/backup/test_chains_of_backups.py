@@ -1,12 +1,13 @@
 """Drawn chains of jobs that move and restore a stream, with each command killed somewhere.
 
 The oracle is the model's own list of what stands. Each consumer discards what it is told to, and
-must end with just that. $SLUICE_BACKUP_SEED draws other chains.
+must end with just that, or have been told of a loss. $SLUICE_BACKUP_SEED draws other chains.
 """
 
 import os
 import random
 import re
+import shutil
 from collections.abc import Callable
 from itertools import count
 
@@ -14,6 +15,7 @@ import numpy as np
 import pytest
 
 from lab import SLUICE, Lab, Outcome, declaration, run
+from sluice import Reader
 from sluice.errors import DataLostError, EndOfStreamError, RewoundError
 
 SEED = int(os.environ.get("SLUICE_BACKUP_SEED", "0"))
@@ -66,23 +68,28 @@ class Chain:
         return {step: value for step, value in self.stands.items() if step % EVERY[group] == 0}
 
     def read(self, group: str, most: int | None) -> None:
-        results = self.results[group]
         with self.cluster.connect() as client:
-            reader = client.reader("s", group)
-            for _ in count() if most is None else range(most):
-                if most is not None and results == self.due(group):
-                    break
-                try:
-                    step = reader.next()
-                except RewoundError as news:
-                    for number in [number for number in results if number >= (news.step or 0)]:
-                        del results[number]
-                    continue
-                except EndOfStreamError:
-                    break
-                assert step.number not in results, f"{group} got step {step.number} twice"
-                results[step.number] = int(step["a"][...].view("<u8")[0])
-                step.release()
+            self.read_with(client.reader("s", group), group, most)
+
+    def discard(self, group: str, first: int) -> None:
+        for number in [number for number in self.results[group] if number >= first]:
+            del self.results[group][number]
+
+    def read_with(self, reader: Reader, group: str, most: int | None) -> None:
+        results = self.results[group]
+        for _ in count() if most is None else range(most):
+            if most is not None and results == self.due(group):
+                break
+            try:
+                step = reader.next()
+            except RewoundError as news:
+                self.discard(group, news.step or 0)
+                continue
+            except EndOfStreamError:
+                break
+            assert step.number not in results, f"{group} got step {step.number} twice"
+            results[step.number] = int(step["a"][...].view("<u8")[0])
+            step.release()
         print(" ", group, results)
 
     def consume(self) -> None:
@@ -180,3 +187,110 @@ def test_consumers_end_with_the_steps_that_stand(lab: Lab, seed: int) -> None:
     for group in EVERY:
         chain.read(group, None)
         assert chain.results[group] == chain.due(group)
+
+
+class ChainWithLoss(Chain):
+    """Its commands may exit with 6, and its consumers read on only at the end."""
+
+    def finish(self, *words: object) -> None:
+        done = self.attempt(*words)
+        print(" ", done.code, done.err)
+        assert done.code in (0, 6), done
+
+    def reboot(self) -> None:
+        self.cluster.sluice("quota", "none", "--memory", f"{next(self.values)}GiB").must()  # Syncs.
+        self.cluster.reboot()
+        self.cluster.await_protected()
+
+    def bring_back(self) -> None:
+        self.reboot()
+        self.finish("import", "--from", self.folder, "--restore", "--skip-gaps")
+
+    def move(self) -> None:
+        self.cluster.kill()
+        saved = self.folder
+        self.job += 1
+        self.cluster = self.lab.up(name=f"job-{self.job}")
+        options = self.draw.choice([(), ("--keep-open",)])
+        self.finish("import", "--from", saved, "--skip-gaps", *options)
+
+    def lose_last_steps(self) -> None:
+        self.export()
+        self.put()
+        self.bring_back()
+
+    def lose_step_freed_out_of_turn(self) -> None:
+        self.read("g", 100)
+        self.export()
+        self.bring_back()
+
+    def lose_saved_step(self) -> None:
+        self.export()
+        shutil.rmtree(f"{self.folder}/s/{self.draw.choice(self.cluster.steps())}")
+        self.move()
+
+    def lose_releases(self) -> None:
+        self.export()
+        self.read("plots", 100)
+        self.reboot()
+        self.export()
+        self.move()
+        self.cluster.sluice("rewind", "s", self.end).must()
+
+    def restore(self) -> None:
+        self.export()
+        self.bring_back()
+
+    def next_job(self) -> None:
+        self.export()
+        self.move()
+
+    def next_job_after_reboot(self) -> None:
+        self.export()
+        self.reboot()
+        self.next_job()
+        self.cluster.sluice("rewind", "s", self.end).must()
+
+    def go_on(self) -> None:
+        self.restart(self.end)
+
+    def check(self, group: str) -> None:
+        told = self.end
+        with self.cluster.connect() as client:
+            reader = client.reader("s", group)
+            while True:
+                try:
+                    self.read_with(reader, group, None)
+                    break
+                except DataLostError as news:
+                    print(" ", group, news)
+                    told = min(told, news.step or 0)
+                    self.discard(group, news.step or 0)
+        results, due = self.results[group], self.due(group)
+        assert results.items() <= due.items()
+        assert all(step >= told for step in due.keys() - results.keys()), f"{group} was not told"
+
+
+@pytest.mark.parametrize("seed", range(8 * SEED, 8 * SEED + 8))
+def test_consumers_hear_of_each_step_that_they_lack(lab: Lab, seed: int) -> None:
+    chain = ChainWithLoss(lab, seed)
+    losses = [
+        chain.lose_last_steps,
+        chain.lose_step_freed_out_of_turn,
+        chain.lose_saved_step,
+        chain.lose_releases,
+    ]
+    for action in (chain.put, chain.consume, chain.put, chain.put, chain.put, losses[seed % 4]):
+        print(action.__name__)
+        action()
+    later = [chain.restore, chain.next_job, chain.next_job_after_reboot, chain.close, chain.go_on]
+    for action in chain.draw.choices(later, [3, 3, 1, 2, 2], k=chain.draw.randint(2, 5)):
+        held = set(chain.cluster.steps())
+        print(action.__name__, held)
+        action()
+        assert held <= set(chain.cluster.steps())
+    chain.close()
+
+    for group in EVERY:
+        chain.check(group)
+    assert not chain.cluster.steps()

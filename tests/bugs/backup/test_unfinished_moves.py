@@ -70,7 +70,13 @@ def test_export_hides_import_stopped_at_gap(lab: Lab, trigger: bool) -> None:
     assert new.sluice("import", "--from", "saved").code == (6 if trigger else 0)
     exported = new.sluice("export", "--to", "next")
     expect((exported.code != 0) == trigger, exported)
+    assert ("Keep the folder" in exported.err) == trigger, exported
     new.sluice("import", "--from", "saved", "--skip-gaps")
+    if trigger:
+        exported = new.sluice("export", "--to", "next")
+        assert (exported.code, "Keep the folder" in exported.err) == (6, False), exported
+        assert new.sluice("next", "s", "--consumer", 0).code == 6
+        new.sluice("confirm", "s", "--consumer", 0).must()
     new.sluice("export", "--to", "next").must()
 
 
