@@ -25,4 +25,7 @@ other tools. A name is that of a test in `tests/bugs`.
 | With one of three nodes dead, an upgrade in place has no leader | Open | Tried from 0.4.0: the other two had none for 40 s. The cause was not traced. The manual now says to have every node up |
 | `remove` down to three nodes leaves wide stripes unprotected, with no reason | Not settled | One try ended protected, but its step may have had a narrow stripe |
 | A backup folder never loses its freed steps | A limit | A restore needs them: see [restores with gaps](restores-with-gaps.md). A new folder starts empty |
+| Release 0.4.0's `import --restore` rewinds today's nodes, and then fails | Fixed | `earlier_import_rewinds_and_fails` |
+| `Loss::dropped` and `was_closed` have no rule of migration | No silent loss, but a wrong exit code | Tried with a salvage under 0.4.0, an upgrade, and a restore that lacks the last step, on an open and a closed stream. Consumers get `data_lost` at the close. The restore exits with 0, not 6, since 0.4.0 kept no list of the dropped steps |
+| `Beginning::written_from` and `GroupProgress::retired` have none either | Not tried | By reading, the second only makes a step count as begun |
 | Imported fields pack worse | Open | [import_packs_less](bugs/import_packs_less.md) |
