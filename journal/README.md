@@ -47,6 +47,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Which step gets room, and when to spill](admission-and-spill.md) | Whole steps are admitted. The newest are copied to flash early |
 | [A promise whose size is unknown](promised-room.md) | A step's room grows with what its puts cost, and later steps give theirs back |
 | [Needed steps](needed-steps.md) | They wait only for stored bytes and for other streams' floors |
+| [Leads of readers](leads-readers.md), and [of writers](leads-writers.md) | What became of each |
 | [Leads of room, scale and the store](leads-room.md) | What became of each |
 | [Leads of languages and recipes](leads-clients.md), and [of sites](leads-sites.md) | What became of each |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |

@@ -96,7 +96,6 @@ Status Feed::ReleaseAll(const std::vector<Step>& steps) const {
 Result<Timeout> Feed::YieldToModel() {
   using Clock = std::chrono::steady_clock;
   Probation& probation = probation_.value();
-  if (probation.HasMetMultiple()) return shelf_.Clear().map([&] { return options_.patience; });
   if (!probation.MayYield()) return options_.patience;
   if (Clock::now() < next_look_) return kYieldPause;
   const auto waiting = client_.GetStatus(options_.patience).map([&](const ClusterStatus& status) {
@@ -174,6 +173,8 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     if (weight > 0) steps.push_back(live);
     came_.Add(step.step());
     probation_.value().Meet(step.step(), step.declaration());
+    // It may have filled the disk that this step is to go to.
+    if (status && probation_.value().HasMetMultiple()) status = shelf_.Clear();
     if (weight == 0) probation_.value().Hold(live);
     if (status) status = ReleaseAll(probation_.value().TakeCleared());
     if (!status) return Fail(status.error());

@@ -18,7 +18,11 @@ Status Shelf::Keep(const LiveStep& step) {
     if (!made) return made;
     context_.emplace(folder_, alone_, client_);
   }
-  return StepExport(*context_, step).Lead();
+  return StepExport(*context_, step).Lead().map_error([](Error error) {
+    if (error.code == Code::kSystem)
+      error.message += ". If --every is right, start the archive again with --trust-filters";
+    return error;
+  });
 }
 
 Status Shelf::Clear() {
