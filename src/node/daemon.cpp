@@ -101,6 +101,15 @@ void LetFlashEmpty(const Node& node) {
   }
 }
 
+// A reboot would otherwise undo the last releases, and call their steps lost.
+void LetDiskCatchUp(Node& node) {
+  constexpr Duration kPatience = 5s;  // The folder may hang.
+  const auto written = std::make_shared<std::promise<void>>();
+  const std::future<void> done = written->get_future();
+  node.FinishDiskCopy([written] { written->set_value(); });
+  done.wait_for(kPatience);
+}
+
 // Its ledger stood at `loaded` when it started.
 Daemon::Ending EndingOf(const Node& node, const NodeConfig& config, LogIndex loaded,
                         Daemon::Exit why, const std::optional<Error>& refusal) {
@@ -299,6 +308,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   // take its room in both.
   RunOrAbort(control);
   const Exit why = exit.get();
+  if (why == Exit::kStopped || why == Exit::kStoppedToKeep) LetDiskCatchUp(node);
   if (why == Exit::kStopped) LetFlashEmpty(node);
   const auto keeps = [&] { return options.keeps_deleted_arena(why); };
   if (arena_place() == ArenaPlace::kDeleted) {

@@ -143,6 +143,8 @@ class StagingNode final : public Node {
         wire::Admit(*io_.data[loop], std::move(channel), self_.cluster.credentials));
   }
 
+  void FinishDiskCopy(io::Task done) override { disk_copy_.Finish(std::move(done)); }
+
   void RewriteLog() override {
     if (!member_->RewriteLog()) spdlog::error("it could not write the ledger's log again");
   }

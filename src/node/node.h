@@ -115,6 +115,8 @@ class Node {
 
   // Once the control loop has stopped: writes the log again, if it was deleted.
   virtual void RewriteLog() = 0;
+  // Likewise: brings a voter's copy on disk up to date. `done` may be called on any thread.
+  virtual void FinishDiskCopy(io::Task done) = 0;
 
   // For metrics and checks. The first two may be used from any thread, the rest on the control one.
   [[nodiscard]] virtual NodeUsage Usage() const = 0;

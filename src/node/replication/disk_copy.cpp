@@ -210,6 +210,13 @@ void DiskCopy::Tick(bool votes) {
   if (has_file_ && !reading_back_ && read_backs_.Due(now, kReadBackPeriod)) ReadSomeBack();
 }
 
+void DiskCopy::Finish(io::Task done) {
+  if (!keeping_up_ || !Enrolled() || written_ >= state_.index) return done();
+  if (std::exchange(writing_, false)) StopFollowing();
+  rests_until_ = {};
+  Write(std::move(done));
+}
+
 void DiskCopy::ReadSomeBack() {
   reading_back_ = true;
   auto done = lifetime_.Guard([this](const Status& sound) {

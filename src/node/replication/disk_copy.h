@@ -53,6 +53,8 @@ class DiskCopy {
   // After it has given up its history for another, of which this disk has nothing.
   void OnGoneBack();
   void Tick(bool votes);
+  // The last call, since a write that is under way will not be heard of again.
+  void Finish(io::Task done);
   // For a node that could not note it if this disk replaced another.
   void NoteNothingOutside() { can_be_noted_ = false; }
   // It reports nothing meanwhile, since the old disks could undo that.

@@ -5,10 +5,9 @@ A voter's copy of the ledger may be a second behind, and a stop does not bring i
 
 import time
 
-from lab import THREE, Lab, expect, open_bug
+from lab import THREE, Lab, expect
 
 
-@open_bug("good_stop_leaves_copy_behind")
 def test_good_stop_leaves_copy_behind(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
