@@ -50,6 +50,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Leads of readers](leads-readers.md), and [of writers](leads-writers.md) | What became of each |
 | [Leads of room, scale and the store](leads-room.md) | What became of each |
 | [Leads of languages and recipes](leads-clients.md), and [of sites](leads-sites.md) | What became of each |
+| [Leads of recovery](leads-recovery.md), and [of missing values](leads-marks.md) | What became of each |
+| [Where the documents disagreed](documents-that-disagreed.md) | Each now says what the code does. Some narrowed promises are back |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
 | [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |

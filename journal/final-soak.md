@@ -10,7 +10,7 @@
 | fe4170cf | 100,000 | 0 | 1 | 3 |
 
 The first run found [a release that should have been refused](bugs/displaced_worker_releases_after_a_get.md), two needless `too_large`, two deadlocks in a full ledger ([one](bugs/waiting_readers_fill_ledger.md), [two](bugs/full_ledger_refuses_awaited_subscriber.md)),
-and [a repair that waits in vain](bugs/repair_waits_for_step_that_cannot_fit.md). These of the second are open:
+and [a repair that waits in vain](bugs/repair_waits_for_step_that_cannot_fit.md). These of the second were still open at that release:
 
 | Seed | What happened |
 |---|---|
@@ -18,7 +18,7 @@ and [a repair that waits in vain](bugs/repair_waits_for_step_that_cannot_fit.md)
 | 43856 | Six nodes stayed `recovering`, so the cluster never became protected again. It was [traced later](three-stalled-seeds.md) |
 | 37154 | A salvage lost every step that named a group. Its reader was told of the loss and the rewind. The stream then closed with no new step, and the reader got `invalid_argument` for an unknown group, where `end_of_stream` was right |
 
-For the last, a stream that has lost steps could stop judging groups' names. But a misspelt group would then read nothing and end as if all were well, which is worse than a loud error. The ledger would have to keep the names through a salvage.
+For the last, a stream that has lost steps could stop judging groups' names. But a misspelt group would then read nothing and end as if all were well, which is worse than a loud error. The ledger would have to keep the names through a salvage. It was [fixed later](bugs/lost_group_gets_invalid_argument.md) without that, as were the other two.
 
 ## Earlier releases' examples
 

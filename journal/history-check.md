@@ -382,11 +382,11 @@ Each ran once, for 90 s of faults and 15 of salvages, most with joins and drains
 
 - **Seed 409 broke `calls_keep_their_timeouts`, through the recorder.** It stamped a get of 311 MiB after checking its bytes: 5.3 s, for a
   call of 0.22. A consumer now stamps the return first.
-- **Seed 515 broke `readers_hear_of_missing_producers`, and this is not fixed.** Rank 0 wrote step 89 before 88, while the others ran on
+- **Seed 515 broke `readers_hear_of_missing_producers`, and this was not fixed then.** Rank 0 wrote step 89 before 88, while the others ran on
   to 99. Its put waited 26 s for room in the ledger, and 88 waited for it, until readers gave 88 up. Nothing was lost. The likely cause
   is that later steps had used the [quarter for steps written ahead](ledger-memory.md#refusing-without-deadlock): the hold can be
   reproduced that way with no fault. Letting 89 pass the quarter could leave 88 without room. Keeping half of the quarter for the step
-  next in line would halve how far ranks can run ahead of a late one. Neither was built, and the manual now states the limit.
+  next in line would halve how far ranks can run ahead of a late one. Neither was built. A stream's second step [may now borrow](bugs/k34_out_of_order_stalls.md).
 - **Seed 601 broke `salvages_lose_nothing_in_silence`, and this is not fixed.** After a rewind, two calls of `Next` were cancelled, and then
   came a salvage. The reader got `rewound`, which its client had saved, and then `data_lost`. It missed nothing, and that is the order in
   which they happened. The manual now says so. The rule still demands the loss first, so it can fail this way again. To meet it, the

@@ -37,5 +37,5 @@ I fixed none of these. None lost acknowledged data of a complete step.
    `reader.next()` says at once that rank 0 "did not seal within the fill timeout of 8000 ms; restart what is missing", and `sluice status` gives the same advice.
    But no timeout had passed, and the restarted rank's put of step 0 gets `conflict`. Neither message mentions the rewind. This was [fixed later](bugs/cut_off_step_blames_timeout.md).
 2. **Readers wait for that step, which can never be finished.** In the same case, each further `next` waits the whole 8 s before it fails again, while step 1 is ready.
-   That also holds up a lone worker and a subscriber with `max_lag=1`. The manual's rules allow it. An abort frees all three. It is [an open bug](bugs/reader_waits_for_cut_off_step.md).
+   That also holds up a lone worker and a subscriber with `max_lag=1`. The manual's rules allow it. An abort frees all three. It was [fixed later](bugs/reader_waits_for_cut_off_step.md).
 3. **The summary of `history` can point past the cause.** Let one of four ranks that do not wait for each other sleep 3 s once, at step 50. Steps 50 to 71 then all take 3.01 s to fill, and the summary named step 60. The rank was right.

@@ -35,7 +35,7 @@ once, for disks that had just spoken. The tail is now left out whenever the copy
 A rewind between the two starts may be known only to the disks of the wrong folders. Then the cluster has been put back, and the steps
 return as [they do in that case](trusting-disks.md#a-cluster-that-is-put-back), with their streams in doubt.
 
-## What is still open
+## What it left open
 
 - **Steps of 0.1.0 after a reboot** (`upgrade_reboot_drops_flash`). Letting each node's flash vouch was built, and
   [undone](bugs/upgrade_revives_ended_steps.md).

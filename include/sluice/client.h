@@ -190,8 +190,8 @@ class SLUICE_API Reader {
   // Opens the oldest step that this consumer has not released and this Reader has not opened, so a
   // restarted consumer resumes where it left off. After kIncomplete, Error::step says which step:
   // call again to go on waiting for it, or release it to move on. Every rank of a group that gave a
-  // step up gets kIncomplete for it at least once. At the end of the stream, a group that none of
-  // its steps named gets kInvalidArgument in place of kEndOfStream.
+  // step up gets kIncomplete for it at least once. At the end of the stream, a group or rank
+  // that none of its steps named gets kInvalidArgument in place of kEndOfStream.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
 
@@ -294,6 +294,7 @@ class SLUICE_API Client {
 
   // One of a group of workers. Its Next takes a step that no other worker has. If it dies or drops
   // the step, another takes that, and this one's gets and release then fail with kConflict.
+  // A get may also find the step freed, and fail with kAlreadyFreed.
   // It subscribes the group, unless that has subscribed already, with one rank.
   [[nodiscard]] Result<Reader> OpenWorker(std::string_view stream, std::string_view group,
                                           const WorkerOptions& options = {},
@@ -361,7 +362,7 @@ class SLUICE_API Client {
   [[nodiscard]] Status DiscardNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
   // Has a cluster that waits for ClusterStatus::missing_nodes go on without them, at the cost of
   // its `loss_at_stake` when the call begins. Fails with kConflict if more comes to be at stake.
-  // Does nothing to a cluster that has a quorum.
+  // With a quorum, it only gives up the folders that release 0.3.0 went on without, if any.
   [[nodiscard]] Status AcceptLoss(Timeout timeout = kDefaultTimeout) const;
 
  private:

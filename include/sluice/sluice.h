@@ -179,7 +179,7 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared);
-// Puts and gets may then use float32 or float64, whichever of the two the array holds.
+// Puts and gets may then use any type of real floats, whichever of those the array holds.
 sluice_code sluice_declaration_set_convertible(sluice_declaration* declaration, const char* array,
                                                bool convertible);
 // Puts then round the array's floats to so many bits of mantissa. 0: they stay as they are.
@@ -478,7 +478,8 @@ sluice_code sluice_drain_node(const sluice_client* client, uint32_t node, int64_
 // may be unreadable without it.
 sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
 // Has a cluster that waits for missing nodes or folders go on without them. If the parity does not
-// cover them, every step is lost for good. Does nothing to a cluster that has a quorum.
+// cover them, every step is lost for good. With a quorum, it only gives up the folders that release
+// 0.3.0 went on without, if any.
 sluice_code sluice_accept_loss(const sluice_client* client, int64_t timeout_ms);
 // Caps what a stream's steps take, with parity. A trailing star names all streams with that prefix
 // together. It replaces their last quota, and SLUICE_NO_CAP for both removes that.

@@ -13,4 +13,4 @@
 **Cost.** A few snapshots a second over the whole cluster, while entries come due.
 
 A stream from the last two seconds may still be on no disk that is left. It is then [lost whole](../foundings.md), like any that no survivor knows.
-That is `newest_stream_lost_whole`, which is open.
+The cluster [no longer goes on from such a copy unasked](newest_stream_lost_whole.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_old_receipt_vouches_for_other_step` in tests/bugs/export.
 
-**Cost.** The other bug is open again.
+**Cost.** That repeat is refused again, and the manual gives the way out.
