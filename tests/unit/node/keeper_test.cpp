@@ -8,6 +8,7 @@
 #include "node/replication/replica.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
+#include "store/served.h"
 
 namespace sluice::node {
 namespace {
@@ -61,10 +62,11 @@ class ListedStore final : public store::Store {
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   void Trim(const FragmentId& /*id*/) override {}
   void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}
-  store::Served& served() override { std::abort(); }
+  store::Served& served() override { return traffic; }
 
   std::vector<store::HeldFragment> held;
   store::StoreNews news;
+  store::Served traffic;
   std::vector<PutId> dropped;
   mutable int walks = 0;
 };
