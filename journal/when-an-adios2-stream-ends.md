@@ -39,12 +39,17 @@ A program that calls `MPI_Finalize` and then exits with 1 has ended its streams.
 reader in the same MPI job, for which `MPI_Finalize` waits, and a program that then waits for its reader. Its readers
 have every step that it put, whole, as after any `Close`.
 
-## A step of attributes alone
+## A step of attributes alone was tried twice
 
 BP5 makes a step for a stream that is closed without one, which keeps its attributes. The plugin did so too for a while.
 But a program that makes an empty stream and then appends had its outputs numbered from 1, so its unchanged `FirstStep`
 discarded a good one (`test_adios2_empty_open_shifts_outputs`). That was undone.
 
-Now the step only stands in for outputs. `Close` agrees on it, since the ranks cannot talk later, and rank 0 puts it alone
-as the stream ends. To put it at once and rewind it at the first `Append` would make a running reader throw, so that is
-done only under `EndOfStream=Close`. An IO without variables keeps the numbering of 0.4.0.
+In the second try, the step only stood in for outputs. Rank 0 put it as the stream ended, and an `Append` of the same
+ranks took its place. That was undone too, for three reasons:
+
+- Ranks or programs that had not made the stream appended after it, so outputs were shifted again.
+- A rerun was refused over the unread step of a stream that nobody reads.
+- A put from an exit handler crashed, since the thread's own storage was gone by then.
+
+A fix needs attributes that belong to the stream and take no step's number. Until then they are dropped.

@@ -21,7 +21,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // A program that reads its own stream would wait for its own exit.
     const bool goes_on = mode == adios2::Mode::Append ||
                          (mode != adios2::Mode::Write && settings_.stream_end == StreamEnd::kExit);
-    if (!goes_on) EndHeldStream(host_.name(), settings_, mode == adios2::Mode::Write);
+    if (!goes_on) EndHeldStream(host_.name(), settings_);
     if (mode == adios2::Mode::Write || mode == adios2::Mode::Append) {
       writer_.emplace(host_.name(), mode == adios2::Mode::Append, host_.ranks(), settings_);
     } else {

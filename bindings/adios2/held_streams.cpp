@@ -16,7 +16,6 @@ namespace {
 struct Hold {
   Writer writer;
   Timeout patience;
-  std::function<Status()> last_put;
 };
 
 // By cluster and stream. On another communicator, a process may have had another rank.
@@ -42,11 +41,8 @@ Holds::node_type TakeHold(const std::string& stream, const Settings& settings) {
 
 // It fails if other ranks have taken the stream over. After any other failure, readers are told
 // that the writer is lost.
-void End(const std::map<Rank, Hold>& holds, bool begins_again = false) {
-  for (const auto& [rank, hold] : holds) {
-    if (hold.last_put && !begins_again && !hold.last_put()) continue;
-    std::ignore = hold.writer.Close(hold.patience);
-  }
+void End(const std::map<Rank, Hold>& holds) {
+  for (const auto& [rank, hold] : holds) std::ignore = hold.writer.Close(hold.patience);
 }
 
 void EndAllHolds() {
@@ -64,13 +60,11 @@ void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
 
 }  // namespace
 
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
-                std::function<Status()> last_put) {
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer) {
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
   holder.holds[{settings.cluster_file, stream}].insert_or_assign(
-      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience),
-                 std::move(last_put)});
+      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
   Ranks::AtFinalize(EndAllHolds);
   std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);
@@ -81,8 +75,8 @@ bool HoldsStream(const std::string& stream, const Settings& settings) {
   return TheHolder().holds.contains({settings.cluster_file, stream});
 }
 
-void EndHeldStream(const std::string& stream, const Settings& settings, bool begins_again) {
-  if (const auto held = TakeHold(stream, settings)) End(held.mapped(), begins_again);
+void EndHeldStream(const std::string& stream, const Settings& settings) {
+  if (const auto held = TakeHold(stream, settings)) End(held.mapped());
 }
 
 void HandOverHeldStream(const std::string& stream, const Settings& settings, Rank rank) {

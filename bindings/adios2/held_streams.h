@@ -2,7 +2,6 @@
 // to them. Their writers stay open, so readers hear of it if the program is killed.
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "settings.h"
@@ -10,14 +9,12 @@
 
 namespace sluice::adios {
 
-// Closes the writer in MPI_Finalize, or else as the process exits. It first calls `last_put`, if
-// any.
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
-                std::function<Status()> last_put);
+// Closes the writer in MPI_Finalize, or else as the process exits.
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.
-void EndHeldStream(const std::string& stream, const Settings& settings, bool begins_again);
+void EndHeldStream(const std::string& stream, const Settings& settings);
 // For when a new engine has opened it.
 void HandOverHeldStream(const std::string& stream, const Settings& settings, Rank rank);
 

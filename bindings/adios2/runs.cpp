@@ -107,13 +107,10 @@ Result<wire::StreamImage> WholeImage(const std::string& stream, const Settings& 
 }
 
 // Opening a writer shows first that no other run has begun, whose steps this would discard.
-Result<Run> RewindOwnStep(const std::string& stream, const Run& run, const Settings& settings) {
+Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
-  Run next{.attempt = run.attempt + 1,
-           .step = run.step,
-           .key = run.key,
-           .came_back = run.came_back,
-           .early_attributes = run.early_attributes};
+  const Run next{
+      .attempt = run.attempt + 1, .step = run.step, .key = run.key, .came_back = run.came_back};
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
@@ -155,20 +152,11 @@ Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& sett
   Run after_all{attempt, std::max(least, image->end), run.key};
   after_all.came_back = !run.torn || run.came_back;
   const bool forgotten = image->declared == Digest{};
-  const bool has_stand_in =
-      run.stand_in && image->end == run.step + 1 &&
-      (forgotten ? settings.stream_end == StreamEnd::kClose : image->declared == run.stand_in);
-  if (attempt == run.attempt && (has_stand_in || image->end <= run.step)) {
-    after_all.early_attributes = run.early_attributes;
-    after_all.step = run.step;
-    // FirstStep counts outputs, so the first takes the stand-in's number.
-    if (has_stand_in) return RewindOwnStep(stream, after_all, settings);
-  }
   if (!run.sent || (!forgotten && image->declared.value_or(*run.sent) != *run.sent)) {
     return after_all;
   }
   if (attempt == run.attempt && image->end <= run.step + 1) {
-    if (!forgotten || run.by_whole_job) return RewindOwnStep(stream, run, settings);
+    if (!forgotten || run.by_whole_job) return RewindToTornStep(stream, run, settings);
     after_all.passes_unknown_step = true;
     return after_all;
   }
@@ -251,9 +239,8 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
     if (earlier.empty()) {
       found = BeginOrJoin(stream, appends, openers, settings);
     } else {
-      // A step that only stands in for outputs must not be in the way of beginning again.
-      if (appends || earlier.back().stand_in) found = GoOn(stream, earlier, settings);
-      if (!appends && found) found = BeginAnew(stream, earlier.back().key, openers, settings);
+      found = appends ? GoOn(stream, earlier, settings)
+                      : BeginAnew(stream, earlier.back().key, openers, settings);
     }
     // Ranks that have appended since have taken the hold over.
     const bool is_held = found && !earlier.empty() && earlier.back().step == found->step &&
@@ -317,7 +304,7 @@ HoleCounts& HolesOfRun(const Run& run) {
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {
   const std::scoped_lock lock(OfProcess().mutex);
-  OfProcess().runs[{settings.cluster_file, stream}] = std::move(run);
+  OfProcess().runs[{settings.cluster_file, stream}] = run;
 }
 
 }  // namespace sluice::adios

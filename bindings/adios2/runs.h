@@ -6,7 +6,6 @@
 #include <string>
 
 #include "base/checksum.h"
-#include "catalog.h"
 #include "ranks.h"
 #include "settings.h"
 #include "sluice/client.h"
@@ -26,10 +25,6 @@ struct Run {
   bool passes_unknown_step = false;  // The step before may be their torn one, or another's.
   bool came_back = false;            // The last Open appends to what this program has put,
   bool had_ended = false;  // and found the stream ended, though nobody had asked for that.
-  // Those of an engine that was closed before the run's first output, which then takes them over.
-  std::vector<Attribute> early_attributes{};
-  std::optional<Digest>
-      stand_in{};  // The declaration of the step that has them if no output comes.
 };
 
 // Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.

@@ -78,7 +78,6 @@ geometry::Strided PatternOf(const Variable& variable, const auto& block) {
 
 StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings settings)
     : stream_(std::move(stream)),
-      appends_(appends),
       ranks_(ranks),
       settings_(WithGroupForEachReader(std::move(settings))),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
@@ -93,7 +92,6 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
     throw;
   }
   for (const std::string& name : ExemptionsOf(settings_)) exemptions_[name] = false;
-  for (const Attribute& one : run_.early_attributes) attributes_[one.name] = one;
 }
 
 void StepWriter::BeginStep() {
@@ -177,7 +175,6 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
   has_sent_ = true;
   may_be_partial_ = false;
   ++run_.step;
-  run_.early_attributes.clear();
   RememberRun(stream_, settings_, run_);
 }
 
@@ -189,16 +186,12 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
-  const bool needs_stand_in = !has_sent_ && (!run_.early_attributes.empty() ||
-                                             (any[1] > 0 && (!appends_ || run_.step == 0)));
-  const std::function<Status()> last_put = needs_stand_in ? PrepareStandIn(attributes) : nullptr;
   // A program that only makes an empty stream is about to append to it.
   const bool may_append = run_.came_back || !has_sent_;
   if (settings_.stream_end == StreamEnd::kExit ||
       (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
-    return HoldStream(stream_, settings_, ranks_.rank(), writer_, last_put);
+    return HoldStream(stream_, settings_, ranks_.rank(), writer_);
   }
-  if (needs_stand_in) MustAll(ranks_, last_put ? last_put() : Status());
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
 
@@ -210,7 +203,7 @@ void StepWriter::CheckNotTorn() const {
       run_.step);
 }
 
-Header StepWriter::MakeHeader(std::vector<Attribute> attributes) {
+void StepWriter::Send(std::vector<Attribute> attributes) {
   // As with BP5, only the attributes that a rank has set since its last step count.
   std::erase_if(attributes, [&](const Attribute& attribute) {
     const auto last = own_attributes_.find(attribute.name);
@@ -227,51 +220,6 @@ Header StepWriter::MakeHeader(std::vector<Attribute> attributes) {
   }
   std::ranges::copy(std::views::values(attributes_), std::back_inserter(header.catalog.attributes));
   header.extremes = Survey(header.catalog);
-  return header;
-}
-
-Declaration StepWriter::DeclareMetadata(std::uint64_t header_bytes, std::uint64_t blocks_bytes,
-                                        const Catalog& catalog) const {
-  Declaration declaration{.arrays = {{std::string(kHeaderArray), DType::kUint8, {header_bytes}},
-                                     {std::string(kBlocksArray), DType::kUint8, {blocks_bytes}}},
-                          .participants = ranks_.size(),
-                          .consumers = {},
-                          .expected_bytes = header_bytes + blocks_bytes,
-                          .queue_limit = settings_.queue_limit,
-                          .open_steps = settings_.open_steps};
-  declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening),
-                                           OriginOf(stream_)};
-  // Only a local array has no meaning without its blocks, which an archive must then keep.
-  if (std::ranges::count(catalog.variables, Kind::kLocalArray, &Variable::kind) == 0) {
-    declaration.arrays.back().attributes = {sluice::Attribute::Of("dispensable", 1)};
-  }
-  for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
-  if (settings_.subscription) declaration.consumers.clear();
-  return declaration;
-}
-
-std::function<Status()> StepWriter::PrepareStandIn(std::vector<Attribute> attributes) {
-  const Header header = MakeHeader(std::move(attributes));
-  const Bytes header_bytes = Encode(header);
-  const Bytes blocks_bytes = DescribeBlocks(header.catalog);
-  Declaration declaration =
-      DeclareMetadata(header_bytes.size(), blocks_bytes.size(), header.catalog);
-  declaration.participants = 1;
-  run_.early_attributes = header.catalog.attributes;
-  run_.stand_in = core::DigestOfDeclaration(declaration);
-  RememberRun(stream_, settings_, run_);
-  if (ranks_.rank() != 0) return nullptr;
-  return [=, patience = patience_, writer = writer_, step = run_.step] {
-    const std::vector<Source> pieces = {BytesAt(kBlocksArray, 0, blocks_bytes),
-                                        BytesAt(kHeaderArray, 0, header_bytes)};
-    return Patiently(patience, [&](Timeout each) {
-      return writer.Put(step, declaration, pieces, {.timeout = each});
-    });
-  };
-}
-
-void StepWriter::Send(std::vector<Attribute> attributes) {
-  const Header header = MakeHeader(std::move(attributes));
   const Bytes header_bytes = Encode(header);
   const Bytes blocks_bytes = DescribeBlocks(header.catalog);
 
@@ -288,7 +236,22 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   CheckNoNewHoles(header.catalog, all);
   CheckExemptions(header.catalog);
 
-  Declaration declaration = DeclareMetadata(header_bytes.size(), all.back(), header.catalog);
+  Declaration declaration{
+      .arrays = {{std::string(kHeaderArray), DType::kUint8, {header_bytes.size()}},
+                 {std::string(kBlocksArray), DType::kUint8, {all.back()}}},
+      .participants = ranks_.size(),
+      .consumers = {},
+      .expected_bytes = header_bytes.size() + all.back(),
+      .queue_limit = settings_.queue_limit,
+      .open_steps = settings_.open_steps};
+  declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening),
+                                           OriginOf(stream_)};
+  // Only a local array has no meaning without its blocks, which an archive must then keep.
+  if (std::ranges::count(header.catalog.variables, Kind::kLocalArray, &Variable::kind) == 0) {
+    declaration.arrays.back().attributes = {sluice::Attribute::Of("dispensable", 1)};
+  }
+  for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
+  if (settings_.subscription) declaration.consumers.clear();
   std::vector<Source> pieces = {BytesAt(kBlocksArray, before.back(), blocks_bytes)};
   if (ranks_.rank() == 0) pieces.push_back(BytesAt(kHeaderArray, 0, header_bytes));
 

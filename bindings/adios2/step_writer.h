@@ -36,8 +36,7 @@ class StepWriter {
   void NoteVariables(const std::function<bool(const std::string&)>& is_defined);
   void EndStep(std::vector<Attribute> attributes);
   // Ends the step if any rank is in one. A program without variables gets one for its attributes.
-  // Another gets that only if its stream ends with no output. After a step that could not be put,
-  // it does not end the stream.
+  // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 
  private:
@@ -60,13 +59,6 @@ class StepWriter {
   void Keep(const Variable& variable, Held& block);
   [[nodiscard]] Bytes ValuesOf(const Variable& variable, const Held& block) const;
   void Send(std::vector<Attribute> attributes);
-  // Collective. Gives rank 0 the put of a step that has only the attributes, for which it needs no
-  // other rank.
-  [[nodiscard]] std::function<Status()> PrepareStandIn(std::vector<Attribute> attributes);
-  // Collective.
-  [[nodiscard]] Header MakeHeader(std::vector<Attribute> attributes);
-  [[nodiscard]] Declaration DeclareMetadata(std::uint64_t header_bytes, std::uint64_t blocks_bytes,
-                                            const Catalog& catalog) const;
   // These two are collective. `elements` are those that all ranks have put, by variable.
   void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
   void CheckExemptions(const Catalog& catalog);
@@ -81,7 +73,6 @@ class StepWriter {
   }
 
   std::string stream_;
-  bool appends_;
   Ranks ranks_;
   Settings settings_;
   Run run_;
