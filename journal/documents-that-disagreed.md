@@ -49,3 +49,15 @@ The same list had the promises that had narrowed since 0.3.0. [Another page](nar
 | A dead node is declared after 5 s | Still later behind a very deep backlog |
 | A repeated put needs no room and sends no bytes; strided slices take at most 8 MiB; 64 data threads fit nodes of 96 MiB | Not checked, and so not restored |
 | All others | Unchanged. They follow from decisions, such as to wait for missing folders, to release only by `release()`, or to round on request |
+
+## Review of the limits
+
+Another model judged each argument, by reading.
+
+| Limit | Verdict |
+|---|---|
+| The error within the timeout (5) | It holds. That is so for time without a leader, since nobody can hear the rank. The reader's own timeout ends its call |
+| Silent readers pin nothing (7) | It holds. A dead reader would hold memory for ever |
+| Observers pin nothing (7) | A fix is left to try. That reason does not cover a live observer, which could have the same pin of 3 s while it gets |
+| A late rank's final `too_large` (3) | A fix is left to try. Give `backpressure` where a release, a spill or an abort of later steps could make the room |
+| A restored backup revives released steps (13) | It holds. That is so if every node is restored, since no record of the release is left |

@@ -93,3 +93,5 @@ That is true, since the node cannot spill. The other choice is to fill the host'
 - With a read-only folder for the cluster file, and memory that is deleted with no reboot, [a founding beneath the mount points](bugs/founding_beneath_mounts_unnamed.md) can go unnamed.
 - Files that a first mount has covered need a person if the node ends before it has copied them. No later process can reach them without root.
 - A node whose arena was deleted needed a restart by hand after a late mount. That was [fixed later](bugs/deleted_arena_cannot_follow_mount.md).
+
+**Review.** Another model agrees. Files beneath a first mount are out of reach without root. They are kept, and their steps are `unavailable` and not lost.

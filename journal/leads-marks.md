@@ -24,3 +24,11 @@ What became of each suspicion that had no test. "By reading" means that nothing 
 | A float64 array that is read as float32 moves twice the bytes that it returns | True by reading | The client converts. No value is wrong |
 | Real PyTorch tensors, and ARM | Not tried here | |
 | A Clang build traps in a put | Fixed | [clang_kernel_traps_in_put](bugs/clang_kernel_traps_in_put.md) |
+
+## Review of the limits
+
+Another model judged each argument, by reading.
+
+| Limit | Verdict |
+|---|---|
+| xarray rounds large integers beside holes | It holds. Its masks need floats, whatever the metadata. The files are exact, and the export says how to read them |

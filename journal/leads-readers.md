@@ -24,3 +24,13 @@ What became of each suspicion about who is owed a step.
 | Python's `any_of` names the last reader if a repeated release fails | Not tried | By reading, it still does |
 | `sluice history` lists a missed step as released | Not shown | It did not after `every` was widened. Other ways to miss a step were not tried |
 | A skip is told a step late | Not tried | It was seen once, and the skip was told |
+
+## Review of the limits
+
+Another model judged each argument, by reading.
+
+| Limit | Verdict |
+|---|---|
+| The command of `sluice work` reads the next attempt's step | A fix is left to try. `get --observe` could refuse that step unless its attempt is `$SLUICE_STEP_ATTEMPT`, which `work` sets already |
+| A monitor that keeps many steps open stalls the model | A fix is left to try. Its opens beyond the stream's window could wait, in place of the model's puts |
+| A worker gets steps that do not name its group | It holds. That is what a subscription means, and nothing is lost |

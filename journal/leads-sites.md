@@ -28,3 +28,12 @@ What testers suspected, and what became of it. A link leads to the bug's page, w
 | NFS hides an export's files, or does not lock `cluster.json` | Not tried |
 | With `ip_nonlocal_bind`, every address seems the host's own | Not tried |
 | Containers with a new `boot_id` look rebooted | Not tried |
+
+## Review of the limits
+
+Another model judged each argument, by reading.
+
+| Limit | Verdict |
+|---|---|
+| The reason comes only at the timeout | It holds. A call that neither prints nor ends cannot speak, and the caller chooses the timeout |
+| Metrics need IPv4 | A fix is left to try. Build CivetWeb with IPv6 from its source, which could be fetched as libraft's is |

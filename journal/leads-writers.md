@@ -22,3 +22,13 @@ What became of each suspicion about seals, runs and fill timeouts.
 | At a crowded gateway, a second call after `incomplete` does not wait | Not tried | |
 | A report came 1.3 s late under injected delays, and an open took 2 s in a new cluster | Not tried | Each was seen once |
 | A running rank was called lost under the thread sanitizer | Not tried again | Its likely cause [is fixed](tests-that-fail-now-and-then.md) |
+
+## Review of the limits
+
+Another model judged each argument, by reading.
+
+| Limit | Verdict |
+|---|---|
+| An open that fails stops the running writer | It holds. Any last answer can be lost, and handing the rank back was tried |
+| `producer_lost` comes late among 131,072 clients | A fix is left to try. The spread rests on 5,000 calls a second, which no real voter was measured at. Measure that, or let other nodes gather renewals |
+| A rank that cannot run for a lease's length is called late | It holds. Its silence is that of a dead rank, which must be reported |

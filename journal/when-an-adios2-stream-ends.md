@@ -39,6 +39,8 @@ A program that calls `MPI_Finalize` and then exits with 1 has ended its streams.
 reader in the same MPI job, for which `MPI_Finalize` waits, and a program that then waits for its reader. Its readers
 have every step that it put, whole, as after any `Close`.
 
+**Review.** Another model agrees. The exit code does not exist until `MPI_Finalize` has returned, which may need the reader's end.
+
 ## A step of attributes alone was tried twice
 
 BP5 makes a step for a stream that is closed without one, which keeps its attributes. The plugin did so too for a while.

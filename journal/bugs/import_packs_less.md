@@ -13,3 +13,5 @@ times the room. The worst were tiles of three-dimensional fields: 1.09 without l
 way out, since in a large cluster it is under 1%. Neither was built.
 
 **Test.** `test_import_packs_less` in tests/bugs/export/test_full_clusters.py, which is expected to fail.
+
+**Review.** Another model sees a fix left to try. The export could record the width of the ranks' tiles, and the import pack by that width within its large puts.

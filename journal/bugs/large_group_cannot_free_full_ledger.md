@@ -15,3 +15,5 @@ one can do so before the backlog grows.
 **Test.** `test_large_group_cannot_free_full_ledger`.
 
 **Cost.** None so far.
+
+**Review.** Another model sees a fix left to try. Room for the bits could be kept for the oldest step only, and the others get theirs at their first open, which may wait.

@@ -11,3 +11,5 @@
 **What to do.** Give each copy its own `$SLUICE_RUN`.
 
 **Test.** `test_nameless_copies_are_read_before_they_meet`, which is expected to fail.
+
+**Review.** Another model agrees. The calls are those of one right model, so any refusal would hit that too.

@@ -16,3 +16,5 @@ A rank that hangs in that state makes the same calls, so it stays hidden until i
 **Cost.** A rank that waits outside Sluice for whatever its unawaited put will cause, for longer than the fill timeout of a step that it has begun, is now late.
 
 **Test.** `test_own_waiting_put_hides_hung_rank`.
+
+**Review.** Another model agrees. A rank that hangs before it begins makes the calls of an idle one that the manual excuses.

@@ -11,3 +11,5 @@
 **What to do.** Give each reader a group of its own.
 
 **Test.** `test_program_takes_scripts_steps`, which is expected to fail.
+
+**Review.** Another model sees a fix left to try. A reading command could be named after its job or its parent process, as a writing one is after its job. A script that returns after another reader's release could then be told, as a program is.

@@ -11,3 +11,5 @@
 **What to do.** Give all launches one `$SLUICE_RUN`.
 
 **Test.** `test_relaunched_stage_awaits_own_output`, which is expected to fail.
+
+**Review.** Another model agrees. The rank may yet put other values, so opening the step could mix two runs. Readers are told.

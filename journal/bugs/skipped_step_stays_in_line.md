@@ -15,3 +15,5 @@ step.
 **Test.** `test_skipped_step_stays_in_line`.
 
 **Cost.** None so far.
+
+**Review.** Another model sees a fix left to try. The deadlock needs later steps to take the skipped one's room. They could be admitted as long as it would still fit beside them once the earlier steps are freed.

@@ -13,3 +13,5 @@ puts would refuse those that are put whole. Declaring `puts_per_rank` gives the 
 **Test.** `test_tiny_puts_pass_quota`.
 
 **Cost.** None so far.
+
+**Review.** Another model sees a fix left to try. The argument takes mirroring as final. Stored small puts could be striped together as the step nears its cap.

@@ -18,3 +18,5 @@ lend. The trace led to [a bug of plain restarts](restart_replays_freed_records_p
 **Test.** `test_upgrade_of_full_store_passes_memory`.
 
 **Cost.** None so far.
+
+**Review.** Another model sees a fix left to try. The node could keep some fragments in its state folder while it replays the old log. Unmapping the code sooner is unbuilt too.
