@@ -57,7 +57,7 @@ The second version removed rows only if the group had read a discarded step. But
 
 The third version asked at each start, before it read, whether the stream's record vouched for the log. If not, the log noted its steps as inherited, and no rewind took them back.
 That alone [lost rows](bugs/archive_of_another_run_is_rewound.md), since the group may have read into another folder. So a rewind also needs `--replace` unless the steps came from the same cluster and life of the stream. A number that comes twice with no such rewind is refused until the user gives `--replace`.
-[Which rows of an archive stand](../archive-rows-that-stand.md) tells what was still wrong with that, and what replaced it.
+[Which rows of an archive stand](archive-rows-that-stand.md) tells what was still wrong with that, and what replaced it.
 
 ## Speed
 

@@ -19,7 +19,7 @@ aim stands, and the row says that it falls short.
 | 11 | Steps on flash and a reboot | Only durable ones are promised |
 | 12 | Opening a lost step | It opens unless its catalog is lost too. Recovery says both |
 | 13 | A released step never comes back | Unless the nodes are restored from a backup, which leaves nothing that knows of the release |
-| 14 | A failed `OpenWriter` | It may fence for good. The internals' row described deleted code, and is gone |
+| 14 | A failed `OpenWriter` | It may fence for good. Only the rank's standing is put back, and never its writer, so the internals' row is gone |
 | 15 | One client for a rank's writers | It is among the fourth promise's duties |
 | 16 | Which small puts are mirrored | Those under 48 KiB between hosts, and under 128 KiB on one, unless room is short |
 | 17 | Convertible types | Any real floats. The C header was wrong |

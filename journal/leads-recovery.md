@@ -11,7 +11,7 @@ nothing was run. A trial is one run on real processes, unless it says otherwise.
 | The copy is read back only from the page cache | Fixed | [page_cache_hides_rotten_ledger_copy](bugs/page_cache_hides_rotten_ledger_copy.md) |
 | A damaged ledger wins if all hosts reboot before a dispute is on disk | Fixed for two sound copies. Reproduced, and open, for one | [salvage_guesses_between_two_copies](bugs/salvage_guesses_between_two_copies.md) |
 | It wins if a node restarts before it could write `ledger.standing` | Not tried | That small write must fail while the copy's succeeds |
-| A good stop leaves the copy behind | Reproduced, and open | [good_stop_leaves_copy_behind](bugs/good_stop_leaves_copy_behind.md) |
+| A good stop leaves the copy behind | Fixed | [good_stop_leaves_copy_behind](bugs/good_stop_leaves_copy_behind.md) |
 | A copy that is put back under a running voter replays across a gap | Ruled out | Such a copy falls short of its note, and counts as a lost disk. With one of three put back between two releases, a reboot kept every durable step and revived none. With all three, the cluster waited |
 | A salvage deals generations again, so old files pass for a new step's | Ruled out for wrong bytes | State folders were put back to before a salvage, beside their later flash. All 15 new steps read rightly, and the durable ones after another reboot. A fragment's id also has its put's random id. Kept files [had their own bug](bugs/new_steps_delete_kept_files.md) |
 | A released step returns after all but one awaited domain is removed | Not reproduced | In the simulator, two of three disks hung and two nodes joined. The two were then removed or drained, in all four combinations. Either the quorum went or a drain waited, so the release was never acknowledged. Larger clusters were not tried |

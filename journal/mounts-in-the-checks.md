@@ -79,7 +79,7 @@ A build with `-O2` and link-time optimisation was only 11% faster than `-O1`, as
 | 9980 | 52ef0ccd | Past the parity, the simulated operator did not accept the loss, since a node that had just started was named among the missing | The operator does |
 | 18320 | 52ef0ccd | A rewind made its stream dormant in the same entry. The checker missed the rewind, and took its steps for lost | The checker reads dormant streams |
 | 26485 | 52ef0ccd | A false `incomplete`: a rank was called lost as soon as its open was cancelled | Fixed by 9dc09ba4 |
-| 9424, 106542 | bd877d44, 1fa4150e | As many disks are lost as are covered, most voters reboot, and a new node starts before the salvage. It counts as one more missing folder, so the cluster waits for an operator | [Open](bugs/new_node_counts_as_missing_folder.md). It loses nothing, but its message offers `--accept-loss` |
+| 9424, 106542 | bd877d44, 1fa4150e | As many disks are lost as are covered, most voters reboot, and a new node starts before the salvage. It counts as one more missing folder, so the cluster waits for an operator | [Fixed later](bugs/new_node_counts_as_missing_folder.md). It lost nothing, but its message offered `--accept-loss` |
 | 122107 | 1fa4150e | With no fault, in a chain of 18 nodes that had just been founded, one rank's open took 2 s. So it missed a fill timeout of 1 s, and readers were told so | Open. The delay is not traced |
 
 One history run stalled: `local --seed 8 --disaster-seconds 45 --seconds 40` on bd877d44. The cluster had shrunk to three nodes, where the `hoarded` stream's one process

@@ -40,7 +40,8 @@ Late control threads found the most that mattered, because they move clients bet
 
 | Failure | Cause | Whose fault |
 |---|---|---|
-| An abort after a salvage gave `data_lost`, in about one run of seven | It had taken effect, and the client probably sent it again. Before a rewind, only a live step's abort is let through. My first guess, a stale status, was wrong | The product's, and open. `MayPrecedeRewind` should probably pass a freed step too | step was lost at a reboot | Its abort had begun 9 ms before. Nodes delete the bytes at once, and the entry had not reached disk. The abort failed, and the manual says to repeat it | The check's. It now excuses only that step |
+| An abort after a salvage gave `data_lost`, in about one run of seven | It had taken effect, and the client probably sent it again. Before a rewind, only a live step's abort is let through. My first guess, a stale status, was wrong | The product's. It was [fixed later](bugs/repeated_abort_after_salvage_gives_data_lost.md) |
+| A step was lost at a reboot | Its abort had begun 9 ms before. Nodes delete the bytes at once, and the entry had not reached disk. The abort failed, and the manual says to repeat it | Taken for the check's, which then excused that step. The product was [fixed later](bugs/failed_abort_destroys_durable_step.md) |
 | A history run's stream closed without a step | Its producers have 1 s, and started later than that | The test's. They now always put a first step |
 | An archive was told of no loss | The test needed the releases not to have reached disk. I first guessed the opposite, and a wait for the disks made it fail | The test's, `rewind_after_salvage`, and unmended. With earlier copies put back, the cluster did not become protected |
 | `status` answered during a tie | It may, without a quorum. The test now asks that no quorum forms | The test's |
