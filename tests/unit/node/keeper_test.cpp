@@ -62,13 +62,17 @@ class ListedStore final : public store::Store {
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   void Trim(const FragmentId& /*id*/) override {}
   void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}
-  store::Served& served() override { return traffic; }
+  store::Served& served() override { return served_; }
 
   std::vector<store::HeldFragment> held;
   store::StoreNews news;
-  store::Served traffic;
   std::vector<PutId> dropped;
   mutable int walks = 0;
+
+ private:
+  Bytes arena_ = Bytes(kMiB);
+  store::FragmentIndex index_{arena_, /*owner=*/1, kMiB};
+  store::Served served_{index_, {index_, nullptr}, 0};
 };
 
 // Node 0 has just audited a step of which it holds 8,000 fragments and one uncommitted attempt.
