@@ -80,7 +80,13 @@ LogIndex SafelyOnDisk(const Overview& state) {
   const auto maybe_alive = [&](const Node& node) {
     return !node.removed && !LongDead(state, node);
   };
-  return std::min({through, OnDiskOfTheAwaited(state), OnKnownDisksIn(enough, state, maybe_alive)});
+  const LogIndex safe =
+      std::min({through, OnDiskOfTheAwaited(state), OnKnownDisksIn(enough, state, maybe_alive)});
+  // The first of several new disks may have reported before it knew that it needs a note.
+  const auto came_later = [&](const Node& node) {
+    return !node.removed && node.disk_since > safe && OnlyNoteShowsNewDisk(state, node);
+  };
+  return std::ranges::any_of(state.nodes, came_later) ? 0 : safe;
 }
 
 }  // namespace
