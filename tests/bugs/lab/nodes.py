@@ -9,6 +9,7 @@ from pathlib import Path
 from history.network import Network
 from lab.cluster import Cluster
 from lab.commands import SLUICE, run
+from lab.waiting import wait_until
 
 CONTROL_PORT = 7000
 DATA_PORT = 7001
@@ -83,6 +84,11 @@ class Nodes(Cluster):
             if node not in self.running():
                 self.start(node)
         self.await_protected(len(self.running()))
+
+    def await_notes(self) -> None:
+        """Until each node has noted the founding. A put does not wait for the slowest one."""
+        notes = [self.folder / f"cluster.founded-{node}" for node in self.running()]
+        wait_until(lambda: all(note.exists() for note in notes), "the notes of the founding")
 
     def found_anew(self, *nodes: int) -> None:
         """Starts these nodes, or the founders, which are all empty, and accepts the loss."""

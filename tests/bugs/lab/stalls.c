@@ -4,9 +4,11 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <stdlib.h>
 #include <sys/epoll.h>
+#include <sys/vfs.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -46,7 +48,9 @@ __attribute__((constructor)) static void draw_disk(void) {
 }
 
 static int slowly(int (*sync)(int), int file) {
-  if (has_slow_disk) usleep(1000 * up_to("STALL_SYNC_MS"));
+  struct statfs disk = {0};
+  fstatfs(file, &disk);
+  if (has_slow_disk && disk.f_type != TMPFS_MAGIC) usleep(1000 * up_to("STALL_SYNC_MS"));
   return late(sync(file));
 }
 
