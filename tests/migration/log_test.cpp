@@ -202,6 +202,11 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       ExpectSame(is.history.freed, was.history.freed);
       const bool went_dormant = in_use != nullptr && kept == nullptr;
       ExpectSame((went_dormant ? streams_before_entry.at(name) : is).news.groups, was.news.groups);
+      if (went_dormant) {
+        auto groups = streams_before_entry.at(name).news.groups;
+        for (auto& [named, group] : groups) group.declared_at = 0;
+        EXPECT_EQ(Encode(is.news.groups), Encode(groups)) << name;
+      }
       ExpectSame(is.subscriptions.groups, was.subscriptions.groups);
       subscribers += is.subscriptions.groups.size();
       dormant += state.dormant.Find(name) != nullptr ? 1 : 0;

@@ -167,7 +167,7 @@ class Run {
 
 constexpr std::uint64_t kShards = 8;
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr const char* kUsualSeeds = "0-39";
+constexpr const char* kUsualSeeds = "0-39";  // All would add minutes to CI, for one thread's work.
 #else
 constexpr const char* kUsualSeeds = "0-399";
 #endif

@@ -29,6 +29,7 @@ struct Stage {
 class Caller {
  public:
   Caller(const Stage& stage, FakeLoop& loop, std::string name);
+  [[nodiscard]] const Stage& stage() const { return stage_; }
 
   [[nodiscard]] client::Session& session() { return session_; }
   [[nodiscard]] bool connected() const { return connected_; }

@@ -43,9 +43,11 @@ Script Operator::Forget() {
 }
 
 // A consent is refused if a fault hid the loss as it began, or has added to it. This operator then
-// looks again, and consents to what it sees.
+// looks again. It consents to more than it had meant only if another fault has come meanwhile.
 Script Operator::AcceptLoss() {
   constexpr int kMostRefusals = 2;
+  const LossAtStake meant = loss_seen_;
+  const std::uint64_t faults = faults_seen_;
   const auto has_verdict = [](const ClusterStatus& status) {
     return status.has_quorum || status.loss_at_stake != LossAtStake::kNothing;
   };
@@ -53,7 +55,8 @@ Script Operator::AcceptLoss() {
     const Status done = co_await Insist("accept loss", &client::Session::AcceptLoss);
     const bool refused = !done && done.error().code == Code::kConflict;
     if (refused) co_await AwaitStatus("what is at stake", has_verdict);
-    if (refused && refusals < kMostRefusals) continue;
+    const bool is_explained = loss_seen_ <= meant || faults_seen_ > faults;
+    if (refused && is_explained && refusals < kMostRefusals) continue;
     caller_.Expect(done);
     co_return {};
   }
@@ -119,7 +122,10 @@ Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterS
   while (true) {
     const Result<ClusterStatus> status =
         co_await caller_.Try<ClusterStatus>("status", ask, kPatience);
-    if (status) loss_seen_ = status->loss_at_stake;
+    if (status) {
+      loss_seen_ = status->loss_at_stake;
+      faults_seen_ = caller_.stage().report.faults;
+    }
     if (status && good(*status)) break;
     if (status || status.error().code != Code::kCancelled) {
       awaiting_ = fmt::format("{} ({})", what, status ? Summary(*status) : status.error().message);

@@ -35,7 +35,8 @@ class Operator {
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);
 
   Caller caller_;
-  LossAtStake loss_seen_ = LossAtStake::kNothing;  // In the last status.
+  LossAtStake loss_seen_ = LossAtStake::kNothing;  // In the last status,
+  std::uint64_t faults_seen_ = 0;                  // and how many there had been by then.
   std::string awaiting_;
 };
 

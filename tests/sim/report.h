@@ -12,6 +12,7 @@ struct Report {
   std::string failure;  // The first one. Empty if the run passed.
   std::uint64_t trace = 0;
   std::map<std::string, std::uint64_t> counts;  // Faults injected and outcomes reached.
+  std::uint64_t faults = 0;
 
   template <class... Args>
   void Require(bool holds, fmt::format_string<Args...> otherwise, Args&&... args) {

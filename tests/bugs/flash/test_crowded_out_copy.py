@@ -28,6 +28,7 @@ def test_crowded_out_copy_called_lost(lab: Lab) -> None:
 
     cluster.await_status(lambda now: any(node["flash_used"] > 16 * MIB for node in now["nodes"]))
     kept = [step["step"] for step in await_spills(cluster)["buffers"] if step["durable"]]
+    assert len(kept) >= 20, kept  # Fewer than the usual 47 fit if puts have left a node out.
     cluster.power_off(2)
     await_repair(2)
     cluster.wipe(4)

@@ -24,7 +24,7 @@ def test_margin_holds_other_streams_step(lab: Lab, trigger: bool) -> None:
     for step in (1, 2):
         for rank, ranks in product((0, 1), writers.values()):
             put = partial(ranks[rank].put, step, filled(HALF), declared, start=(rank * HALF,))
-            error = error_of(put)
+            error = error_of(partial(put, timeout=10) if (step, rank) == (1, 0) else put)
             expect(error is None, error)
         for name in writers:
             client.reader(name, "g").release(step)
