@@ -50,6 +50,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Leads of readers](leads-readers.md), and [of writers](leads-writers.md) | What became of each |
 | [Leads of room, scale and the store](leads-room.md) | What became of each |
 | [Leads of languages and recipes](leads-clients.md), and [of sites](leads-sites.md) | What became of each |
+| [Leads of backup](leads-backup.md), and [of the archive](leads-archive.md) | What became of each |
 | [Leads of recovery](leads-recovery.md), and [of missing values](leads-marks.md) | What became of each |
 | [Where the documents disagreed](documents-that-disagreed.md) | Each now says what the code does. Some narrowed promises are back |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
@@ -200,6 +201,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A newcomer's trial](newcomer-trial.md) | Three tasks from the manual alone, and what was mended |
 | [Runs at full size](full-size.md) | The 2 TB step, and a mesh of 20,480 producers, between machines |
 | [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
+| [A soak after the rules for room](soak-after-the-rules-for-room.md) | Twelve failures in 30,000 seeds |
 | [Three seeds that stalled](three-stalled-seeds.md) | A known bug, a mistake of the simulator, and a drain that waited for releases |
 | [Tests that gave way](tests-that-gave-way.md) | Each test that had been loosened, and each failure that was seen once, with its outcome |
 | [Tests that fail now and then](tests-that-fail-now-and-then.md) | Half of the rare failures were bugs. The others waited for a weaker state than they relied on |

@@ -135,6 +135,7 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A partition cut off the client, and no node | A status during an election names no voters. `status()` now outwaits one | The harness's |
 | A cluster stayed unprotected after a reboot | The last step was half way to flash, and so was lost. `put_backlog`, which some 30 tests use, now waits for the spills to end | The harness's |
 | `crowded_out_copy_called_lost`, in 11 of 12 runs under stalls | Five nodes' flash was full with fewer than 40 steps. It now takes what is durable once flash has filled, and passed 8 of 8 | The test's |
+| A corrupt device caused no flash error | Its node was shunned, so no get read it. That repeated in 1 of 112 runs under stalls. Two tests now read until they meet the damage | The tests' |
 | Two backlogs did not fit | They needed full stripes | The tests' |
 | A copy of the cluster's folder met a draft, and a note was not there yet | The third node was still noting the founding | The tests' |
 | A full disk never had 0 bytes free | Probably ext4 kept a few blocks. The test now waits for a write to fail | The test's |
