@@ -15,6 +15,6 @@ timeout. A node that is in the middle of a fragment says that the put is still a
 
 **Test.** `test_slow_link_times_out_moving_put`, `Flow.AGetMovesBeforeAnyFragmentIsWhole` and
 `APutWhoseFragmentsTakeMinutesIsNotTakenForAbandoned`. The first was wrong at first: its shaper dropped every full packet, so nothing
-moved at all.
+moved at all. So was the last: its simulated link delivered 96 KiB at once, after 12 s or more of silence.
 
 **Cost.** One system call every 20 ms for each connection that has fragments on their way.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kFramingBytes = 8;
 constexpr std::size_t kMaxPacketBytes = 96 * kKiB;
+// A narrower window bounds the packets too, so that bytes trickle in as on a real slow link.
+constexpr std::size_t kNarrowWindowBytes = 4 * kKiB;
 constexpr Duration kMaxRetransmitDelay = 200ms;
 
 template <class Spans>
@@ -119,8 +121,9 @@ Connection::Packet Connection::NextPacket(End& from) {
     return {Packet::Kind::kHead, std::move(frame.head), body_bytes};
   }
   Rng& rng = scheduler_.rng();
-  const std::size_t wanted =
-      std::min(rng.Percent(50) ? body_bytes : rng.Between(1, body_bytes), kMaxPacketBytes);
+  const std::size_t window = link().window_bytes;
+  const std::size_t wanted = std::min(rng.Percent(50) ? body_bytes : rng.Between(1, body_bytes),
+                                      window < kNarrowWindowBytes ? window : kMaxPacketBytes);
   Packet packet{.kind = Packet::Kind::kBody};
   packet.bytes.reserve(wanted);
   for (ByteView& part : frame.body) {
