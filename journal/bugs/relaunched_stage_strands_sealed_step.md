@@ -1,6 +1,6 @@
 # relaunched_stage_strands_sealed_step
 
-**Found by** a model, testing the clients.
+**Open** for a stream's last step. **Found by** a model, testing the clients.
 
 **How it showed.** A stage of two ranks read, put and released. It lost a rank and was launched again. Both parts of its step were acknowledged and its input was freed, but the step never opened. No release had this.
 
@@ -12,8 +12,8 @@ At first a close adopted too. But a rank may close after an error of its own, be
 
 Taking a release in another stream as the sign was weighed. It would pass any model that reads its forcing and is restarted without a rewind.
 
-The last step has no later one. Its rank now says at its close that it has run out of input: its client has read a stream to the end, from where an earlier reader had left off, and its last put did not fail. A rank that closes after an error has not come to that end. And a restarted model whose forcing has run out would not have put the step either.
+The last step has no later one. For a while its rank adopted by closing at the end of its input. That [opened mixed steps](reading_settings_makes_close_adopt.md), and was undone.
 
-**Cost.** Programs must be linked again. A step that [the stage's next input needs](relaunched_stage_awaits_own_output.md) still waits.
+**What stays.** The last step waits. So does one that the stage's [next input](relaunched_stage_awaits_own_output.md) needs. Give all launches one `$SLUICE_RUN`, or accept the part.
 
-**Tests.** `test_relaunched_stage_strands_sealed_step` and `test_only_a_close_at_the_end_of_input_adopts`.
+**Tests.** `test_a_rank_adopts_its_part_unless_it_has_other_values`, and `test_relaunched_stage_strands_sealed_step`, which is expected to fail.

@@ -169,7 +169,6 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
     const bool was_confirming =
         std::exchange(confirms_end, found.error().code == Code::kEndOfStream);
     if (confirms_end && !was_confirming) continue;
-    out_of_input_ |= confirms_end && std::ranges::any_of(readers, &ReaderState::takes_up);
     const bool again = co_await tries.Retry(found.error());
     if (!again) co_return found;
   }

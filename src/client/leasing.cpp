@@ -38,8 +38,7 @@ wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment sta
                           .tenure = writer.tenure,
                           .process = writer.terms.process,
                           .run = writer.terms.run,
-                          .first_step = writer.terms.first_step,
-                          .out_of_input = out_of_input_ && !writer.has_unsaved},
+                          .first_step = writer.terms.first_step},
           writer.life};
 }
 

@@ -232,7 +232,6 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
-    reader.takes_up = outcome->first_step > 0;
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
   }
   co_return outcome;
@@ -389,7 +388,6 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
         co_await noted;
       }
       LearnFrom(*reader, epoch, answer.error());
-      out_of_input_ |= !step && reader->takes_up && answer.error().code == Code::kEndOfStream;
       co_return Fail(answer.error());
     }
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};

@@ -363,7 +363,6 @@ class Session {
   Duration stalled_{};
   Attendance attendance_{loop_};
   TurnedAway turned_away_{loop_, std::bind_front(&Session::LookForTakeover, this)};
-  bool out_of_input_ = false;  // See core::SetWriter.
   OwnPins pins_;
   Alarm node_is_gone_;                                   // Rung at every tick while that is so.
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.

@@ -52,10 +52,9 @@ struct WriterState {
   WriterTerms terms{};
   core::Tenure tenure = 0;  // 0 if it has no lease.
   bool closed = false;
-  bool has_unsaved = false;  // Its last put has yet to succeed.
-  bool reclaiming = false;   // In the background.
-  std::list<Queued> queue;   // See turn.h.
-  Step highest_queued = 0;   // Since that was last empty.
+  bool reclaiming = false;  // In the background.
+  std::list<Queued> queue;  // See turn.h.
+  Step highest_queued = 0;  // Since that was last empty.
   UnsavedPuts unsaved{};
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
@@ -129,7 +128,6 @@ struct ReaderState {
   Instant last_turn{};     // When a wait for any of many readers last chose it.
   Instant dropped_at{};    // When it last dropped a step.
   Step known_to = 0;       // See core/streams/read_marks.h.
-  bool takes_up = false;   // An earlier reader of its consumer had read some step.
   bool of_script = false;  // Its rank has a new reader for each call.
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 

@@ -133,7 +133,6 @@ Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
 
 Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
-  writer->has_unsaved = true;
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
   tries.Follow(writer->errand);
@@ -180,7 +179,6 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
     co_await told;
   }
   saving.End(stored);
-  writer->has_unsaved = !stored;
   if (stored) attending.NoteSaved();
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))

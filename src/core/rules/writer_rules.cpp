@@ -115,8 +115,7 @@ Status Advance(StreamContext& context, WriterLease lease, const SetWriter& chang
     stream.writers.leases.Set(rank, lease);
   }
   if (change.state <= lease.state) return {};
-  if (change.state == Attachment::kClosed && change.out_of_input)
-    NoteGoneOnTo(context, rank, {lease.tenure}, kMaxStep + 1);
+  // A close adopts no earlier run's part, even if `out_of_input`: the rank may have given up.
   lease.state = change.state;
   SetLease(stream, rank, lease);
   if (change.state == Attachment::kClosed) {

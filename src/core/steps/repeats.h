@@ -6,8 +6,8 @@
 // count as missing again.
 //
 // A run may also take the dead one's work up, as a stage does whose ranks have released their
-// input. Its rank then seals a later step, waits for one's room, or closes at the end of its input,
-// and so adopts what it had put in the earlier run. Any put that differs undoes that.
+// input. Its rank then seals a later step, or waits for one's room, and so adopts what it had put
+// in the earlier run. Any put that differs undoes that.
 #pragma once
 
 #include <string_view>

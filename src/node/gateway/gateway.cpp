@@ -314,7 +314,7 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
       if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
       const auto why = [&] { return agreed ? lookups_.NoRoom(**found) : found.error(); };
-      if (now >= adopt_at) {
+      if (agreed && now >= adopt_at) {
         adopt_at = now + kLongestSleep;
         AdoptEarlierParts(begin);
       }

@@ -28,6 +28,7 @@ with client.writer("out", rank) as writer:
 """
 
 
+@open_bug("relaunched_stage_strands_sealed_step")
 def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
     """The step is the last, so its rank goes on to no other."""
     mpiexec = PREFIX / "bin/mpiexec"
@@ -111,7 +112,7 @@ def relaunch(lab: Lab) -> tuple[Cluster, sluice.Client, sluice.Writer]:
 
 
 @pytest.mark.parametrize("end", ["close", "any_of", "detach", "failed put", "unread"])
-def test_only_a_close_at_the_end_of_input_adopts(lab: Lab, end: str) -> None:
+def test_no_end_of_a_writer_adopts(lab: Lab, end: str) -> None:
     cluster, client, writer = relaunch(lab)
     reader = client.reader("in", "consumers")
     cluster.sluice("close", "in").must()
@@ -121,7 +122,9 @@ def test_only_a_close_at_the_end_of_input_adopts(lab: Lab, end: str) -> None:
         assert error_of(lambda: writer.put(0, filled(1, 2), declaration(3, participants=2)))
     (writer.detach if end == "detach" else writer.close)()
     opens = cluster.status()["buffers"][0]["state"] == "ready"
-    expect(opens == (end in ("close", "any_of")), cluster.status())
+    expect(not opens, cluster.status())
+    cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
+    assert cluster.status()["buffers"][0]["state"] == "ready"
 
 
 @open_bug("relaunched_stage_awaits_own_output")
@@ -132,3 +135,17 @@ def test_relaunched_stage_awaits_own_output(lab: Lab, trigger: bool) -> None:
     if not trigger:
         writer.put(0, filled(1))
     expect(cluster.status()["buffers"][0]["state"] == "ready", "the step does not open")
+
+
+def test_a_rank_that_declares_nothing_adopts_behind_a_full_queue(lab: Lab) -> None:
+    cluster, _, writer = relaunch(lab)
+    size = ["--bytes", 2, "--participants", 2, "--consumers", 1]
+    cluster.sluice("declare", "s", 1, *size, "--queue-limit", 1).must()
+    assert cluster.status()["buffers"][0]["state"] != "ready"
+    opens = cluster.reaches(
+        lambda now: (
+            bool(error_of(lambda: writer.put(1, {}, timeout=1)))
+            and now["buffers"][0]["state"] == "ready"
+        )
+    )
+    expect(opens, "the step does not open")

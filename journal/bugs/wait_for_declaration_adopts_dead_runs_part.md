@@ -1,0 +1,13 @@
+# wait_for_declaration_adopts_dead_runs_part
+
+**Found by** a model, testing the writers' fixes.
+
+**How it showed.** A model was restarted without a rewind. One rank began step 1 before it put step 0, and waited for another to declare it. Step 0 opened, half of each run.
+
+**Cause.** The gateway took any waiting put for [one that waits for room](relaunched_stage_deadlocks_behind_waiting_step.md).
+
+**Fix.** It tells the ledger only of puts whose step is declared.
+
+**Cost.** None was found. A step behind a full queue is declared, so a rank that gives no declaration still waits for its room.
+
+**Tests.** `test_wait_for_declaration_adopts_dead_runs_part` and `test_a_rank_that_declares_nothing_adopts_behind_a_full_queue`.
