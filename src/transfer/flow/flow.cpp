@@ -34,6 +34,9 @@ constexpr Duration kLongestDeference = 1s;
 // Thousands of ranks may share a client, so not every answer visits those that must go on waiting.
 constexpr Duration kVisitAllPeriod = 10ms;
 
+// Several times as long as a job waits for a silent node.
+constexpr Duration kFailureMemory = 20s;
+
 // Bounds a client's memory. On a long path it is what one thread can move in a round trip.
 std::uint64_t MostInFlight(Duration path) {
   constexpr std::uint64_t kBytesPerMillisecond = 2 * kMiB;
@@ -76,8 +79,14 @@ void Flow::SeatWaiting(Group& group) {
   for (const auto& [place, job] : group.jobs) {
     if (job->seat_ || !job->awake_) continue;
     if (!group.lacks_seats) Seat(*job);
-    if (job->errand_) job->errand_->NoteMoved(now);  // Only seats that show life can hold it.
+    NoteWaiting(*job, now);  // Only seats that show life can hold it.
   }
+}
+
+// A queue does not move while its jobs only fail and join it again.
+void Flow::NoteWaiting(const Job& job, Instant moved_at) const {
+  const bool only_fails = job.group_.unreached_at + kFailureMemory > loop_.Now();
+  if (job.errand_ && !only_fails) job.errand_->NoteMoved(moved_at);
 }
 
 void Flow::Schedule(Group& group) {
@@ -135,9 +144,9 @@ void Flow::Work(Job& job) {
   }
   group.scarce |= job.awake_ && job.in_flight_bytes_ >= job.OwnShareOf(allowance);
   const bool held = job.awake_ && job.in_flight_bytes_ >= allowance;
-  if (job.errand_ && job.awake_ && job.in_flight_bytes_ == 0) {
+  if (job.awake_ && job.in_flight_bytes_ == 0) {
     // Only claims that show life can hold it.
-    job.errand_->NoteMoved(held ? loop_.Now() : group.moved_at);
+    NoteWaiting(job, held ? loop_.Now() : group.moved_at);
   }
   if (job.seat_) Publish(job, held);
 }

@@ -52,11 +52,15 @@ class Flow {
     bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
     bool due = false;
     Instant moved_at = Instant::min();
+    // When a job last failed to reach its nodes, if none has succeeded since.
+    Instant unreached_at = Instant::min();
     Instant visited_all_at = Instant::min();
   };
 
   void Seat(Job& job);
   void SeatWaiting(Group& group);
+  // Those that it waits behind moved at that time.
+  void NoteWaiting(const Job& job, Instant moved_at) const;
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
@@ -143,6 +147,11 @@ class Job : public Transfer {
   void Report(DataPath::Done<T> done, std::type_identity_t<Result<T>> result) {
     Sleep();
     left_bytes_ = 0;
+    if (result) {
+      group_.unreached_at = Instant::min();
+    } else if (result.error().code == Code::kUnavailable) {
+      group_.unreached_at = flow_.loop_.Now();
+    }
     LeaveSeat();
     flow_.Schedule(group_);
     flow_.loop_.Post(
