@@ -13,6 +13,7 @@ thousands of transfers cannot shut its neighbours out. More seats would only hav
 transfer time.
 
 **Test.** `Flow.RanksThatFindNoSeatWaitTheirTurn` and `Flow.AClientWithMorePutsThanSeatsLeavesSomeToItsNeighbour`.
-`test_crowded_host_chokes_its_link` now takes 7 s, but can still meet [another bug](thin_reads_rebuild_around_slow_node.md).
+`test_crowded_host_chokes_its_link` now takes 7 s. It runs alone, since a slow node sets off
+[another bug](thin_reads_rebuild_around_slow_node.md).
 
 **Cost.** A waiting client looks for a seat every 25 ms, and clients get theirs in no order.

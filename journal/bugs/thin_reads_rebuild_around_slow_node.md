@@ -11,6 +11,6 @@ its whole hull from eight others, which here costs about a thousand times its by
 **Fix.** **Still open.** Not tried: let `GetTransfer` wait for a node that is only slow, where the rebuild would cost
 far more than the read.
 
-**Test.** `test_crowded_host_chokes_its_link` under `stalls.c`, which is expected to fail.
+**Test.** `test_thin_reads_rebuild_around_slow_node`, which is expected to fail.
 
 **Cost.** None yet.

@@ -19,6 +19,7 @@ set_tests_properties(
   bindings.examples
   bugs.catalogs.catalogs_with_nowhere_to_go
   bugs.catalogs.full_disk_stops_repair_of_backlog
+  bugs.clients.queued_gets_never_time_out
   bugs.mounts.a_device_that_comes_back_empty_needs_nobody
   bugs.mounts.a_device_that_never_returns_needs_nobody
   bugs.mounts.hosts_that_each_mount_late_keep_their_steps
@@ -39,8 +40,7 @@ set_tests_properties(
 
 # These keep several cores busy. Later on, CTest would not have so many free at once.
 set_tests_properties(simulator PROPERTIES PROCESSORS 8 COST 1000)
-set_tests_properties(adios2.engine bugs.sites.many_small_gets_choke_their_host python.install
-                     PROPERTIES PROCESSORS 4 COST 1000)
+set_tests_properties(adios2.engine python.install PROPERTIES PROCESSORS 4 COST 1000)
 
 # These take gigabytes, like the suites named Heavy*, so they run one at a time.
 set_tests_properties(
@@ -58,5 +58,7 @@ set_tests_properties(
   bugs.clients.busy_link_hides_backpressure
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
+  bugs.sites.crowded_host_chokes_its_link
+  bugs.sites.many_small_gets_choke_their_host
   bugs.streams.k23_silent_node_delays_loss
   PROPERTIES RUN_SERIAL ON COST -1 LABELS "alone;bugs")

@@ -8,9 +8,10 @@ KiB each, all is well. A mesh does the same. At 1 Gbit/s, 500 readers of 120 KiB
 """
 
 import json
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import cycle
 from pathlib import Path
-
-import pytest
 
 from lab import MIB, SLUICE, Lab, Network, expect, open_bug, run
 from lab.links import limit_link_to, received_by
@@ -18,7 +19,9 @@ from lab.links import limit_link_to, received_by
 HOST = 30
 
 
-def expect_columns_to_be_read(lab: Lab, readers: int, shape: list[int]) -> None:
+def expect_columns_to_be_read(
+    lab: Lab, readers: int, shape: list[int], slow_nodes: Sequence[int] = ()
+) -> None:
     network = Network()
     cluster = lab.nodes(10, network=network)
     cluster.start_all()
@@ -45,15 +48,20 @@ def expect_columns_to_be_read(lab: Lab, readers: int, shape: list[int]) -> None:
         "--patience",
         "40s",
     ]
-    bench = run(*place, SLUICE, "bench", "columns.json", *options)
-    assert bench.code == 0 or "1 steps put" in bench.err
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(run, *place, SLUICE, "bench", "columns.json", *options)
+        for node in cycle(slow_nodes):
+            if running.done():
+                break
+            cluster.pause(node)
+            wait([running], 0.4)
+            cluster.resume(node)
+    bench = running.result()
+    assert slow_nodes or bench.code == 0 or "1 steps put" in bench.err
 
     step = 4 * shape[0] * shape[1]
-    is_read = bench.code == 0 and received_by(HOST) < 8 * step
-    if not is_read and any("is shunned" in cluster.log_file(n).read_text() for n in range(10)):
-        pytest.xfail("thin_reads_rebuild_around_slow_node")
     expect(
-        is_read,
+        bench.code == 0 and received_by(HOST) < 8 * step,
         f"the host received {received_by(HOST) // MIB} MiB for a step of "
         f"{step // MIB} MiB: {bench.err}",
     )
@@ -63,10 +71,12 @@ def test_many_small_gets_choke_their_host(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 256, [400 if trigger else 800, 16384])
 
 
-@open_bug("thin_reads_rebuild_around_slow_node")
 def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
-    """There are more readers than the 512 seats of a host's queue.
-
-    It passes unless nodes are shunned meanwhile, as on a machine that keeps pausing them.
-    """
+    """There are more readers than the 512 seats of a host's queue."""
     expect_columns_to_be_read(lab, 1024 if trigger else 256, [400, 16384])
+
+
+@open_bug("thin_reads_rebuild_around_slow_node")
+def test_thin_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
+    """The nodes pause in turn, though never for long enough to be taken for dead."""
+    expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else ())
