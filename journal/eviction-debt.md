@@ -97,6 +97,14 @@ A reader that computes has a step open only for a moment, so it had not seemed t
 device from its read-ahead. And a slow reader frees nothing for 500 ms at every step, so it had seemed to lag, and drew the allowance that is
 meant for readers who may be waiting. The worst of all 28 cases is now 1.07.
 
+## A twentieth
+
+A change that only shifted the simulator's history made the sweep fail: a break of 45 s at 8 KiB/s cost 13%. Three of eight seeds did, so the usual
+seed had been lucky. There an eviction seems to cost up to twice what was foreseen, and we did not trace why. The account now earns a twentieth, so that
+twice its loss is the tenth. That break then costs nothing in four seeds of four, but only because it no longer pays for its one eviction, so a
+slightly longer break can still come near the limit. A twenty-fourth failed the test that readers who wait for the model get their steps. Such
+readers now wait a quarter longer for each step.
+
 ## What it costs
 
 - Readers that wait for the model by some means of their own, on flash that is slower than the model, hold it until a put is

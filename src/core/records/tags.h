@@ -192,8 +192,7 @@ struct Tags<core::Stream> {
     field(802, stream.room.records);
     field(830, stream.history.rewound_aborts);
     field(831, stream.beginning.unused_to);
-    field(845, stream.gaps.ahead);
-    field(846, stream.gaps.passed);
+    field(845, stream.gaps);
     field(850, stream.writers.taken_at);
     field(870, stream.room.accepted_bytes);
   }

@@ -76,12 +76,13 @@ TEST(Snapshot, AtAnyIndexContinuesIdentically) {
 }
 
 // These have a number for each of their fields.
-using NumberedParts = boost::mp11::mp_list<
-    core::StepSet, core::Epochs, core::StreamSteps, core::EndedSteps, core::Beginning,
-    core::Writers, core::Readers, core::Subscriptions, core::StreamNews, core::GiveUps,
-    core::StreamRoom, core::StreamLists, core::DiskMarks, core::LateMarks, core::Dormancy,
-    core::StepRoom, core::FillTimeout, core::StepContents, core::Fences, core::StepStorage,
-    core::FlashRecord, core::StepHolders, core::Opens, core::StepMetadata, core::Gaps>;
+using NumberedParts =
+    boost::mp11::mp_list<core::StepSet, core::Epochs, core::StreamSteps, core::EndedSteps,
+                         core::Beginning, core::Writers, core::Readers, core::Subscriptions,
+                         core::StreamNews, core::GiveUps, core::StreamRoom, core::StreamLists,
+                         core::DiskMarks, core::LateMarks, core::Dormancy, core::StepRoom,
+                         core::FillTimeout, core::StepContents, core::Fences, core::StepStorage,
+                         core::FlashRecord, core::StepHolders, core::Opens, core::StepMetadata>;
 
 template <class Field>
 void NoteSavedFields(const Field& field, std::set<const void*>& saved) {
