@@ -1,0 +1,12 @@
+# old_flash_puts_next_job_in_doubt
+
+**Found by** a model, testing the fixes to recovery.
+
+**How it showed.** A host that had died in the last job joined the next one, with its old spill files. The healthy cluster dropped its steps in
+memory, and its model got `data_lost`.
+
+**Cause.** `Keeper::AttestWhatWasFound` takes any generation past the ledger's last for a later history, although each founding counts them anew.
+
+**Fix.** None yet.
+
+**Test.** `test_old_flash_puts_next_job_in_doubt`.

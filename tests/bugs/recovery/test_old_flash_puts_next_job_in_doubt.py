@@ -1,0 +1,39 @@
+"""A node that joins a healthy cluster costs it no acknowledged step.
+
+The node is empty, but its flash has spill files of the last job's founding, whose steps had all
+been freed. `Keeper::AttestWhatWasFound` takes their generations for a later history of this
+founding, so every stream is put in doubt, and the steps in memory are dropped.
+"""
+
+import shutil
+
+from lab import THREE, Lab, expect, open_bug
+from lab.flash import FLASH, put_backlog
+
+
+@open_bug("old_flash_puts_next_job_in_doubt")
+def test_old_flash_puts_next_job_in_doubt(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(3, *FLASH)
+    device = lab.folder / "flash-3"
+    cluster.start_all()
+    cluster.start(3, "--flash-dir", device)
+    cluster.await_protected(4)
+    put_backlog(cluster)
+    cluster.wipe(3)
+    cluster.await_status(lambda now: now["nodes"][3]["state"] == "dead")
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.sluice("remove", 3).must()
+    cluster.await_protected(3)
+    cluster.stop()
+    cluster.wipe(*THREE)
+    if not trigger:
+        shutil.rmtree(device)
+
+    cluster.start_all()
+    assert not cluster.status()["may_lack_streams"]
+    cluster.put(0, b"kept", stream="next")
+    cluster.start(3)
+    cluster.await_protected(4)
+    is_in_doubt = cluster.reaches(lambda now: now["may_lack_streams"], 3)
+    expect(cluster.gives(0, b"kept", stream="next"), "the new job's step is gone")
+    expect(not is_in_doubt, "the new job's cluster says that it may lack streams")
