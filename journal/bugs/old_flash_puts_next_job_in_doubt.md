@@ -2,8 +2,8 @@
 
 **Found by** a model, testing the fixes to recovery.
 
-**How it showed.** A host that had died in the last job joined the next one, with its old spill files. The healthy cluster dropped its steps in
-memory, and its model got `data_lost`.
+**How it showed.** A host that had died in the last job joined the next one, with its old spill files. The healthy cluster put every stream in
+doubt, and its model got `data_lost`.
 
 **Cause.** `Keeper::AttestWhatWasFound` takes any generation past the ledger's last for a later history, although each founding counts them anew.
 

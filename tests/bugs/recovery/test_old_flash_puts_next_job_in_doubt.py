@@ -1,13 +1,13 @@
-"""A node that joins a healthy cluster costs it no acknowledged step.
+"""Only what is proven gone, or in doubt after a salvage, is `data_lost`.
 
-The node is empty, but its flash has spill files of the last job's founding, whose steps had all
+An empty node joins, and its flash has spill files of the last job's founding, whose steps had all
 been freed. `Keeper::AttestWhatWasFound` takes their generations for a later history of this
-founding, so every stream is put in doubt, and the steps in memory are dropped.
+founding, so every stream is put in doubt, and the running model fails.
 """
 
 import shutil
 
-from lab import THREE, Lab, expect, open_bug
+from lab import KIB, THREE, Lab, declaration, error_of, expect, filled, open_bug
 from lab.flash import FLASH, put_backlog
 
 
@@ -31,9 +31,10 @@ def test_old_flash_puts_next_job_in_doubt(lab: Lab, trigger: bool) -> None:
 
     cluster.start_all()
     assert not cluster.status()["may_lack_streams"]
-    cluster.put(0, b"kept", stream="next")
+    model = cluster.connect().writer("next")
+    model.put(0, filled(KIB), declaration(KIB))
     cluster.start(3)
     cluster.await_protected(4)
-    is_in_doubt = cluster.reaches(lambda now: now["may_lack_streams"], 3)
-    expect(cluster.gives(0, b"kept", stream="next"), "the new job's step is gone")
-    expect(not is_in_doubt, "the new job's cluster says that it may lack streams")
+    cluster.reaches(lambda now: now["may_lack_streams"], 3)
+    error = error_of(lambda: model.put(1, filled(KIB), declaration(KIB)))
+    expect(error is None, error)
