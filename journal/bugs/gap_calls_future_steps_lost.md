@@ -6,6 +6,8 @@
 
 **Cause.** `WasLost` takes every unused number below a loss's `resumed_at` for lost, even if the loss `is_of_gaps`. After a close, that is every number.
 
-**Fix.** None yet.
+**Fix.** A loss of gaps covers only the steps that are listed as gaps.
 
 **Test.** `test_gap_calls_future_steps_lost`.
+
+**Cost.** None.

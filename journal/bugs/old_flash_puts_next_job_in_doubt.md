@@ -7,6 +7,8 @@ doubt, and its model got `data_lost`.
 
 **Cause.** `Keeper::AttestWhatWasFound` takes any generation past the ledger's last for a later history, although each founding counts them anew.
 
-**Fix.** None yet.
+**Fix.** Such files count only between a salvage and the next step's declaration, when the streams are in doubt anyway. So a restore that is noticed later than that, or that needed no salvage, still leaves its later files.
 
 **Test.** `test_old_flash_puts_next_job_in_doubt`.
+
+**Cost.** None.

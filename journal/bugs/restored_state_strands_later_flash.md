@@ -12,4 +12,4 @@ those generations are skipped, and the files stay until `forget`.
 
 **Test.** `test_restored_state_strands_later_flash`.
 
-**Cost.** A node that starts only after the restored cluster has dealt as many generations shows nothing.
+**Cost.** The files count [only until the first step after the salvage](old_flash_puts_next_job_in_doubt.md).

@@ -7,6 +7,8 @@ reported from that gap on.
 
 **Cause.** `GroupKnowsOfLoss` waits for retired ranks too.
 
-**Fix.** None yet.
+**Fix.** A group knows of a loss once its ranks that are not retired do.
 
 **Test.** `test_retired_rank_keeps_gap_untold`.
+
+**Cost.** None.

@@ -221,7 +221,8 @@ Status CheckResumed(const std::string& name, const Stream& stream) {
 
 bool WasLost(const Stream& stream, Step step) {
   return stream.loss && stream.loss->Covers(step) && !stream.steps.live.contains(step) &&
-         !stream.history.freed.Has(step) && !ComesByImport(stream, step);
+         !stream.history.freed.Has(step) && !ComesByImport(stream, step) &&
+         (!stream.loss->is_of_gaps || stream.gaps.passed.Has(step));
 }
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {

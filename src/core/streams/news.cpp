@@ -329,8 +329,14 @@ bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
 bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss, const std::string& name) {
   const auto group = stream.news.groups.find(name);
   const auto told = loss.told.find(name);
-  return group == stream.news.groups.end() || (told != loss.told.end() && told->second.full() &&
-                                               told->second.count >= group->second.ranks);
+  if (group == stream.news.groups.end()) return true;
+  if (told == loss.told.end()) return false;
+  const RankSet& ranks = told->second;
+  for (Rank rank = ranks.full() ? ranks.count : 0; rank < group->second.ranks; ++rank) {
+    const bool knows = rank < ranks.members.size() && ranks.Has(rank);
+    if (!knows && !stream.readers.retired.contains({name, rank})) return false;
+  }
+  return true;
 }
 
 bool AllKnowOfLoss(const Stream& stream, const Loss& loss) {

@@ -134,10 +134,13 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
                 lacks || (room_.Full() && planner_.SeeksOwn()), news.splintered_bytes});
 }
 
-// Fragments of a step that the ledger has yet to declare show that it was put back.
+// Fragments of a step that the ledger has yet to declare show that it was put back. They may also
+// be an earlier job's, so they count only until the first step after a salvage.
 void Keeper::AttestWhatWasFound() {
   const Generation found = std::exchange(newest_found_, {});
-  if (steps_.HeardOf(found) || !state_.other_foundings.empty()) return;
+  const bool just_salvaged =
+      state_.era_began_at != 0 && !steps_.HeardOf(Generation{state_.era_began_at + 1});
+  if (!just_salvaged || steps_.HeardOf(found) || !state_.other_foundings.empty()) return;
   proposer_.Propose(core::Attest{core::LandmarkOf(state_), /*by_node=*/true, found});
 }
 

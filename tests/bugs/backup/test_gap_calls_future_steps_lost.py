@@ -6,10 +6,9 @@ lost, although `Stream::gaps` lists the lost ones. After a close, that is every 
 
 import shutil
 
-from lab import KIB, Lab, expect, noise, open_bug
+from lab import KIB, Lab, expect, noise
 
 
-@open_bug("gap_calls_future_steps_lost")
 def test_gap_calls_future_steps_lost(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="first")
     for number in range(2):

@@ -7,11 +7,10 @@ export exits with 6, and the next salvage is reported from that gap on.
 import contextlib
 import shutil
 
-from lab import KIB, Lab, declaration, expect, filled, open_bug
+from lab import KIB, Lab, declaration, expect, filled
 from sluice.errors import DataLostError
 
 
-@open_bug("retired_rank_keeps_gap_untold")
 def test_retired_rank_keeps_gap_untold(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="first")
     with first.connect() as client:

@@ -13,6 +13,7 @@ cluster file lists. A join does not rewrite that list, and nobody reads the join
 """
 
 import pytest
+
 from lab import THREE, Lab, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable

@@ -7,11 +7,10 @@ founding, so every stream is put in doubt, and the running model fails.
 
 import shutil
 
-from lab import KIB, THREE, Lab, declaration, error_of, expect, filled, open_bug
+from lab import KIB, THREE, Lab, declaration, error_of, expect, filled
 from lab.flash import FLASH, put_backlog
 
 
-@open_bug("old_flash_puts_next_job_in_doubt")
 def test_old_flash_puts_next_job_in_doubt(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     device = lab.folder / "flash-3"
