@@ -122,6 +122,7 @@ The suite had grown by another 550 tests on real processes. This time it ran und
 | None | 3,366 | 4 |
 | Every thread, for up to 0.4 s, every 2 or 4 s | 659 | 6 |
 | Every sync, for up to 0.1 s | 949 | 3 |
+| Every sync of one process in three, for up to 0.4 s | 235 | 3 |
 
 I expected shunned nodes to be the main cause again. But in 120 tests with no faults, at a load of about 100, no node was shunned at all. Two of the four failures without injected delays were of
 tests that acted just after the founding: `protected` and the first put wait for two disks of three, and the third node may still be writing its notes.
@@ -131,13 +132,15 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A step was `data_lost` while its devices were late | [A flash folder that lacked its founding passed for a copy by hand](bugs/copy_beneath_flash_mount_gives_data_lost.md) | The product's |
 | A command never reached a serving cluster | [It called only the contacts that refused](bugs/refusing_contacts_hide_slow_one.md) | The product's |
 | An accepted loss was refused, as having grown | [A status lacked the coordinator's report](bugs/status_misses_returned_coordinator.md). I first meant to loosen the command, which would have undone another fix | The product's |
+| Nodes back on their true folders were taken for replacements | [Two spare folders had come to count with no note](bugs/slow_stand_in_needs_no_note.md), which could also bring a released step back | The product's |
 | No tie arose, in earlier runs | Probably [a late voter had no say](bugs/late_voter_misses_its_round.md) | The product's |
 | A partition cut off the client, and no node | A status during an election names no voters. `status()` now outwaits one | The harness's |
 | A cluster stayed unprotected after a reboot | The last step was half way to flash, and so was lost. `put_backlog`, which some 30 tests use, now waits for the spills to end | The harness's |
 | `crowded_out_copy_called_lost`, in 11 of 12 runs under stalls | Five nodes' flash was full with fewer than 40 steps. It now takes what is durable once flash has filled, and passed 8 of 8 | The test's |
 | A corrupt device caused no flash error | Its node was shunned, so no get read it. That repeated in 1 of 112 runs under stalls. Two tests now read until they meet the damage | The tests' |
 | Two backlogs did not fit | They needed full stripes | The tests' |
-| A copy of the cluster's folder met a draft, and a note was not there yet | The third node was still noting the founding | The tests' |
+| A copy of the cluster's folder met a draft. A note, or a ledger's copy, was not there yet | The third node was still noting the founding. The first wait for `protected` now gives it time, except in the tests of that moment | The tests' |
+| After an accepted loss, one node went on asking for its mount or `--discard` | Probably its power was cut before it had noted the first founding, so it cannot tell that its device was given up. That loses nothing, and is unchanged | The test's |
 | A full disk never had 0 bytes free | Probably ext4 kept a few blocks. The test now waits for a write to fail | The test's |
 | The import of 4,500 streams took over 4 minutes | It waits for the disks once for each. That cluster's folder is now in memory | The test's |
 | History runs under ThreadSanitizer had late gets, in earlier runs | Probably their clients had no core. Each now records the kernel's count of that, and a timeout leaves it out | The check's |

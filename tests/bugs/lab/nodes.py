@@ -1,5 +1,6 @@
 """A cluster from `sluice init`, whose nodes are started one by one, each with its own options."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -7,9 +8,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from history.network import Network
-from lab.cluster import Cluster
+from lab.cluster import Cluster, Status
 from lab.commands import SLUICE, run
-from lab.waiting import wait_until
+from lab.waiting import eventually
 
 CONTROL_PORT = 7000
 DATA_PORT = 7001
@@ -31,6 +32,7 @@ class Nodes(Cluster):
         super().__init__(folder)
         self.program = program  # Of the nodes that start from now on.
         self.founders = founders
+        self.awaits_notes = True
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._options = options
         self._own_options: dict[int, Sequence[object]] = {}
@@ -85,10 +87,18 @@ class Nodes(Cluster):
                 self.start(node)
         self.await_protected(len(self.running()))
 
-    def await_notes(self) -> None:
-        """Until each node has noted the founding. A put does not wait for the slowest one."""
-        notes = [self.folder / f"cluster.founded-{node}" for node in self.running()]
-        wait_until(lambda: all(note.exists() for note in notes), "the notes of the founding")
+    def await_protected(self, nodes: int | None = None) -> Status:
+        """The first time, each node also gets the time to write its ledger and note the founding.
+
+        Neither `protected` nor a put waits for the slowest disk.
+        """
+        status = super().await_protected(nodes)
+        if self.awaits_notes and self.program == SLUICE and os.access(self.folder, os.W_OK):
+            noting = [n for n in self.running() if "--cluster" not in self._own_options.get(n, ())]
+            notes = [self.folder / f"cluster.founded-{node}" for node in noting]
+            eventually(lambda: all(map(Path.exists, notes)), 10)  # A disk may be full.
+        self.awaits_notes = False
+        return status
 
     def found_anew(self, *nodes: int) -> None:
         """Starts these nodes, or the founders, which are all empty, and accepts the loss."""

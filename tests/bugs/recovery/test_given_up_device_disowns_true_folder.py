@@ -22,7 +22,6 @@ def test_given_up_device_disowns_true_folder(lab: Lab, trigger: bool) -> None:
     boot()
     cluster.await_protected(3)
     cluster.put(0, b"from before", stream="old")
-    cluster.await_notes()
     cluster.power_off(*THREE)
     devices.unmount(1, 2)
     boot()

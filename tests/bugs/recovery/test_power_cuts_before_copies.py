@@ -25,6 +25,7 @@ def test_a_power_cut_straight_after_the_first_put_needs_nobody(lab: Lab) -> None
 
 def test_a_loss_can_be_accepted_straight_after_the_first_put(lab: Lab) -> None:
     cluster = lab.nodes(3)
+    cluster.awaits_notes = False
     cluster.start_all()
     cluster.put(0, b"acknowledged")
     cluster.power_off(*THREE)

@@ -12,7 +12,6 @@ def test_returning_devices_end_the_new_cluster(lab: Lab, trigger: bool) -> None:
         cluster.start(node, "--state-dir", devices.points[node] / "sluice")
     cluster.await_protected(3)
     cluster.put(0, b"from before", stream="old")
-    cluster.await_notes()
 
     late = (0, 1, 2) if trigger else (0, 1)
     cluster.power_off(*THREE)

@@ -49,6 +49,7 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     cluster.put(0, b"the only copy", stream="ocean")
     copies = [cluster.state_folder(node) / "ledger/ledger.copy" for node in range(3)]
     cluster.await_protected()
+    assert eventually(lambda: all(b"ocean" in copy.read_bytes() for copy in copies))
     # Votes that the copy lacked would be counted again at the start, and would mend it.
     assert eventually(lambda: time.time() - copies[odd].stat().st_mtime > 3)
     cluster.kill(0, 1, 2)
