@@ -120,9 +120,9 @@ The suite had grown by another 550 tests on real processes. This time it ran und
 | Delay | Runs of a test | Failed by chance |
 |---|---|---|
 | None | 3,366 | 4 |
-| Every thread, for up to 0.4 s, every 2 or 4 s | 659 | 6 |
+| Every thread, for up to 0.4 s, every 2 or 4 s | 766 | 6 |
 | Every sync, for up to 0.1 s | 949 | 3 |
-| Every sync of one process in three, for up to 0.4 s | 235 | 3 |
+| Every sync of one process in three, for up to 0.4 s | 424 | 6 |
 
 I expected shunned nodes to be the main cause again. But in 120 tests with no faults, at a load of about 100, no node was shunned at all. Two of the four failures without injected delays were of
 tests that acted just after the founding: `protected` and the first put wait for two disks of three, and the third node may still be writing its notes.
@@ -138,6 +138,7 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A cluster stayed unprotected after a reboot | The last step was half way to flash, and so was lost. `put_backlog`, which some 30 tests use, now waits for the spills to end | The harness's |
 | `crowded_out_copy_called_lost`, in 11 of 12 runs under stalls | Five nodes' flash was full with fewer than 40 steps. It now takes what is durable once flash has filled, and passed 8 of 8 | The test's |
 | A corrupt device caused no flash error | Its node was shunned, so no get read it. That repeated in 1 of 112 runs under stalls. Two tests now read until they meet the damage | The tests' |
+| The tie test lost its step, in 4 of 6 runs with slow disks | A restarted node tells of the tie before it has a log again. The test stopped the damaged node then, which left one log of three. It now waits for the vote | The test's |
 | Two backlogs did not fit | They needed full stripes | The tests' |
 | A copy of the cluster's folder met a draft. A note, or a ledger's copy, was not there yet | The third node was still noting the founding. The first wait for `protected` now gives it time, except in the tests of that moment | The tests' |
 | After an accepted loss, one node went on asking for its mount or `--discard` | Probably its power was cut before it had noted the first founding, so it cannot tell that its device was given up. That loses nothing, and is unchanged | The test's |

@@ -47,4 +47,4 @@ After a salvage, such a stream also gives `data_lost` once, since it looks just 
 
 ## Planted bugs
 
-Eight of the simulator's planted bugs no longer applied. All were mended, and each was seen to be caught. `ignore-the-names-of-runs` was missed at first, because a step of two runs now also waits for repeats. It takes out both guards.
+Ten of the simulator's planted bugs no longer applied. All were mended, and each was seen to be caught. `ignore-the-names-of-runs` was missed at first, because a step of two runs now also waits for repeats. It takes out both guards.

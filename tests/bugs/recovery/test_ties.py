@@ -40,6 +40,17 @@ def await_tie(cluster: Nodes) -> None:
     assert eventually(is_tied)
 
 
+def await_vote(copy: Path) -> None:
+    """No status shows the voters during a tie. But only a voter goes on writing its copy."""
+    writes: set[int] = set()
+
+    def goes_on() -> bool:
+        writes.add(int(copy.stat().st_mtime))
+        return len(writes) > 3
+
+    assert eventually(goes_on)
+
+
 @pytest.mark.parametrize("odd", [0, 1])
 def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     """The sound ledger outlasts a reboot of its host, and the operator's command chooses it."""
@@ -72,6 +83,7 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     for node in range(3):
         cluster.start(node)
     await_tie(cluster)
+    await_vote(copies[sound])  # Or only one log would be left, which costs the steps in memory.
 
     cluster.kill(odd)
     cluster.sluice("recover", "--accept-loss").must()
