@@ -12,5 +12,7 @@ CI runs seeds 1 to 1,000 of the simulator, and those passed once the new rules f
 | 30028197 | A subscriber skipped a step that it had opened | A salvage lost the open, and the group only then asked for `max_lag`. It was told of the skip | Neither the code nor the check was changed |
 | 30020372, 30022963 | The operator's consent was refused, as more was at stake | In the second, a further fault. The first had none, and is not traced | The operator now consents again after a further fault |
 
+After those fixes, 1 of the 10,000 seeds from 31,000,001 failed at d8e2d6bc: a repair was stuck in seed 31009214, which is not traced.
+
 Almost any change gives a seed another history, so only the first row's fix has a test that shows it. The lesson is that a thousand seeds say little
 about a change to admission: one failure in 2,500 passes CI two times in three.

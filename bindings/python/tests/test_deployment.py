@@ -159,7 +159,9 @@ def test_default_nodes_in_a_small_cgroup_outlive_readers_that_stop(
 
 def test_a_dead_clusters_file_and_address_are_named(tmp_path: Path) -> None:
     with running_cluster(tmp_path / "run", memory="64MiB"):
-        stale = shutil.copytree(tmp_path / "run", tmp_path / "stale") / "cluster.json"
+        drafts = shutil.ignore_patterns("*.draft-*")  # The nodes rename those meanwhile.
+        shutil.copytree(tmp_path / "run", tmp_path / "stale", ignore=drafts)
+    stale = tmp_path / "stale/cluster.json"
     with pytest.raises(errors.UnavailableError, match=re.escape(str(stale))) as failure:
         sluice.connect(stale, timeout=1)
     assert any(node in str(failure.value) for node in json.loads(stale.read_text())["founders"])
