@@ -81,4 +81,20 @@ It was slower in all five pairs here too. This series also recorded the first st
 | The machine's CPU time, s | 0.4.0 | 302 | 291, 282, 300, 293, 303 | 293 | 282 to 303 |
 | | 72f290bb | 505 | 376, 370, 380, 366, 382 | 376 | 366 to 382 |
 
-Which fix costs this is not traced. At 8ff37be1 the same workload had not slowed.
+The likely cause is b7021be5, "Let overload slow a transfer without multiplying its bytes", the only commit since 8ff37be1 to touch `src/transfer`.
+It ran the same workload in turn with its parent, 31a2971c, three times, the parent first. Every run verified, and it was slower in every pair.
+**That machine was not quiet**: its cores waited 25 to 143 s in all for their host in each timed run, against under 1.4 s above, and longer
+in b7021be5's runs. So this series points to the commit, but does not size its cost, nor say which of its changes is at fault.
+
+| Measure | Build | Warm-up | Each run | Median | Range |
+|---|---|---|---|---|---|
+| GB/s | 31a2971c | 2.42 | 2.62, 3.05, 2.92 | 2.92 | 2.62 to 3.05 |
+| | b7021be5 | 2.06 | 2.16, 2.37, 2.49 | 2.37 | 2.16 to 2.49 |
+| Median stall, ms | 31a2971c | 759 | 671, 604, 626 | 626 | 604 to 671 |
+| | b7021be5 | 837 | 873, 788, 721 | 788 | 721 to 873 |
+| Worst stall, ms | 31a2971c | 950 | 826, 640, 744 | 744 | 640 to 826 |
+| | b7021be5 | 1331 | 1037, 926, 917 | 926 | 917 to 1037 |
+| First step's stall, s | 31a2971c | 1.71 | 1.82, 1.58, 1.65 | 1.65 | 1.58 to 1.82 |
+| | b7021be5 | 4.28 | 7.29, 7.46, 5.68 | 7.29 | 5.68 to 7.46 |
+| The machine's CPU time, s | 31a2971c | 498 | 356, 338, 346 | 346 | 338 to 356 |
+| | b7021be5 | 421 | 459, 477, 433 | 459 | 433 to 477 |
