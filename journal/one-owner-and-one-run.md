@@ -62,7 +62,7 @@ A refusal that names the variable is the smaller harm. The variables were checke
 
 **Elections.** A new leader does not inherit the clock of a fenced writer, as it does those of other leases, and nothing caps the wait. So elections that follow each other within 2 s would hold the
 successor for as long as they go on. The history check found this when a limping leader was replaced 1.7 s into such a wait, which then took 5.0 s. Of the 3.0 s after the election, 2.5 are the lease and
-its slack, and the rest is not traced. The check now allows the 2 s, and up to 6 s more for elections. The warden is unchanged: a cap there could take a live copy for dead, so it needs a test of its own first. Short terms were [later made to add up](bugs/elections_hold_restarted_rank.md), and [the 6 s are gone](tests-that-gave-way.md).
+its slack, and the rest is not traced. The check then allowed the 2 s, and up to 6 s more for elections. The warden was left unchanged: a cap there could take a live copy for dead, so it needed a test of its own first. Short terms were [later made to add up](bugs/elections_hold_restarted_rank.md), and [the 6 s are gone](loosened-tests.md).
 
 **What no rule can see.** Unnamed copies whose different ranks complete a step before either opens a rank of the other make the same calls as one model that was started by hand.
 

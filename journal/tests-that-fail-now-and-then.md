@@ -148,7 +148,7 @@ tests that acted just after the founding: `protected` and the first put wait for
 | The import of 4,500 streams took over 4 minutes | It waits for the disks once for each. That cluster's folder is now in memory | The test's |
 | History runs under ThreadSanitizer had late gets, in earlier runs | Probably their clients had no core. Each now records the kernel's count of that, and a timeout leaves it out | The check's |
 
-[Another page](tests-that-gave-way.md) accounts for the tests that had been loosened, and for the failures that were seen only once.
+[Another page](loosened-tests.md) accounts for the tests that had been loosened, and for the failures that were seen only once.
 
 ### What can still fail by chance
 

@@ -1,8 +1,8 @@
-# Tests that gave way
+# Loosened tests
 
 A review of the changes between 0.3.0 and 0.4.0 found thirteen places where a test had been deleted, widened or taken out of CI, and four rules of an outside checker that had been narrowed without good reason.
 
-| What gave way | Now |
+| What was loosened | Now |
 |---|---|
 | Two tests of a late rank with small puts were deleted | Restored: `Promise.AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat` and `Promise.AlsoBehindRanksThatRunSideBySide` |
 | The history excused a step that a cut-off abort destroyed | [Fixed](bugs/failed_abort_destroys_durable_step.md), and the excuse is gone |
