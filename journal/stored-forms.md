@@ -25,8 +25,8 @@ archives, the stores with both xarray 2023.1 and a current one. CI runs one seed
 
 Its first eight seeds found [two bugs](bugs/bfloat16_marks_read_as_data.md) that the tests of single cases had missed.
 They also found a fault of the current xarray, which shows without Sluice: if a float array's fill value is NaN, it
-applies `scale_factor` and `add_offset` in the array's own type. So 1/64 + 256 is 256 in float16. The stored numbers are
-right, and the test now draws an offset whose sums float16 holds.
+applies `scale_factor` and `add_offset` in the array's own type. So 1/64 + 256 is 256 in float16. Such an array is
+[now stored as float32](bugs/xarray_rounds_scaled_halves.md).
 
 ## What is left as it is
 

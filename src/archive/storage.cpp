@@ -1,6 +1,7 @@
 #include "archive/storage.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -26,6 +27,19 @@ T ElementOf(ByteView chunk, std::size_t index) {
 template <class T>
 void SetElement(ByteSpan chunk, std::size_t index, T value) {
   std::memcpy(&chunk[index * sizeof value], &value, sizeof value);
+}
+
+template <class Short>
+void WidenToFloats(ByteSpan chunk) {
+  for (std::size_t index = chunk.size() / sizeof(float); index-- > 0;) {
+    SetElement<float>(chunk, index, ElementOf<Short>(chunk, index));
+  }
+}
+
+// The float16 that became a float with these bits. A conversion would quieten a signalling NaN.
+std::uint16_t HalfBitsOf(std::uint32_t bits) {
+  if ((bits & 0x7fff'ffffU) <= 0x7f80'0000U) return Float16(std::bit_cast<float>(bits)).bits;
+  return static_cast<std::uint16_t>((bits >> 16U & 0x8000U) | (bits >> 13U & 0x7fffU));
 }
 
 // A float that no element stands for stays as it is. Such an integer is left out.
@@ -93,7 +107,12 @@ Bytes Storage::Stored(Bytes element) const {
 }
 
 void Storage::Prepare(ByteSpan chunk) const {
-  FillWith(ByteView(fill_).subspan(declared_ == DType::kBfloat16 ? fill_.size() / 2 : 0), chunk);
+  Bytes element = fill_;
+  if (IsShortFloat(declared_) && !element.empty()) {
+    Decode(element);
+    element.resize(SizeOf(declared_));
+  }
+  FillWith(element, chunk);
 }
 
 void FillWith(ByteView element, ByteSpan chunk) {
@@ -105,11 +124,8 @@ void FillWith(ByteView element, ByteSpan chunk) {
 }
 
 bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const {
-  if (declared_ == DType::kBfloat16) {
-    for (std::size_t index = chunk.size() / sizeof(float); index-- > 0;) {
-      SetElement<float>(chunk, index, ElementOf<Bfloat16>(chunk, index));
-    }
-  }
+  if (declared_ == DType::kBfloat16) WidenToFloats<Bfloat16>(chunk);
+  if (declared_ == DType::kFloat16 && stored_ != declared_) WidenToFloats<Float16>(chunk);
   const bool widens = IsInteger(stored_) && SizeOf(stored_) > SizeOf(declared_);
   if (widens) Widen(chunk, put());
   if (!fill_is_reserved_) return true;
@@ -149,6 +165,10 @@ void Storage::Decode(ByteSpan chunk) const {
     } else if constexpr (std::is_same_v<T, Bfloat16>) {
       for (std::size_t index = 0; index < chunk.size() / sizeof(float); ++index) {
         SetElement(chunk, index, ElementOf<T>(chunk, 2 * index + 1));
+      }
+    } else if constexpr (std::is_same_v<T, Float16>) {
+      for (std::size_t index = 0; index < chunk.size() / sizeof(float); ++index) {
+        SetElement(chunk, index, HalfBitsOf(ElementOf<std::uint32_t>(chunk, index)));
       }
     }
     return true;

@@ -17,10 +17,20 @@ DType WiderThan(DType integer) {
   return SizeOf(integer) < sizeof(std::uint64_t) ? DType(static_cast<int>(integer) + 2) : integer;
 }
 
-ZarrForm AsZarrHoldsIt(DType dtype, const Bytes& fill) {
-  if (dtype != DType::kBfloat16) return {dtype, fill};
+template <class Short>
+ZarrForm AsFloat32(const Bytes& fill) {
   if (fill.empty()) return {DType::kFloat32};
-  return {DType::kFloat32, FillValue<float>(packing::Load<Bfloat16>(fill.data()))};
+  return {DType::kFloat32, FillValue<float>(packing::Load<Short>(fill.data()))};
+}
+
+ZarrForm AsZarrHoldsIt(DType dtype, const Bytes& fill) {
+  return dtype == DType::kBfloat16 ? AsFloat32<Bfloat16>(fill) : ZarrForm{dtype, fill};
+}
+
+bool IsScaledHalf(const ArraySpec& array) {
+  return array.dtype == DType::kFloat16 &&
+         (FindAttribute(array.attributes, "scale_factor") != nullptr ||
+          FindAttribute(array.attributes, "add_offset") != nullptr);
 }
 
 ZarrForm WithNewMark(DType dtype, std::uint64_t drawn) {
@@ -37,6 +47,13 @@ ZarrForm WithNewMark(DType dtype, std::uint64_t drawn) {
       }));
 }
 
+ZarrForm WithoutOwnMark(const ArraySpec& array, bool has_holes, std::uint64_t drawn) {
+  if (packing::FillIsMark(array)) return AsZarrHoldsIt(array.dtype, array.fill);
+  if (!has_holes) return AsZarrHoldsIt(array.dtype, {});
+  const bool widens = SizeOf(array.dtype) < sizeof drawn;
+  return WithNewMark(widens ? packing::TypeAsRead(array) : array.dtype, drawn);
+}
+
 }  // namespace
 
 std::uint64_t DrawMark(std::uint64_t fingerprint) {
@@ -47,10 +64,8 @@ std::uint64_t DrawMark(std::uint64_t fingerprint) {
 ZarrForm ZarrForm::For(const ArraySpec& array, bool has_holes, std::uint64_t drawn) {
   const std::vector<Bytes> marks = packing::StoredMarks(array);
   if (!marks.empty() && array.dtype != DType::kBool) return AsZarrHoldsIt(array.dtype, marks[0]);
-  if (packing::FillIsMark(array)) return AsZarrHoldsIt(array.dtype, array.fill);
-  if (!has_holes) return AsZarrHoldsIt(array.dtype, {});
-  const bool widens = SizeOf(array.dtype) < sizeof drawn;
-  return WithNewMark(widens ? packing::TypeAsRead(array) : array.dtype, drawn);
+  const ZarrForm form = WithoutOwnMark(array, has_holes, drawn);
+  return IsScaledHalf(array) ? AsFloat32<Float16>(form.fill) : form;
 }
 
 ZarrForm ZarrForm::Unrecorded(const ArraySpec& array, bool has_holes, std::uint64_t drawn) {
@@ -64,7 +79,8 @@ Json ZarrForm::ToJson() const { return {{"dtype", DTypeName(dtype)}, {"fill", He
 
 ZarrForm ZarrForm::From(const Json& json, const ArraySpec& array) {
   ZarrForm form{DTypeFrom(json.at("dtype")), BytesFrom(json.at("fill"))};
-  const bool is_plain = form.dtype == AsZarrHoldsIt(array.dtype, {}).dtype;
+  const bool is_plain = form.dtype == AsZarrHoldsIt(array.dtype, {}).dtype ||
+                        (form.dtype == DType::kFloat32 && IsScaledHalf(array));
   const bool makes_room = form.dtype == WithNewMark(array.dtype, 0).dtype ||
                           form.dtype == WithNewMark(packing::TypeAsRead(array), 0).dtype ||
                           (form.dtype == DType::kUint8 && array.dtype == DType::kBool);

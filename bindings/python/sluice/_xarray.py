@@ -21,6 +21,7 @@ from ._variable import Variable
 from .errors import InvalidArgumentError
 
 _OF_SCALING = {"scale_factor", "add_offset"}
+_OF_MARKS = {"_FillValue", "missing_value"}
 _ALL = slice(None)
 
 
@@ -68,6 +69,10 @@ def to_dataset(
         marked = array.fill and array.dtype != bool and "_FillValue" not in attrs
         if marked:
             encodings[array.name] = {"_FillValue": array.fill, "dtype": array.dtype} | coding
+        if array.dtype.kind == "f" and attrs.keys() & _OF_SCALING:
+            # A mark of NaN masks nothing, and would make xarray scale in the array's own type.
+            idle = [key for key in attrs.keys() & _OF_MARKS if _is_nan(attrs[key])]
+            encodings.setdefault(array.name, {}).update({key: attrs.pop(key) for key in idle})
         if array.fill is not None and array.dtype.kind in "iu" and array.dtype.itemsize > 2:
             # xarray no longer sees that these are integers, which float32 would round.
             attrs |= {key: np.float64(attrs[key]) for key in attrs.keys() & _OF_SCALING}
@@ -92,6 +97,10 @@ def to_dataset(
     # An integer in `isel` takes the dimension away, by which xarray would know its coordinate.
     dataset = dataset.set_coords(sorted(known & variables.keys()))
     return dataset if lazy else dataset.load()
+
+
+def _is_nan(marks: Any) -> bool:
+    return np.asarray(marks).dtype.kind == "f" and bool(np.isnan(marks).all())
 
 
 def _with_lists(terms: Sequence[Any], shape: tuple[int, ...]) -> tuple[Any, ...]:

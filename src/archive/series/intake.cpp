@@ -56,9 +56,10 @@ bool IsAdiosMetadata(const ArraySpec& array) {
   return array.name.starts_with("adios2:") && array.dtype == DType::kUint8;
 }
 
-Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const Client& client) {
+Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const ZarrForm& form,
+                       const Client& client) {
   const ArraySpec& spec = step.manifest().declaration.arrays[array];
-  const auto storage = std::make_shared<const Storage>(spec, ZarrForm::For(spec, false, 0));
+  const auto storage = std::make_shared<const Storage>(spec, form);
   Bytes values(geometry::Elements(spec.shape) * SizeOf(storage->dtype()));
   const Chunk whole{.array = array,
                     .box = geometry::Whole(spec.shape),
@@ -90,7 +91,7 @@ Status CheckAgainst(const Catalog& catalog, const Series& series, SourceStep& st
     return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
                 Quoted(series.declared.name));
   }
-  return GetWhole(step, array, client).and_then([&](const Bytes& values) -> Status {
+  return GetWhole(step, array, series.form, client).and_then([&](const Bytes& values) -> Status {
     if (ChecksumOf(values) == series.coordinate) return {};
     return Fail(Code::kConflict,
                 "array {} is the coordinate of its axis, and has changed its values since step {}",
@@ -108,10 +109,10 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     if (is_known[array] || !catalog.recipe.Takes(spec) || !step.Find(spec.name)) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
     if (IsCoordinate(spec) && !manifest.HasHoles(array)) {
-      Result<Bytes> values = GetWhole(step, array, client);
+      series.form = ZarrForm::For(spec, false, 0);
+      Result<Bytes> values = GetWhole(step, array, series.form, client);
       if (!values) return Fail(values.error());
       series.coordinate = ChecksumOf(*values);
-      series.form = ZarrForm::For(spec, false, 0);
       series.tile = spec.shape;
       new_coordinates[spec.name] = std::move(*values);
       continue;
@@ -181,7 +182,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
     is_known[array] = true;
     if (!catalog.recipe.Takes(spec) || FindAttribute(spec.attributes, "dispensable") != nullptr)
       continue;
-    status = GetWhole(step, array, client).map([&](const Bytes& bytes) {
+    status = GetWhole(step, array, {DType::kUint8}, client).map([&](const Bytes& bytes) {
       addition.attributes["bytes"][spec.name] = Hex(bytes);
     });
   }

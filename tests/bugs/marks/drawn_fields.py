@@ -123,7 +123,7 @@ class Dice:
         if self._chance(0.3):
             recipe.scale = recipe.attrs["scale_factor"] = self._pick([0.5, -2.0])
         if self._chance(0.2):
-            recipe.offset = recipe.attrs["add_offset"] = 8.0  # xarray may add it in float16.
+            recipe.offset = recipe.attrs["add_offset"] = 256.0
         is_clear = recipe.meant.kind != "f" or (recipe.scale, recipe.offset) == (1, 0)
         if is_clear and self._chance(0.25):
             least, most = self._as_put(recipe, [1, 40])
