@@ -1,10 +1,35 @@
 #include "observed_step.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/text.h"
 
 namespace sluice::cli {
+namespace {
+
+std::string Variable(const char* name) {
+  const char* const value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+// A command that `sluice work` runs is meant to read the very step that its worker has taken.
+Status CheckIsWorkersStep(const Connection& connection, const std::string& stream,
+                          const OpenStep& step) {
+  const std::string attempt = Variable("SLUICE_STEP_ATTEMPT");
+  if (attempt.empty() || attempt == std::to_string(step.attempt()) ||
+      Variable("SLUICE_STEP") != std::to_string(step.step()) ||
+      Variable("SLUICE_STREAM") != stream ||
+      Variable("SLUICE_CLUSTER") != connection.cluster_file()) {
+    return {};
+  }
+  return Fail(Code::kRewound,
+              "stream {} was rewound: its step {} is now of attempt {}, and `sluice work` ran this "
+              "command for that of attempt {}",
+              Quoted(stream), step.step(), step.attempt(), Escaped(attempt));
+}
+
+}  // namespace
 
 CLI::Validator StepOrLatest() {
   const auto transform = [number = Number(0, kMaxStep)](std::string& text) {
@@ -24,7 +49,8 @@ Status Observe(Connection& connection, const std::string& stream, Step number,
   const Result<OpenStep> step = latest ? observer->Latest(connection.Remaining())
                                        : observer->Open(number, connection.Remaining());
   if (!step) return Fail(step.error());
-  Status done = use(*step);
+  Status done = latest ? Status() : CheckIsWorkersStep(connection, stream, *step);
+  if (done) done = use(*step);
   if (latest && !done && done.error().code == Code::kAlreadyFreed) {
     return Fail(Code::kNotYet, "stream {} step {} was freed while it was read; try again",
                 Quoted(stream), step->step());

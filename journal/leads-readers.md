@@ -9,7 +9,7 @@ What became of each suspicion about who is owed a step.
 | Unsubscribing erases news of a rewind | Fixed | [Its page](bugs/unsubscribe_erases_news_of_rewind.md) |
 | Narrowing `every` drops earlier steps | Fixed | [Its page](bugs/narrowing_drops_steps_before_its_start.md) |
 | An old job of equal size releases for a new one | Fixed for programs, open for scripts | [Its page](bugs/program_takes_scripts_steps.md) |
-| The command of `sluice work` reads the next attempt's step | A limit, which the manual states | In one try `work` exited with 5, and the command had written nothing. A result would bear the old attempt's number, so the rewind voids it |
+| The command of `sluice work` reads the next attempt's step | Fixed | [Its page](bugs/work_command_reads_next_attempts_step.md) |
 | A dropped step stays with its worker after a reboot | Fixed | [Its page](bugs/dropped_step_stays_with_its_worker.md) |
 | A pin outlives its gateway | Fixed | [A pin lasts only while it is listed](bugs/abandoned_next_keeps_step_from_workers.md) |
 | A monitor that keeps many steps open stalls the model | A limit | An open step may be neither freed nor evicted. Not tried again |
@@ -31,6 +31,5 @@ Another model judged each argument, by reading.
 
 | Limit | Verdict |
 |---|---|
-| The command of `sluice work` reads the next attempt's step | A fix is left to try. `get --observe` could refuse that step unless its attempt is `$SLUICE_STEP_ATTEMPT`, which `work` sets already |
 | A monitor that keeps many steps open stalls the model | A fix is left to try. Its opens beyond the stream's window could wait, in place of the model's puts |
 | A worker gets steps that do not name its group | It holds. That is what a subscription means, and nothing is lost |

@@ -80,10 +80,23 @@ A dead run's step used to be open to any other, which [mixed two runs](bugs/mist
 
 The ledger counts for each run apart, since a repeat may come while the first run still seems alive, and must not take the step from it.
 
-That rule first stopped a right program: a stage whose ranks cannot repeat, because they have released their input. So a rank that goes on [adopts its part](bugs/relaunched_stage_strands_sealed_step.md).
-
 A complete step of unnamed copies was at first still served after they were found out. Its history is also that of a sound model whose second copy came later, and withholding it would deny that model's only results.
 It is now [withheld until a rewind vouches for it](bugs/unnamed_copies_complete_one_step.md).
+
+## Why no rank adopts a part
+
+That rule stops [a stage whose ranks cannot repeat](bugs/relaunched_stage_strands_sealed_step.md), because they have released their input, unless its launches share a name. For a while such a rank adopted its part by going on.
+The rows that say "mixed" were built, and the others weighed by reading.
+
+| A rank adopts its old part when | Verdict |
+|---|---|
+| It closes, or closes at the end of its input | Mixed. It may have given up before its put |
+| It begins a later step, or waits for one's room | Mixed. It may put the earlier step next |
+| It seals a later step | Mixed, likewise |
+| It does so while it has an input step open | A model that reads its forcing does too |
+| It does so, and had released that part's input after the put | So has a model that reads steering messages. It also needs a note for each rank and step, which clients of 0.4.0 cannot send |
+| Never, but its input is given to it again, so that it can repeat | The input may be freed by then. And a consumer would get a step that it has released |
+| **Never. The stage and its readers are told, and its user accepts the part** | A wait loses nothing, and a mixed step cannot be taken back |
 
 ## What came before
 

@@ -6,7 +6,7 @@
 
 **Cause.** A put that was refused for its declaration did not count as a dispute. And a rank adopted its old part as soon as it began the next step, which a later dispute did not undo.
 
-**Fix.** Any refusal for good is a dispute, and undoes the step's adoptions. Merely beginning a later step adopts nothing: the rank must seal it, or wait for its room.
+**Fix.** At first any refusal for good undid the step's adoptions. Now [no rank adopts a part](wait_for_room_adopts_dead_runs_part.md), and such a refusal only keeps a named script from accepting one.
 
 **Cost.** A mistaken `sluice declare` of such a step also leaves it for the operator to accept.
 

@@ -2,9 +2,9 @@
 
 **Open.** **Found by** a model, going through the known issues.
 
-**How it showed.** A stage in a loop is launched again. One rank had put its part and released its input. Its next input comes only once that step is read, and the step waits for the rank to go on.
+**How it showed.** A stage in a loop is launched again. One rank had put its part and released its input. Its next input comes only once that step is read, and the step waits for the rank to repeat its part.
 
-**Cause.** The rank neither puts nor closes, so it [adopts nothing](relaunched_stage_strands_sealed_step.md).
+**Cause.** The rank [cannot repeat its part](relaunched_stage_strands_sealed_step.md).
 
 **Why it stays.** A model that is restarted without a rewind makes the same calls while it waits for its forcing, and then puts other values. Opening the step would give its readers half of each run. Waiting loses nothing, and readers are told which ranks to accept.
 

@@ -1,13 +1,13 @@
 # relaunched_stage_deadlocks_behind_waiting_step
 
-**Found by** a model, testing the clients.
+**Open,** as a wait that is reported. **Found by** a model, testing the clients.
 
 **How it showed.** One rank of a stage died, and the other ran ahead until a step had no room. In the next launch no step ever opened. No release had this.
 
-**Cause.** A rank [adopts its earlier parts](relaunched_stage_strands_sealed_step.md) by going on, but the ledger never heard of a put to a step that was declared and waiting. That step waited for the earlier ones' room.
+**Cause.** The rank that ran ahead [cannot repeat its parts](relaunched_stage_strands_sealed_step.md), and its next step waits for their room.
 
-**Fix.** A gateway tells the ledger of a waiting put whose rank has parts to adopt, also of a script's.
+**What was tried.** A rank that waited for room adopted its earlier parts. That [opened mixed steps](wait_for_room_adopts_dead_runs_part.md), and was undone.
 
-**Cost.** A waiting put looks at its stream's unfinished steps once a second.
+**What to do.** Give all launches one `$SLUICE_RUN`, or accept the parts as the readers' error says. Every step then arrives.
 
-**Test.** `test_relaunched_stage_deadlocks_behind_waiting_step`.
+**Tests.** `test_relaunched_stage_deadlocks_behind_waiting_step` is expected to fail, and `test_readers_are_told_how_to_let_a_relaunched_stage_go_on` passes.

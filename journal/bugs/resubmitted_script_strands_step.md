@@ -10,6 +10,6 @@
 
 **What to do.** Give both jobs one `$SLUICE_RUN`, or repeat the later puts with `--run "script of job ID"`.
 
-**Test.** `test_resubmitted_script_strands_step`, which is expected to fail.
+**Tests.** `test_resubmitted_script_strands_step` and `test_next_jobs_script_deadlocks_behind_queue_limit`, which are expected to fail.
 
 **Review.** Another model agrees. Opening the step would also open one that two copies had mixed. Nothing is lost, and readers are told.

@@ -6,8 +6,6 @@
 
 **Cause.** The gateway took any waiting put for [one that waits for room](relaunched_stage_deadlocks_behind_waiting_step.md).
 
-**Fix.** It tells the ledger only of puts whose step is declared.
+**Fix.** At first it told the ledger only of puts whose step is declared. Now [no wait adopts a part](wait_for_room_adopts_dead_runs_part.md).
 
-**Cost.** None was found. A step behind a full queue is declared, so a rank that gives no declaration still waits for its room.
-
-**Tests.** `test_wait_for_declaration_adopts_dead_runs_part` and `test_a_rank_that_declares_nothing_adopts_behind_a_full_queue`.
+**Test.** `test_wait_for_declaration_adopts_dead_runs_part`.

@@ -1,13 +1,13 @@
 # wait_for_room_adopts_dead_runs_part
 
-**Open.** **Found by** a model, looking for more cases of [an adoption that came too soon](wait_for_declaration_adopts_dead_runs_part.md).
+**Found by** a model, looking for more cases of [an adoption that came too soon](wait_for_declaration_adopts_dead_runs_part.md). Also `later_seal_adopts_dead_runs_part`.
 
-**How it shows.** A model is restarted without a rewind. One rank begins step 1 before it puts step 0, and that put finds no room. Step 0 opens, half of each run.
+**How it showed.** A model was restarted without a rewind. One rank began step 1 before it put step 0, and that put sealed or found no room. Step 0 opened, half of each run.
 
-**Cause.** A rank that waits for a later step's room counts as having gone on.
+**Cause.** A rank that went on to a later step was taken to have adopted the dead run's part. That was a guess about what the rank would not do next.
 
-**Why it stays.** Without that rule, [a relaunched stage whose ranks had run ahead opens no step](relaunched_stage_deadlocks_behind_waiting_step.md). Counting only puts that seal would narrow it, but `Declare` does not say whether its put seals. That was not tried.
+**Fix.** Nothing is adopted. A step opens only once one run has put or repeated all of it, or its user has accepted the part. [The design](../one-owner-and-one-run.md#why-no-rank-adopts-a-part) has the narrower rules that were weighed.
 
-**What to do.** Rewind the stream before such a model is restarted.
+**Cost.** A stage that is launched again under another name [waits at any step that both launches put to](relaunched_stage_strands_sealed_step.md), and not only at its last. The manual already asked such a stage for one `$SLUICE_RUN`. Two fields left the log's `Declare`, and one left a step's record.
 
-**Test.** `test_wait_for_room_adopts_dead_runs_part`, which is expected to fail.
+**Tests.** `test_wait_for_room_adopts_dead_runs_part`, `test_later_seal_adopts_dead_runs_part` and `test_only_an_operator_accepts_a_dead_runs_part`.

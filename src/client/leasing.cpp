@@ -138,6 +138,11 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   }
   auto submitted = Submit(tries, SetWriter(*writer, state));
   const Result<wire::Outcome> outcome = co_await submitted;
+  if (!outcome && outcome.error().code == Code::kConflict) {
+    // It has closed, and left a step that cannot open.
+    writer->closed = true;
+    NoteEnded(*writer);
+  }
   if (!outcome && outcome.error().code != Code::kFenced) co_return Fail(outcome.error());
   if (!outcome && !writer->closed) {
     auto told = TellAlive(tries, *writer);

@@ -22,8 +22,6 @@ struct Declare {
   Rank participant = 0;
   Tenure tenure = 0;
   std::optional<Step> first_step{};  // See core/streams/beginnings.h.
-  std::string run{};                 // As in Author.
-  bool waits = false;                // It only says that the put does. See core/steps/repeats.h.
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.

@@ -29,7 +29,6 @@ struct Repeats {
   bool awaited = false;   // Every rank has sealed, but no run has it all.
   StepSet crashed{};      // The ranks whose seals are of a launch that another has replaced.
   bool disputed = false;  // Some put has differed from what the step holds.
-  StepSet adopted{};      // The ranks whose parts count only because they have gone on.
 };
 
 // Whether a complete step can be half of each of two copies. core/steps/suspects.h owns it.

@@ -194,8 +194,7 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
-  std::uint64_t runs = NameCost(staged.authors.run.name) +
-                       (staged.repeats.crashed.notes() + staged.repeats.adopted.notes()) * kNote;
+  std::uint64_t runs = NameCost(staged.authors.run.name) + staged.repeats.crashed.notes() * kNote;
   for (const auto& [name, puts, seals] : staged.repeats.runs) {
     runs += NameCost(name) + (6 + puts.notes() + seals.notes()) * kNote;
   }

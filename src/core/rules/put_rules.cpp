@@ -481,38 +481,15 @@ void NoteNotCrashed(StreamContext& context, Rank rank) {
   }
 }
 
-void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author, Step next) {
-  const Stream& stream = context.stream;
-  for (const Step step : StepsToAdopt(context.state, stream, rank, author, next)) {
-    StagedStep* const staged = context.state.FindLive(stream, step);
-    if (staged == nullptr) continue;
-    if (!staged->repeats.adopted.Has(rank)) staged->repeats.adopted.Add(rank);
-    AdoptAndOpen(context, *staged, std::string(RunThatCounts(stream, *staged, rank, author)), rank);
-  }
-}
-
 Status Apply(StreamContext& context, Declare& declare) {
   State& state = context.state;
-  Status owns =
-      CheckOwner(context.name, context.stream, declare.participant, declare.tenure).and_then([&] {
-        return CheckRunName(declare.run);
-      });
+  Status owns = CheckOwner(context.name, context.stream, declare.participant, declare.tenure);
   if (!owns) return owns;
-  // The steps that the rank has gone past may hold the room that it waits for.
-  const auto note_wait = [&] {
-    NoteGoneOnTo(context, declare.participant, {declare.tenure, declare.run}, declare.step);
-  };
-  if (declare.waits) {
-    note_wait();
-    return {};
-  }
   const Result<const StagedStep*> found =
       StepToWrite(state, context.name, context.stream, declare.step);
   if (!found) {
     if (found.error().code != Code::kNotYet) return Fail(found.error());
-    Status declared = declare.declaration ? DeclareNew(context, declare) : Status();
-    if (!declared && declared.error().code == Code::kBackpressure) note_wait();
-    return declared;
+    return declare.declaration ? DeclareNew(context, declare) : Status();
   }
   StagedStep* live = state.FindLive(context.stream, declare.step);
   const StagedStep& staged = **found;
@@ -521,7 +498,7 @@ Status Apply(StreamContext& context, Declare& declare) {
     if (Status here = NeedCatalog(state, staged.generation); !here) return here;
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
-    if (live != nullptr && !live->complete()) NoteDispute(state, *live);
+    if (live != nullptr && !live->complete()) live->repeats.disputed = true;
     return Fail(Code::kConflict, "{} is already declared differently ({})", staged.Name(),
                 Difference(staged.declaration(), *other));
   }
@@ -547,10 +524,8 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (owns && !committed && !IsRetryable(committed.error().code) &&
       stream.steps.unfinished.contains(commit.step)) {
-    NoteDispute(context.state, *context.state.FindLive(stream, commit.step));
+    context.state.FindLive(stream, commit.step)->repeats.disputed = true;
   }
-  if (owns && committed && commit.seal)
-    NoteGoneOnTo(context, commit.participant, commit.author, commit.step);
   if (committed || owns) return committed;
   // Of a step that is forgotten, nobody can say that it never had the put.
   const bool forgotten =

@@ -28,8 +28,6 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
 // A writer that was lost is back, so its launch has not crashed.
 void NoteNotCrashed(StreamContext& context, Rank rank);
-// The rank has gone on to that step. See steps/repeats.h.
-void NoteGoneOnTo(StreamContext& context, Rank rank, const Author& author, Step next);
 
 // read_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);

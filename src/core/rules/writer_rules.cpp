@@ -9,6 +9,7 @@
 #include "core/steps/runs.h"
 #include "core/steps/skips.h"
 #include "core/steps/suspects.h"
+#include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
 #include "protocol/declaration.h"
@@ -115,7 +116,6 @@ Status Advance(StreamContext& context, WriterLease lease, const SetWriter& chang
     stream.writers.leases.Set(rank, lease);
   }
   if (change.state <= lease.state) return {};
-  // A close adopts no earlier run's part, even if `out_of_input`: the rank may have given up.
   lease.state = change.state;
   SetLease(stream, rank, lease);
   if (change.state == Attachment::kClosed) {
@@ -157,7 +157,9 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   const std::optional<WriterLease> holder = stream.writers.leases.Find(rank);
   if (holder && holder->token == change.token) {
     if (!change.tentative) stream.ending.OnWriterConfirmed(change.token);
-    return Advance(context, *holder, change);
+    Status advanced = Advance(context, *holder, change);
+    if (!advanced || change.state != Attachment::kClosed) return advanced;
+    return CheckNoneStranded(context.state, stream, holder->run.name);
   }
   const bool leaves = change.dropped || change.state == Attachment::kDetached;
   if (change.tenure == 0) {

@@ -121,37 +121,12 @@ bool LacksPutOf(const StagedStep& staged, std::string_view run, Rank rank) {
   return false;
 }
 
-bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank) {
-  const Repeats& repeats = staged.repeats;
-  if (rank >= staged.declaration().participants || !(repeats.awaited || staged.sealed.Has(rank)))
-    return false;
-  if (repeats.crashed.Has(rank)) return true;
-  const std::string& first = staged.authors.run.name;
-  if (repeats.runs.empty()) return !run.empty() && !first.empty() && !IsSameRun(run, first);
-  const auto own = FindRun(repeats, staged, run);
-  return own == repeats.runs.end() || !own->seals.Has(rank) || LacksPutOf(staged, run, rank);
-}
-
 void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank) {
   NoteRunHas(state, staged, {run, std::nullopt, rank}, /*is_new_put=*/false);
   for (std::uint32_t put = 0; put < staged.contents.puts.size(); ++put) {
     if (staged.contents.puts[put].participant == rank)
       AddPart(staged.repeats, staged, {run, put, {}});
   }
-  ReckonStep(state, staged);
-}
-
-void NoteDispute(State& state, StagedStep& staged) {
-  Repeats& repeats = staged.repeats;
-  repeats.disputed = true;
-  const StepSet adopted = std::exchange(repeats.adopted, {});
-  if (adopted.empty()) return;
-  repeats.crashed.AddAll(adopted);
-  for (std::size_t put = 0; put < staged.contents.puts.size(); ++put) {
-    if (!adopted.Has(staged.contents.puts[put].participant)) continue;
-    for (Repeats::Run& run : repeats.runs) run.puts.Erase(put);
-  }
-  if (repeats.awaited) AwaitRepeats(staged);
   ReckonStep(state, staged);
 }
 

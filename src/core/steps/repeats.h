@@ -5,9 +5,9 @@
 // kept waiting for that. If the last comes too soon, the ranks whose puts are still to be repeated
 // count as missing again.
 //
-// A run may also take the dead one's work up, as a stage does whose ranks have released their
-// input. Its rank then seals a later step, or waits for one's room, and so adopts what it had put
-// in the earlier run. Any put that differs undoes that.
+// A rank that goes on to later steps, or closes, shows nothing. It may be of a stage that has taken
+// the dead run's work up, or of a model that will yet put other values. Only its user knows, who
+// gives both runs one name or accepts the part.
 #pragma once
 
 #include <string_view>
@@ -35,12 +35,8 @@ struct RunsPart {
 void NoteRunHas(State& state, StagedStep& staged, const RunsPart& part, bool is_new_put);
 // Whether the rank has a put that a run of that name has yet to repeat.
 [[nodiscard]] bool LacksPutOf(const StagedStep& staged, std::string_view run, Rank rank);
-// Whether the rank has sealed, but not all of its part is that run's.
-[[nodiscard]] bool IsToAdopt(const StagedStep& staged, std::string_view run, Rank rank);
-// Counts all of such a rank's part as repeated.
+// Counts all of the rank's part as repeated.
 void AdoptPart(State& state, StagedStep& staged, std::string_view run, Rank rank);
-// Some put to the unfinished step has been refused for good.
-void NoteDispute(State& state, StagedStep& staged);
 // Whether that repeat is the last that the step awaits.
 [[nodiscard]] bool IsLastRepeat(const StagedStep& staged, const RunsPart& part);
 // For a step whose last rank has just sealed, or that awaits repeats. It works out which ranks are

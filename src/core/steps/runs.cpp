@@ -286,21 +286,6 @@ std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, R
   return PutterOf(stream, staged, rank, author).run;
 }
 
-std::vector<Step> StepsToAdopt(const State& state, const Stream& stream, Rank rank,
-                               const Author& author, Step next) {
-  std::vector<Step> steps;
-  for (const Step step : stream.steps.unfinished) {
-    if (step >= next || stream.disk.out_of_order_at != 0) break;
-    const StagedStep& staged = *state.FindLive(stream, step);
-    const std::string_view run = RunThatCounts(stream, staged, rank, author);
-    if (!run.empty() && !staged.repeats.disputed && staged.epoch == stream.epoch() &&
-        IsToAdopt(staged, run, rank)) {
-      steps.push_back(step);
-    }
-  }
-  return steps;
-}
-
 void ForgetJobsFor(StagedStep& staged, std::string_view run) {
   if (run.empty() || IsOfJob(run) || !IsOfJob(staged.authors.run.name)) return;
   staged.authors.run = {};

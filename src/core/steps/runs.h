@@ -49,9 +49,6 @@ void NoteFencedAlive(Stream& stream, Rank rank, Token token);
 // The name of the put's run, or none if that does not count for the step.
 [[nodiscard]] std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged,
                                              Rank rank, const Author& author);
-// Those in which the rank would adopt its part by going on to `next`. See repeats.h.
-[[nodiscard]] std::vector<Step> StepsToAdopt(const State& state, const Stream& stream, Rank rank,
-                                             const Author& author, Step next);
 // Before a new put of that run is noted.
 void ForgetJobsFor(StagedStep& staged, std::string_view run);
 // Once the put has added to the step.

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/steps/group_ranks.h"
+#include "core/steps/repeats.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -389,16 +390,18 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
             staged.step};
   }
   if (staged.repeats.awaited) {
-    return {IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
-            fmt::format("{} has puts of two runs, and opens once {} has repeated those of {}; "
-                        "if its values differ, rewind the stream to this step and put it again. "
-                        "If the two are one model, give both the same $SLUICE_RUN, and accept each "
-                        "of those ranks' parts by sealing it with `sluice put` and an empty file",
-                        staged.Name(),
-                        staged.repeats.crashed.empty() ? "run " + Quoted(staged.authors.run.name)
-                                                       : "the later launch",
-                        missing),
-            IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
+    return {
+        IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
+        fmt::format("{} has puts of two runs, and opens once {} has repeated those of {}; "
+                    "if its values differ, rewind the stream to this step and put it again. "
+                    "If the two are one model, accept each of those ranks' parts with `sluice "
+                    "put STREAM {} --participant RANK --offset 0 /dev/null`, and in future give "
+                    "its launches one $SLUICE_RUN",
+                    staged.Name(),
+                    staged.repeats.crashed.empty() ? "run " + Quoted(staged.authors.run.name)
+                                                   : "the later launch",
+                    missing, staged.step),
+        IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
   }
   if (IsOverdue(staged)) {
     return {Code::kIncomplete,
@@ -410,6 +413,27 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
   }
   return {Code::kNotYet,
           fmt::format("{} is still waiting for {}; try again later", staged.Name(), missing)};
+}
+
+Status CheckNoneStranded(const State& state, const Stream& stream, std::string_view run) {
+  if (!stream.closed()) return {};
+  for (const Step step : stream.steps.unfinished) {
+    const StagedStep& staged = state.steps.at(stream.steps.live.at(step));
+    if (!staged.repeats.awaited || staged.epoch != stream.epoch() ||
+        !IsSameRun(run, staged.authors.run.name)) {
+      continue;
+    }
+    // A rank that the run has yet to open may still repeat its part.
+    const auto has_ended = [&](Rank rank) {
+      const std::optional<WriterLease> writer = stream.writers.leases.Find(rank);
+      return writer && writer->state == Attachment::kClosed && IsSameRun(run, writer->run.name);
+    };
+    if (std::ranges::any_of(staged.sealed.FirstAbsent(), has_ended)) {
+      return Fail(Code::kConflict, "the stream has closed, but {}",
+                  WhyUnsealed(state, staged).message);
+    }
+  }
+  return {};
 }
 
 std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>& ranks) {

@@ -61,6 +61,10 @@ namespace sluice::core {
                              const Consumer& consumer);
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
 [[nodiscard]] Error WhyUnsealed(const State& state, const StagedStep& staged);
+// For a writer of that run that has closed. kConflict if the stream has ended, and a step still
+// awaits a repeat by one of the run's ranks. See repeats.h.
+[[nodiscard]] Status CheckNoneStranded(const State& state, const Stream& stream,
+                                       std::string_view run);
 [[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,
                                                  const std::vector<Rank>& ranks);
 [[nodiscard]] std::vector<Rank> FirstMissed(const Stream& stream);

@@ -270,7 +270,6 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
   };
   const Instant began = self_.loop.Now();
   Instant advise_at = Instant::max();
-  Instant adopt_at = began;
   std::optional<bool> told_agreed;  // A put may wait for its step's declaration, and then for room.
   for (bool asked_ledger = false, current = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
@@ -314,10 +313,6 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
       if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
       const auto why = [&] { return agreed ? lookups_.NoRoom(**found) : found.error(); };
-      if (agreed && now >= adopt_at) {
-        adopt_at = now + kLongestSleep;
-        AdoptEarlierParts(begin);
-      }
       if (now >= deadline) co_return why();
       const Instant tell_at = std::min(began + kBriefWait, deadline - kNearDeadline);
       if (now >= tell_at && std::exchange(told_agreed, agreed) != agreed) on_held(why());
@@ -789,8 +784,7 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
                         .as_of = begin.declare.as_of,
                         .participant = begin.participant,
                         .tenure = begin.author.tenure,
-                        .first_step = begin.declare.first_step,
-                        .run = begin.author.run};
+                        .first_step = begin.declare.first_step};
   if (declaration)
     declare.declaration = with_body ? *declaration : core::Named<Declaration>{digest};
   proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare), begin.life},
@@ -799,17 +793,6 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
                       for (const Proposer::Done& done : answered.mapped()) done(outcome);
                     });
   return applied;
-}
-
-void Gateway::AdoptEarlierParts(const wire::Begin& begin) {
-  if (InOutage() || !lookups_.HasPartsToAdopt(begin)) return;
-  const core::Declare wait{.step = begin.declare.step,
-                           .as_of = begin.declare.as_of,
-                           .participant = begin.participant,
-                           .tenure = begin.author.tenure,
-                           .run = begin.author.run,
-                           .waits = true};
-  proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, wait, begin.life});
 }
 
 io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {

@@ -112,8 +112,6 @@ class Gateway {
   Submitted CatchUp();
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
-  // For a put that waits. See core/steps/repeats.h.
-  void AdoptEarlierParts(const wire::Begin& begin);
   void NoteLastChance(Generation generation, Instant last_chance);
   // Has the ledger keep room for a stream that a reader waits for.
   void NoteAwaited(const std::string& stream);

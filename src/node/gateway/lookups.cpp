@@ -213,13 +213,6 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Locate& locat
       });
 }
 
-bool Lookups::HasPartsToAdopt(const wire::Begin& begin) const {
-  const core::Stream* const stream = state_.FindStream(begin.stream);
-  return stream != nullptr &&
-         !core::StepsToAdopt(state_, *stream, begin.participant, begin.author, begin.declare.step)
-              .empty();
-}
-
 std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& staged,
                                                    const wire::Begin& begin) const {
   // Only an importer has its declaration.

@@ -46,7 +46,6 @@ class Lookups {
   // The answer to a Begin, if the step allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::StagedStep& staged,
                                                           const wire::Begin& begin) const;
-  [[nodiscard]] bool HasPartsToAdopt(const wire::Begin& begin) const;
   [[nodiscard]] Error NoRoom(const core::StagedStep& staged) const;
   [[nodiscard]] std::optional<Error> WhatToDeclare(const core::StagedStep& staged) const {
     return waits().WhatToDeclare(staged);

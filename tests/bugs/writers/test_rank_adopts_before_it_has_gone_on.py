@@ -3,7 +3,7 @@
 import pytest
 
 import sluice
-from lab import Cluster, Lab, declaration, error_of, expect, filled, open_bug
+from lab import Cluster, Lab, declaration, error_of, expect, filled
 
 OLD_RANK = """
     if "{settings}":
@@ -47,7 +47,6 @@ def test_wait_for_declaration_adopts_dead_runs_part(lab: Lab, trigger: bool) -> 
     expect_no_mixed_step(cluster)
 
 
-@open_bug("wait_for_room_adopts_dead_runs_part")
 def test_wait_for_room_adopts_dead_runs_part(lab: Lab, trigger: bool) -> None:
     """Rank 0 begins step 1 before it puts step 0, and there is no room for both."""
     cluster = lab.up()
@@ -59,15 +58,26 @@ def test_wait_for_room_adopts_dead_runs_part(lab: Lab, trigger: bool) -> None:
     other.detach()
 
 
+def test_later_seal_adopts_dead_runs_part(lab: Lab, trigger: bool) -> None:
+    """Rank 0 seals step 1 before it puts step 0."""
+    cluster = lab.up()
+    other = restart(lab, cluster)
+    rank = cluster.connect().writer("s", 0, run="new")
+    rank.put(1, filled(1, 2), declaration(2, participants=2), seal=trigger)
+    expect_no_mixed_step(cluster)
+    other.detach()
+
+
 @pytest.mark.parametrize("settings", ["kept", "released"])
 def test_reading_settings_makes_close_adopt(lab: Lab, trigger: bool, settings: str) -> None:
     """Rank 0 reads what settings there are, and closes before it has put anything."""
     cluster = lab.up()
     with cluster.connect().writer("settings") as writer:
         writer.put(0, filled(8), declaration(8))
-    with restart(lab, cluster, settings=settings if trigger else ""):
-        client = cluster.connect()
-        found = [step.keep() for step in client.reader("settings", "g")]
-        assert len(found) == (0 if trigger and settings == "released" else 1)
-        client.writer("s", 0, run="new").close()
-        expect_no_mixed_step(cluster)
+    other = restart(lab, cluster, settings=settings if trigger else "")
+    client = cluster.connect()
+    found = [step.keep() for step in client.reader("settings", "g")]
+    assert len(found) == (0 if trigger and settings == "released" else 1)
+    client.writer("s", 0, run="new").close()
+    expect_no_mixed_step(cluster)
+    other.detach()

@@ -1,8 +1,8 @@
-"""A step that two launches put to opens once each rank has put a later one."""
+"""A stage that fills a step in several puts is launched again in the middle of one."""
 
 import sys
 
-from lab import Lab, declaration, expect, filled, run
+from lab import Cluster, Lab, Outcome, declaration, expect, filled, open_bug, run
 
 STAGE = """
 import os, sys, sluice
@@ -19,17 +19,30 @@ with client.writer("days") as writer:
 """
 
 
-def test_relaunched_collector_strands_its_step(lab: Lab, trigger: bool) -> None:
+def launch_twice(lab: Lab, *, named: bool) -> tuple[Cluster, Outcome]:
     cluster = lab.up()
     with cluster.connect().writer("hours") as model:
         for number in range(6):
             model.put(number, filled(1), declaration(1))
 
     srun = {"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "1"}
-    srun |= {} if trigger else {"SLUICE_RUN": "one"}
+    srun |= {"SLUICE_RUN": "one"} if named else {}
     assert run(sys.executable, "-c", STAGE, "crash", env=srun | {"SLURM_STEP_ID": "0"}).code == 1
-    run(sys.executable, "-c", STAGE, env=srun | {"SLURM_STEP_ID": "1"}).must()
+    second = run(sys.executable, "-c", STAGE, env=srun | {"SLURM_STEP_ID": "1"})
     assert cluster.steps("hours") == []
+    return cluster, second
 
+
+@open_bug("relaunched_collector_strands_its_step")
+def test_relaunched_collector_strands_its_step(lab: Lab, trigger: bool) -> None:
+    cluster, _ = launch_twice(lab, named=not trigger)
     states = [step["state"] for step in cluster.status()["buffers"]]
     expect(states == ["ready"] * 3, f"every hour is put and freed, and the days are {states}")
+
+
+def test_relaunched_collector_is_told_and_keeps_its_data(lab: Lab) -> None:
+    cluster, second = launch_twice(lab, named=False)
+    expect(second.code != 0 and "step 0 has puts of two runs" in second.err, second)
+    cluster.sluice("put", "days", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
+    days = [step.keep()["a"][:].tobytes() for step in cluster.connect().reader("days", "g")]
+    assert days == [2 * filled(1)["a"].tobytes()] * 3

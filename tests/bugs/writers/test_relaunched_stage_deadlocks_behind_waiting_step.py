@@ -1,10 +1,10 @@
-"""A rank need not repeat a part that it had sealed, if it goes on to put a later step."""
+"""A stage whose rank had run ahead is launched again under another name."""
 
 import numpy as np
 import pytest
 
 import sluice
-from lab import MIB, Lab, expect
+from lab import MIB, PATIENCE, Cluster, Lab, eventually, expect, open_bug
 
 STAGE = """
     rank, half = {rank}, {half}
@@ -20,10 +20,7 @@ STAGE = """
 STEPS = 20
 
 
-@pytest.mark.parametrize("limit", ["memory", "queue_limit"])
-def test_relaunched_stage_deadlocks_behind_waiting_step(
-    lab: Lab, trigger: bool, limit: str
-) -> None:
+def launch_twice(lab: Lab, limit: str, name: str) -> Cluster:
     cluster = lab.up("--flash", 0)
     client = cluster.connect()
     layout = sluice.Declaration([sluice.Array("a", "float64")], consumers={"stage": 2})
@@ -43,14 +40,45 @@ def test_relaunched_stage_deadlocks_behind_waiting_step(
         process.kill()
         process.wait()
     for rank in range(2):
-        lab.rank(program(rank, "second" if trigger else "first"))
+        lab.rank(program(rank, name))
+    return cluster
 
-    opens = cluster.reaches(
-        lambda now: any(s["stream"] == "out" and s["state"] == "ready" for s in now["buffers"])
+
+@open_bug("relaunched_stage_deadlocks_behind_waiting_step")
+@pytest.mark.parametrize("limit", ["memory", "queue_limit"])
+def test_relaunched_stage_deadlocks_behind_waiting_step(
+    lab: Lab, trigger: bool, limit: str
+) -> None:
+    opens = launch_twice(lab, limit, "second" if trigger else "first").reaches(
+        lambda now: any(s["stream"] == "out" and s["state"] == "ready" for s in now["buffers"]),
+        10 if trigger else PATIENCE,
     )
     expect(opens, "both ranks run again, and no step opens")
 
 
+@pytest.mark.parametrize("limit", ["memory", "queue_limit"])
+def test_readers_are_told_how_to_let_a_relaunched_stage_go_on(lab: Lab, limit: str) -> None:
+    cluster = launch_twice(lab, limit, "second")
+    reader = cluster.connect().reader("out", "g", timeout=2)
+    read: list[int] = []
+
+    def has_read_all() -> bool:
+        try:
+            step = reader.next()
+        except (sluice.errors.IncompleteError, sluice.errors.NotYetError) as error:
+            if f"sluice put STREAM {len(read)} " in str(error):
+                empty = ["--participant", 0, "--offset", 0, "/dev/null"]
+                cluster.sluice("put", "out", len(read), *empty).must()
+            return False
+        assert step["a"][:].all()
+        read.append(step.number)
+        step.release()
+        return len(read) == STEPS
+
+    expect(eventually(has_read_all, 3 * PATIENCE) and read == list(range(STEPS)), read)
+
+
+@open_bug("resubmitted_script_strands_step")
 def test_next_jobs_script_deadlocks_behind_queue_limit(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
 

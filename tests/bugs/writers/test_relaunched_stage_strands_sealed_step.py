@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Cluster, Lab, declaration, error_of, expect, filled, open_bug, run
+from lab import Cluster, Lab, Outcome, declaration, error_of, expect, filled, open_bug, run
 from lab.adios import ENVIRONMENT, PREFIX
 
 STAGE = """
@@ -28,9 +28,8 @@ with client.writer("out", rank) as writer:
 """
 
 
-@open_bug("relaunched_stage_strands_sealed_step")
-def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
-    """The step is the last, so its rank goes on to no other."""
+def launch_twice(lab: Lab, *, named: bool) -> tuple[Cluster, Outcome]:
+    """Gives how the second launch ended."""
     mpiexec = PREFIX / "bin/mpiexec"
     if not mpiexec.exists():
         pytest.skip("there is no mpiexec")
@@ -38,16 +37,21 @@ def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
     client = cluster.connect()
     Path("stage.py").write_text(STAGE)
     launch = [mpiexec, "--oversubscribe", "--bind-to", "none", "-n", 2, sys.executable, "stage.py"]
-    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)} | ({} if trigger else {"SLUICE_RUN": "one"})
+    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)} | ({"SLUICE_RUN": "one"} if named else {})
     layout = sluice.Declaration([sluice.Array("a", "float64", 2)], consumers={"stage": 2})
 
     with client.writer("in") as model:
         model.put(0, {"a": np.array([1.0, 2.0])}, layout)
         assert run(*launch, "crash", env=env).code != 0
-    run(*launch, env=env).must()
+    second = run(*launch, env=env)
     assert cluster.steps("in") == []
+    return cluster, second
 
-    reader = client.reader("out", "g")
+
+@open_bug("relaunched_stage_strands_sealed_step")
+def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
+    cluster, _ = launch_twice(lab, named=not trigger)
+    reader = cluster.connect().reader("out", "g", timeout=3 if trigger else 60)
     error = error_of(reader.next)
     expect(
         error is None, f"both ranks have sealed, their input is freed, and a reader gets {error}"
@@ -55,10 +59,26 @@ def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
     assert reader.open(0)["a"][:].tolist() == [2, 4]
 
 
+def test_relaunched_stage_strands_step_in_silence(lab: Lab, trigger: bool) -> None:
+    """The stage is told, and the command that it is given lets the step be read."""
+    cluster, second = launch_twice(lab, named=not trigger)
+    if trigger:
+        advice = "sluice put STREAM 0 --participant RANK --offset 0 /dev/null"
+        expect(second.code != 0 and advice in second.err, second)
+        for rank in range(2):
+            cluster.sluice(
+                "put", "out", 0, "--participant", rank, "--offset", 0, "/dev/null"
+            ).must()
+    else:
+        second.must()
+    steps = cluster.connect().reader("out", "g")
+    assert [step.keep()["a"][:].tolist() for step in steps] == [[2, 4]]
+
+
 @pytest.mark.parametrize("goes_on_first", [False, True])
 @pytest.mark.parametrize("way", ["put", "waiting put", "close", "operator"])
 @pytest.mark.parametrize("differs", [False, True])
-def test_a_rank_adopts_its_part_unless_it_has_other_values(
+def test_only_an_operator_accepts_a_dead_runs_part(
     lab: Lab, way: str, goes_on_first: bool, differs: bool
 ) -> None:
     cluster = lab.up("--nodes", 3)
@@ -93,7 +113,7 @@ def test_a_rank_adopts_its_part_unless_it_has_other_values(
         assert cluster.status()["buffers"][0]["state"] != "ready"
         cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
     opens = cluster.status()["buffers"][0]["state"] == "ready"
-    expect(opens == (way == "operator" or (way != "close" and not differs)), cluster.status())
+    expect(opens == (way == "operator"), cluster.status())
 
 
 def relaunch(lab: Lab) -> tuple[Cluster, sluice.Client, sluice.Writer]:
@@ -120,7 +140,8 @@ def test_no_end_of_a_writer_adopts(lab: Lab, end: str) -> None:
         assert not (list(client.any_of([reader])) if end == "any_of" else list(reader))
     if end == "failed put":
         assert error_of(lambda: writer.put(0, filled(1, 2), declaration(3, participants=2)))
-    (writer.detach if end == "detach" else writer.close)()
+    error = error_of(writer.detach if end == "detach" else writer.close)
+    expect(isinstance(error, sluice.errors.ConflictError) == (end != "detach"), error)
     opens = cluster.status()["buffers"][0]["state"] == "ready"
     expect(not opens, cluster.status())
     cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
@@ -137,15 +158,25 @@ def test_relaunched_stage_awaits_own_output(lab: Lab, trigger: bool) -> None:
     expect(cluster.status()["buffers"][0]["state"] == "ready", "the step does not open")
 
 
-def test_a_rank_that_declares_nothing_adopts_behind_a_full_queue(lab: Lab) -> None:
-    cluster, _, writer = relaunch(lab)
-    size = ["--bytes", 2, "--participants", 2, "--consumers", 1]
-    cluster.sluice("declare", "s", 1, *size, "--queue-limit", 1).must()
-    assert cluster.status()["buffers"][0]["state"] != "ready"
-    opens = cluster.reaches(
-        lambda now: (
-            bool(error_of(lambda: writer.put(1, {}, timeout=1)))
-            and now["buffers"][0]["state"] == "ready"
-        )
-    )
-    expect(opens, "the step does not open")
+@pytest.mark.parametrize("last", [0, 1])
+def test_only_the_close_that_strands_a_step_fails(lab: Lab, last: int) -> None:
+    cluster = lab.up("--nodes", 3)
+    halves = declaration(2, participants=2, fill_timeout=0.2)
+    with cluster.connect().writer("s", 0, run="old") as old:
+        old.put(0, filled(1), halves)
+    cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    new = [cluster.connect().writer("s", rank, run="new") for rank in range(2)]
+    new[1].put(0, filled(1), halves, start=(1,))
+    new[1 - last].close()
+    expect(isinstance(error_of(new[last].close), sluice.errors.ConflictError), "nobody is told")
+
+
+def test_a_rank_may_close_before_another_opens_to_repeat(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    halves = declaration(2, participants=2, fill_timeout=0.2)
+    for rank, name in [(0, "old"), (1, "new"), (0, "new")]:
+        with cluster.connect().writer("s", rank, run=name) as writer:
+            writer.put(0, filled(1), halves, start=(rank,))
+        if name == "old":
+            cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    assert cluster.status()["buffers"][0]["state"] == "ready"
