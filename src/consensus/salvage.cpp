@@ -148,7 +148,7 @@ Snapshot Salvage::Complete(const Testimonies& grants) {
   const Term start = canvass_.ballot();
   canvass_.Withdraw();
   // The log's voters may have left long ago. Any will do until a leader has chosen better ones,
-  // as long as no domain has most of them.
+  // as long as no domain has most of them. But the furthest states may differ, and need a say.
   std::vector<Candidate> candidates;
   for (const Testimony& grant : grants) {
     const auto living = roster_.value().living.find(NodeOf(grant.seat));
@@ -156,7 +156,9 @@ Snapshot Salvage::Complete(const Testimonies& grants) {
     candidates.push_back({{NodeOf(grant.seat), grant.seat}, known ? living->second : kNoNode});
   }
   std::ranges::stable_sort(candidates, {}, [&](const Candidate& node) {
-    return std::pair(node.seat.node != canvass_.self(), node.domain == kNoNode);
+    const Testimony& grant = *std::ranges::find(grants, node.seat.id, &Testimony::seat);
+    return std::tuple(node.seat.node != canvass_.self(), node.domain == kNoNode,
+                      grant.applied != host_.Applied());
   });
   Membership membership;
   for (const Seat& seat : Balance(candidates, 1).Spread(candidates, kSmallSet)) {

@@ -391,20 +391,43 @@ Bytes Ledger::Snapshot() const {
   return snapshot;
 }
 
-Result<bool> Ledger::Restore(ByteView snapshot) {
-  // The index comes first in every format, so a snapshot that is not needed costs nothing.
+// The index comes first in every format, so a snapshot that is not needed costs nothing.
+bool Ledger::HasReached(ByteView snapshot) const {
   codec::Reader head(snapshot);
   const auto [format, index] = head.Next<std::pair<std::byte, LogIndex>>();
-  if (head.ok() && format <= kLedgerFormat && index <= state_.index) return false;
+  return head.ok() && format <= kLedgerFormat && index <= state_.index;
+}
+
+Result<bool> Ledger::Restore(ByteView snapshot) {
+  if (HasReached(snapshot)) return false;
   return Replace(snapshot).map([] { return true; });
 }
 
-// There is no room for two states, so the old one waits encoded, in case the new one is bad.
+Result<Ledger::Arrival> Ledger::RestoreWitness(ByteView snapshot) {
+  if (HasReached(snapshot)) return Arrival::kNone;
+  const LogIndex index = migrating() ? 0 : state_.index;
+  const FoundingId founding = state_.founding();
+  return Exchange(snapshot).map([&](const Bytes& own) {
+    if (index == 0 || state_.disputed_since != index || state_.founding() != founding)
+      return Arrival::kTaken;
+    const Overview later = state_;  // NOLINT(cppcoreguidelines-slicing): the steps are not wanted.
+    Check(Unpack(own).has_value(), "a ledger's own snapshot can be read");
+    core::SkipTo(state_, later);
+    return Arrival::kTied;
+  });
+}
+
 Status Ledger::Replace(ByteView snapshot) {
-  const Bytes old = Snapshot();
-  Status taken = Unpack(snapshot);
-  if (!taken) Check(Unpack(old).has_value(), "a ledger's own snapshot can be read");
-  return taken;
+  return Exchange(snapshot).map([](const Bytes& /*old*/) {});
+}
+
+// There is no room for two states, so the old one waits encoded, in case the new one is bad.
+Result<Bytes> Ledger::Exchange(ByteView snapshot) {
+  Bytes old = Snapshot();
+  const Status taken = Unpack(snapshot);
+  if (taken) return old;
+  Check(Unpack(old).has_value(), "a ledger's own snapshot can be read");
+  return Fail(taken.error());
 }
 
 Status Ledger::Unpack(ByteView snapshot) {

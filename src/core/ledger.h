@@ -36,6 +36,7 @@ struct Applied {
 class Ledger {
  public:
   using OnLoan = std::function<void(std::uint64_t bytes)>;
+  enum class Arrival : std::uint8_t { kNone, kTaken, kTied };
 
   // Empty, at index 0, until it is restored.
   // `on_loan` is told what it borrows: before a snapshot is unpacked, and after an entry raises it.
@@ -53,6 +54,7 @@ class Ledger {
   // Brings the rest up to date. Only entries of the present format may follow, and the first of
   // those does this by itself.
   void EndMigration();
+  [[nodiscard]] bool migrating() const { return earlier_ != nullptr; }
 
   // Applies the next log entry, and answers its batches from `origin`. One that cannot be decoded
   // ends the process. A node encodes each command anew, so no client can cause that.
@@ -61,6 +63,9 @@ class Ledger {
   [[nodiscard]] Bytes Snapshot() const;
   // Whether it took the snapshot, which it does only if that is ahead.
   [[nodiscard]] Result<bool> Restore(ByteView snapshot);
+  // The same, for a state that is no copy of another's. If a salvage has found the witnesses of its
+  // very entry to tie, it only skips to the snapshot.
+  [[nodiscard]] Result<Arrival> RestoreWitness(ByteView snapshot);
   // Takes it, wherever it stands.
   [[nodiscard]] Status Replace(ByteView snapshot);
   // It borrows for the copy too.
@@ -71,6 +76,9 @@ class Ledger {
   void Salvage(const NewEra& era);
 
  private:
+  [[nodiscard]] bool HasReached(ByteView snapshot) const;
+  // Takes the snapshot, and returns that of the state which it had.
+  [[nodiscard]] Result<Bytes> Exchange(ByteView snapshot);
   // It is left empty if this fails.
   [[nodiscard]] Status Unpack(ByteView snapshot);
   // These two return whether all of it could be decoded.

@@ -194,7 +194,9 @@ class StagingNode final : public Node {
 
   // Also to the snapshot in this node's own log, which may be a copy that it had yet to note.
   void OnJumped(Replica::Jump jump) {
-    jump == Replica::Jump::kCopied ? replica_checker_.OnCopied() : replica_checker_.OnSkipped();
+    if (jump == Replica::Jump::kCopied) replica_checker_.OnCopied();
+    if (jump == Replica::Jump::kSkipped) replica_checker_.OnSkipped();
+    if (jump == Replica::Jump::kTied) replica_checker_.OnTied();
     OnRestored();
   }
 

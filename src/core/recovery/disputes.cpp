@@ -47,6 +47,7 @@ bool MaySkipTo(const Overview& state, const Overview& later) {
 }
 
 void SkipTo(State& state, const Overview& later) {
+  state.disputed_since = later.disputed_since;
   FollowEras(state, later);
   state.reigns = later.reigns;
   state.map_version = std::max(state.map_version, later.map_version) + 1;

@@ -1,6 +1,8 @@
 // The stretch of the log during which replicas differ, and nothing shows which is right.
 //
-// It begins with the first vote that says so, and ends when a voter logs that there is a verdict.
+// It begins with the first vote that says so, or with a salvage whose witnesses tie. It ends when a
+// voter logs that there is a verdict.
+//
 // No node answers a call or drops a fragment meanwhile, so nobody depends on the entries between.
 // A replica that has missed some of them may therefore do without them. It need not take another's
 // snapshot, which may be of the damaged state, in place of what may be the only sound one.

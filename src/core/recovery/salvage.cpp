@@ -45,6 +45,7 @@ bool NeedsItsDisks(const State& state) {
 }
 
 void Salvage(State& state, const NewEra& next) {
+  if (next.tied && next.vouched && state.disputed_since == 0) state.disputed_since = state.index;
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
   state.last_generation = std::max(state.last_generation, Generation{next.first_index});

@@ -17,6 +17,7 @@ struct NewEra {
   bool vouched = false;  // The state has every entry that was reported on disk.
   DiskIds disks{};
   std::optional<AcceptedLoss> accepted{};
+  bool tied = false;  // As many witnesses have another state of this entry. See disputes.h.
 };
 
 // Whether it has more that outlasts a reboot than the records of finished streams: a step on flash,

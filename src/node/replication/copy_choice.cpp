@@ -29,8 +29,26 @@ bool IsOfAnotherHistory(const core::Overview& state, const consensus::ShownDisk&
 }
 
 const HashedState& CopyChoice::Hashed() {
-  if (hashed_.index != state().index) hashed_ = {state().index, ChecksumOf(ledger_.Snapshot())};
+  if (hashed_.index != state().index) {
+    hashed_ = {state().index,
+               ChecksumOf(ledger_.Snapshot()),
+               {state().era, core::LandmarkOf(state()).reign}};
+  }
   return hashed_;
+}
+
+bool CopyChoice::IsTied(const consensus::Disks& disks) {
+  if (ledger_.migrating()) return false;
+  const HashedState own = Hashed();
+  std::map<std::uint64_t, std::size_t> witnesses;
+  for (const consensus::ShownDisk& disk : std::views::values(disks)) {
+    const HashedState shown = LineageOf(disk).witnessed;
+    if (shown.index == own.index && shown.history == own.history) ++witnesses[shown.hash];
+  }
+  const std::size_t agree = witnesses[own.hash];
+  witnesses.erase(own.hash);
+  return std::ranges::any_of(std::views::values(witnesses),
+                             [&](std::size_t count) { return count >= agree; });
 }
 
 std::optional<NodeId> CopyChoice::OutvotedBy(const consensus::Disks& disks, bool may_go_back) {
@@ -48,7 +66,7 @@ CopyChoice::Verdict CopyChoice::Judge(NodeId from, ByteView snapshot) {
   if (sounder_.index == state().index && sounder_.hash == ChecksumOf(snapshot)) {
     spdlog::error("this node's ledger differs from the others' at entry {}; taking theirs",
                   state().index);
-    hashed_ = std::exchange(sounder_, {});
+    hashed_ = sounder_ = {};
     return Verdict::kTake;
   }
   const std::size_t own_odd = CountOddFolders(state());

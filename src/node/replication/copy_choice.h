@@ -1,5 +1,6 @@
 // Which state a salvage goes on from, where the furthest may not be the right one: of two histories
-// the one that more folders are of, and of states that are equally far the commonest.
+// the one that more folders are of, and of states that are equally far the commonest. If none is,
+// the salvage begins a dispute.
 #pragma once
 
 #include <optional>
@@ -12,6 +13,7 @@ namespace sluice::node {
 struct HashedState {
   LogIndex index = 0;
   std::uint64_t hash = 0;
+  std::pair<Era, std::uint64_t> history{};  // With its reign. Only within one must hashes agree.
 };
 
 // Which history a node's copy of the ledger is of.
@@ -38,6 +40,8 @@ class CopyChoice {
   [[nodiscard]] std::optional<NodeId> OutvotedBy(const consensus::Disks& disks, bool may_go_back);
   [[nodiscard]] bool HasRejected(NodeId node, LogIndex applied) const;
   [[nodiscard]] Verdict Judge(NodeId from, ByteView snapshot);
+  // Whether another state of this very entry has as many witnesses as this node's.
+  [[nodiscard]] bool IsTied(const consensus::Disks& disks);
 
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }

@@ -61,14 +61,18 @@ void Replica::Restore(ByteView snapshot) {
     feed_.Restart();
     return hooks_.on_jumped(Jump::kSkipped);
   }
-  const Result<bool> restored =
-      CheckIsKin(snapshot).and_then([&] { return ledger_.Restore(snapshot); });
+  using Arrival = core::Ledger::Arrival;
+  const Result<Arrival> restored = CheckIsKin(snapshot).and_then([&] {
+    if (!hooks_.is_copy()) return ledger_.RestoreWitness(snapshot);
+    return ledger_.Restore(snapshot).map(
+        [](bool taken) { return taken ? Arrival::kTaken : Arrival::kNone; });
+  });
   if (!restored && !std::exchange(unreadable_, restored.error())) {
     spdlog::error("cannot read the ledger: {}", restored.error().message);
   }
-  if (!restored.value_or(false)) return;
+  if (restored.value_or(Arrival::kNone) == Arrival::kNone) return;
   feed_.Restart();
-  hooks_.on_jumped(Jump::kCopied);
+  hooks_.on_jumped(*restored == Arrival::kTied ? Jump::kTied : Jump::kCopied);
 }
 
 bool Replica::CouldReplay(std::uint64_t state_memory) const {
@@ -223,6 +227,7 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   for (const NodeId node : lack.disks) next.disks[node] = core::kNoDisk;
   const std::set<NodeId> forgetful = core::Forgetful(state(), next.disks);
   next.vouched = !loses_all && core::DisksVouch(state(), forgetful);
+  next.tied = choice_.IsTied(disks);
   if (loses_all) {
     next.era = EraAfterLeap(state().era, self_.loop.Random());
     next.accepted = {.founding = NewFounding(self_.loop.Random()), .silent = lack.silent};

@@ -16,7 +16,7 @@ namespace sluice::node {
 class Replica final : public consensus::Host {
  public:
   // How the ledger has come as far as a snapshot.
-  enum class Jump : std::uint8_t { kCopied, kSkipped };
+  enum class Jump : std::uint8_t { kCopied, kSkipped, kTied };
 
   struct Hooks {
     std::function<void(ByteView entry, core::Applied)> on_applied;

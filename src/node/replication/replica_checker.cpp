@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "consensus/voters.h"
 #include "node/replication/hash_votes.h"
 
 namespace sluice::node {
@@ -110,6 +111,13 @@ void ReplicaChecker::OnSkipped() {
   note_.Keep(standing_);
 }
 
+void ReplicaChecker::OnTied() {
+  standing_.parties.insert(self_.id());
+  if (!tie_) tie_ = Tie{.since = ledger_.state().index};
+  OnSkipped();
+  spdlog::error("{}", Awaiting());
+}
+
 // A copy that knows of a dispute keeps it open, but takes no side. Once an operator has given up a
 // party, it yields to the witness that is left, since it may be a copy of that party.
 core::StateHash ReplicaChecker::VoteIn(const Round& round) const {
@@ -154,8 +162,7 @@ void ReplicaChecker::Judge(bool over) {
 }
 
 void ReplicaChecker::NoteTie() {
-  const bool known = tie_.has_value();
-  if (!known) tie_ = Tie{.since = round_->index};
+  if (!tie_) tie_ = Tie{.since = round_->index};
   tie_->has_witness = std::ranges::any_of(round_->votes, IsWitness);
   if (HashesDiffer(round_->votes)) {
     for (const core::StateHash& vote : round_->votes) {
@@ -163,17 +170,28 @@ void ReplicaChecker::NoteTie() {
     }
     note_.Keep(standing_);
   }
-  if (!known) spdlog::error("{}", Awaiting());
+  const core::Overview& state = ledger_.state();
+  const std::size_t running = std::ranges::count_if(
+      state.nodes, [](const core::Node& node) { return !node.dead && !node.removed; });
+  const std::size_t voters = std::max(round_->votes.back().voters, consensus::kSmallSet);
+  if (round_->votes.size() >= std::min(voters, running) &&
+      !std::exchange(tie_->all_voted_at, state.map_version)) {
+    spdlog::error("{}", Awaiting());
+  }
 }
 
 std::string ReplicaChecker::Awaiting() const {
   if (!disputed()) return fmt::format("node {} is reloading its ledger", self_.id());
+  // To stop one while another lacks its log would leave too few logs for the steps in memory.
+  const bool can_spare_one = tie_ && tie_->all_voted_at == ledger_.state().map_version;
   return fmt::format(
       "the ledgers of {} differ, and nothing shows yet which is right; start the voters that are "
-      "down. If that does not settle it, stop the node whose memory has failed, and no other, and "
-      "run `sluice recover --accept-loss`{}",
-      standing_.parties.empty() ? "the voters"
-                                : fmt::format("nodes {}", fmt::join(standing_.parties, ", ")),
+      "down{}{}",
+      standing_.parties.size() < 2 ? "the voters"
+                                   : fmt::format("nodes {}", fmt::join(standing_.parties, ", ")),
+      can_spare_one ? ". If that does not settle it, stop the node whose memory has failed, and no "
+                      "other, and run `sluice recover --accept-loss`"
+                    : ", and stop no node yet, since one may still be getting its vote back",
       !tie_ || tie_->has_witness
           ? ""
           : ". The voters that run have only copies, which may be of the damaged ledger");

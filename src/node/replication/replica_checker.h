@@ -63,6 +63,8 @@ class ReplicaChecker {
   void OnCopied();
   // It has kept its state instead. See core/recovery/disputes.h.
   void OnSkipped();
+  // It has skipped to a salvage whose witnesses tie, and is one of them.
+  void OnTied();
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
   void Receive(NodeId from, wire::Reload request);
@@ -87,6 +89,8 @@ class ReplicaChecker {
     bool has_witness = true;  // Unless the last round had none.
     bool waived = false;      // By an operator.
     Replay replay = Replay::kDue;
+    // The map's version when a round last had as many votes as the nodes that run can give.
+    std::optional<std::uint64_t> all_voted_at{};
   };
 
   [[nodiscard]] bool reloading() const { return !sources_.empty(); }

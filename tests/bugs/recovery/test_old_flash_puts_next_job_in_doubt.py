@@ -30,10 +30,13 @@ def test_old_flash_puts_next_job_in_doubt(lab: Lab, trigger: bool) -> None:
 
     cluster.start_all()
     assert not cluster.status()["may_lack_streams"]
+    cluster.put(0, b"kept", stream="kept")
     model = cluster.connect().writer("next")
     model.put(0, filled(KIB), declaration(KIB))
     cluster.start(3)
     cluster.await_protected(4)
-    cluster.reaches(lambda now: now["may_lack_streams"], 3)
+    is_in_doubt = cluster.reaches(lambda now: now["may_lack_streams"], 3)
     error = error_of(lambda: model.put(1, filled(KIB), declaration(KIB)))
     expect(error is None, error)
+    expect(cluster.gives(0, b"kept", stream="kept"), "the new job's step is gone")
+    expect(not is_in_doubt, "the new job's cluster says that it may lack streams")

@@ -38,6 +38,7 @@ def test_a_loss_can_be_accepted_straight_after_the_first_put(lab: Lab) -> None:
 
 def test_down_spares_a_node_that_has_only_just_joined(lab: Lab) -> None:
     cluster = lab.nodes(3)
+    cluster.awaits_notes = False
     cluster.start_all()
     cluster.start(3, "--host", "h0")
     cluster.await_protected(4)

@@ -5,35 +5,15 @@ Trigger: a bit flips in an idle ledger, its node writes the copy, and all hosts 
 needed. The test edits the copy as that node would have written it. The control damages node 1's.
 """
 
-import ctypes
-import struct
 import time
 from pathlib import Path
 
-from lab import THREE, Lab, expect, open_bug, wait_until
+import pytest
+
+from lab import THREE, Lab, expect, wait_until
 from lab.flash import FLASH, content
 from lab.nodes import Nodes
-
-HEAD_BYTES = 24  # Of a record file, and of each record.
-
-
-def checksum(data: bytes) -> bytes:
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.restype = ctypes.c_uint64
-    return struct.pack("<Q", xxh3(data, ctypes.c_size_t(len(data))))
-
-
-def damage(copy: Path) -> None:
-    """As in tests/bugs/recovery/test_ties.py."""
-    old = copy.read_bytes()
-    new = old[:HEAD_BYTES]
-    while len(new) < len(old):
-        (length,) = struct.unpack_from("<Q", old, len(new))
-        payload = old[len(new) + HEAD_BYTES :][:length].replace(b"ocean", b"ocdan")
-        head = struct.pack("<Q", length) + checksum(payload)
-        new += head + checksum(head) + payload
-    assert new != old
-    copy.write_bytes(new)
+from lab.ties import await_tie, damage
 
 
 def cut_power_at_rest(lab: Lab) -> tuple[Nodes, int, list[Path]]:
@@ -54,7 +34,7 @@ def cut_power_at_rest(lab: Lab) -> tuple[Nodes, int, list[Path]]:
 
 def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
     cluster, step, copies = cut_power_at_rest(lab)
-    damage(copies[0 if trigger else 1])
+    damage(copies[0 if trigger else 1], b"ocean", b"ocdan")
     for node in THREE:
         cluster.start(node)
     cluster.await_status(lambda now: now["quorum"])
@@ -62,13 +42,13 @@ def test_salvage_prefers_one_damaged_copy(lab: Lab, trigger: bool) -> None:
     expect(given, f"the streams are {[stream['name'] for stream in cluster.status()['streams']]}")
 
 
-@open_bug("salvage_guesses_between_two_copies")
-def test_salvage_guesses_between_two_copies(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("odd", [0, 1])
+def test_salvage_guesses_between_two_copies(lab: Lab, trigger: bool, odd: int) -> None:
     """The third disk is lost too. The cluster should wait, as it does in any other tie."""
     cluster, step, copies = cut_power_at_rest(lab)
     cluster.wipe(2)
     if trigger:
-        damage(copies[0])
+        damage(copies[odd], b"ocean", b"ocdan")
     for node in THREE:
         cluster.start(node)
     wait_until(
@@ -77,3 +57,11 @@ def test_salvage_guesses_between_two_copies(lab: Lab, trigger: bool) -> None:
     )
     got = cluster.get(step, "ocean", wait=5)
     expect(got.out == content(step) or "differ" in got.err, got)
+    if trigger:
+        await_tie(cluster)
+        cluster.kill(odd)
+        cluster.sluice("recover", "--accept-loss").must()
+        cluster.start(odd)
+    expect(cluster.gives(step, content(step), stream="ocean"), "the damaged ledger has won")
+    status = cluster.await_protected(3)
+    assert [stream["name"] for stream in status["streams"]] == ["ocean"]
