@@ -45,7 +45,7 @@ The same list had the promises that had narrowed since 0.3.0. [Another page](nar
 | Ranks far ahead leave the ledger's room to late ones; a `Declaration` can be pickled; a rewind refuses a pipe's put | They held, but were on no page. They are back |
 | A lost step keeps no node `recovering` | [Its bug](bugs/shedding_node_never_gives_up_lost_step.md) is fixed, and the sentence is back |
 | A full cluster's export fits one of the same size | Still narrowed around [an open bug](bugs/import_packs_less.md) |
-| A flipped bit is outvoted | Still narrowed, in part around [an open bug](bugs/salvage_guesses_between_two_copies.md) |
+| A flipped bit is outvoted | Still narrowed where no sound state is left to outvote it. One sound copy [is now enough to stop the cluster](bugs/salvage_guesses_between_two_copies.md) |
 | A dead node is declared after 5 s | Still later behind a very deep backlog |
 | A repeated put needs no room and sends no bytes; strided slices take at most 8 MiB; 64 data threads fit nodes of 96 MiB | Not checked, and so not restored |
 | All others | Unchanged. They follow from decisions, such as to wait for missing folders, to release only by `release()`, or to round on request |

@@ -9,7 +9,7 @@ nothing was run. A trial is one run on real processes, unless it says otherwise.
 |---|---|---|
 | An entry that is damaged on its way stops nodes | Fixed | [damaged_entry_stops_node](bugs/damaged_entry_stops_node.md) |
 | The copy is read back only from the page cache | Fixed | [page_cache_hides_rotten_ledger_copy](bugs/page_cache_hides_rotten_ledger_copy.md) |
-| A damaged ledger wins if all hosts reboot before a dispute is on disk | Fixed for two sound copies. Reproduced, and open, for one | [salvage_guesses_between_two_copies](bugs/salvage_guesses_between_two_copies.md) |
+| A damaged ledger wins if all hosts reboot before a dispute is on disk | Fixed, if a sound copy is as new | [salvage_guesses_between_two_copies](bugs/salvage_guesses_between_two_copies.md) |
 | It wins if a node restarts before it could write `ledger.standing` | Not tried | That small write must fail while the copy's succeeds |
 | A good stop leaves the copy behind | Fixed | [good_stop_leaves_copy_behind](bugs/good_stop_leaves_copy_behind.md) |
 | A copy that is put back under a running voter replays across a gap | Ruled out | Such a copy falls short of its note, and counts as a lost disk. With one of three put back between two releases, a reboot kept every durable step and revived none. With all three, the cluster waited |

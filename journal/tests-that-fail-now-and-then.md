@@ -138,12 +138,12 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A cluster stayed unprotected after a reboot | The last step was half way to flash, and so was lost. `put_backlog`, which some 30 tests use, now waits for the spills to end | The harness's |
 | `crowded_out_copy_called_lost`, in 11 of 12 runs under stalls | Five nodes' flash was full with fewer than 40 steps. It now takes what is durable once flash has filled, and passed 8 of 8 | The test's |
 | A corrupt device caused no flash error | Its node was shunned, so no get read it. That repeated in 1 of 112 runs under stalls. Two tests now read until they meet the damage | The tests' |
-| The tie test lost its step, in 4 of 6 runs with slow disks | A restarted node tells of the tie before it has a log again. The test stopped the damaged node then, which left one log of three. It now waits for the vote | The test's |
+| The tie test lost its step, in 4 of 6 runs with slow disks | A restarted node tells of the tie before it has a log again. The test stopped the damaged node then, which left one log of three. The status [no longer advises that so soon](bugs/tie_advises_stopping_too_soon.md) | The product's |
 | `python.deployment` copied a running cluster's folder | A node renamed a draft of its record meanwhile | The test's |
 | `old_flash_copy_passes_after_upgrade` failed once | Not traced. Its output was not kept, and 57 more runs passed | Not known |
 | Two backlogs did not fit | They needed full stripes | The tests' |
 | A copy of the cluster's folder met a draft. A note, or a ledger's copy, was not there yet | The third node was still noting the founding. The first wait for `protected` now gives it time, except in the tests of that moment | The tests' |
-| After an accepted loss, one node went on asking for its mount or `--discard` | Probably its power was cut before it had noted the first founding, so it cannot tell that its device was given up. That loses nothing, and is unchanged | The test's |
+| After an accepted loss, one node went on asking for its mount or `--discard` | Its power was cut [before it had noted the first founding](bugs/unnoted_founder_awaits_given_up_mount.md) | The product's |
 | A full disk never had 0 bytes free | Probably ext4 kept a few blocks. The test now waits for a write to fail | The test's |
 | The import of 4,500 streams took over 4 minutes | It waits for the disks once for each. That cluster's folder is now in memory | The test's |
 | History runs under ThreadSanitizer had late gets, in earlier runs | Probably their clients had no core. Each now records the kernel's count of that, and a timeout leaves it out | The check's |

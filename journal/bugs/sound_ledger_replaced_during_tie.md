@@ -35,7 +35,7 @@ None of these was built.
 **A wrong guess.** I thought that keeping the state was all. But if the damaged host stayed off after a reboot of all, the command failed in 6 of 6 placements. The salvage waited for that host, and the reply that names it was withheld like any other
 answer of a disputed replica. That reply now keeps the missing nodes, and mentions the tie.
 
-**What is left.** A dispute is noted with the second round of votes. If every host reboots before that is on disk, the salvage takes [the commonest state](salvage_prefers_one_damaged_copy.md), and [guesses](salvage_guesses_between_two_copies.md) if there is none.
+**What is left.** A dispute is noted with the second round of votes. If every host reboots before that is on disk, the salvage takes [the commonest state](salvage_prefers_one_damaged_copy.md), and [begins a dispute](salvage_guesses_between_two_copies.md) if there is none.
 If the sound node loses its folder, only copies are left, and `sluice status` says so.
 
 **Tests.** `Tie.LeavesTheSoundState*` and `Tie.WarnsIfOnlyCopiesAreLeft`, in six placements each, and `test_ties.py`.

@@ -587,7 +587,8 @@ class NodeProcess {
     if (has_flash_folder_) DataFolder{record_.flash_folder}.NoteFounding(founding);
     if (record_.unrelated.contains(record_.founding)) DisownAbsentFlash();
     // The cluster has gone on without this node's device, so it makes a new folder.
-    if (!tenancy_ && record_.succeeded.contains(record_.founding)) {
+    const bool first_was_given_up = record_.founding == 0 && !given_up.empty();
+    if (!tenancy_ && (record_.succeeded.contains(record_.founding) || first_was_given_up)) {
       if (record_.flash_mount == record_.home_mount) record_.flash_mount.clear();
       record_.home_mount.clear();
     }

@@ -13,8 +13,9 @@ takes them for steps that the node has yet to learn of, so they never reach `Unc
 count as a sign of a later history, so `kept_files` and `may_lack_streams` stay unset.
 """
 
-from lab import THREE, Lab, expect, shell
-from lab.flash import put_backlog, start_with_devices
+from lab import THREE, Lab, expect, open_bug, shell
+from lab.disks import Devices
+from lab.flash import FLASH, put_backlog, start_with_devices
 
 
 def test_restored_state_strands_later_flash(lab: Lab, trigger: bool) -> None:
@@ -44,3 +45,35 @@ def test_restored_state_strands_later_flash(lab: Lab, trigger: bool) -> None:
     emptied = cluster.reaches(lambda now: not any(node["flash_used"] for node in now["nodes"]), 30)
     used = [node["flash_used"] for node in cluster.status()["nodes"]]
     expect(emptied, f"no step is left, and after `forget` the nodes use {used} bytes of flash")
+
+
+@open_bug("late_flash_hides_restore")
+def test_late_flash_hides_restore(lab: Lab, trigger: bool) -> None:
+    """The flash is mounted only after the restored cluster's first step, unlike the control."""
+    cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
+    names = " ".join([cluster.folder.name, *(cluster.state_folder(node).name for node in THREE)])
+
+    def boot_after(command: str) -> None:
+        cluster.stop()
+        cluster.power_off(*cluster.processes)
+        shell(f"cd {lab.folder} && {command}")
+        for node in THREE:
+            cluster.start(node, "--flash-dir", devices.points[node])
+        cluster.await_status(lambda now: now["quorum"])
+
+    devices.mount()
+    boot_after("true")
+    cluster.await_protected(3)
+    cluster.put(0, b"early", stream="early")
+    cluster.release(0, stream="early").must()
+    boot_after(f"tar cf backup.tar {names}")
+    cluster.await_protected(3)
+    put_backlog(cluster)
+
+    cluster.stop()
+    devices.unmount()
+    boot_after(f"rm -r {names} && tar xf backup.tar")
+    if trigger:
+        cluster.put(0, b"new", stream="new")
+    devices.mount()
+    expect(cluster.reaches(lambda now: now["may_lack_streams"], 20), "nobody is told")
