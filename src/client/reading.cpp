@@ -20,7 +20,10 @@ wire::StreamCommand UnpinOf(const StepState& step) {
 }
 
 wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Life> life) {
-  return {news.stream, news.heard.epoch, wire::Confirm{news.consumer, news.heard.lost_from}, life};
+  const wire::Confirm confirm{.consumer = news.consumer,
+                              .lost_from = news.heard.lost_from,
+                              .gaps_told = news.heard.gaps_told};
+  return {news.stream, news.heard.epoch, confirm, life};
 }
 
 std::uint32_t StatedRanksOf(const ReaderState& reader) {
@@ -56,7 +59,7 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, std::optional<Step
     reader.opened.erase(reader.opened.lower_bound(lost_from.value_or(0)), reader.opened.end());
     reader.incomplete.clear();
   }
-  if (lost_from) heard.lost_from = lost_from;
+  if (lost_from) heard = {resumed_in, lost_from, reader.gaps_told};
 }
 
 // After a salvage that cost the stream nothing, there is no news for the caller to take.
@@ -196,6 +199,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   open.ranks = StatedRanksOf(*this);
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
+  open.gaps_told = heard.value().gaps_told;
   open.resumes = next && !resumed;
   open.life = life;
   open.role = role;
@@ -228,6 +232,7 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
+  if (outcome) reader.gaps_told = outcome->gaps_told;
   if (outcome) reader.known_to = std::max(reader.known_to, outcome->first_step);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
@@ -256,9 +261,9 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
 Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   if (reader.taken == reader.confirmed) co_return false;
-  const wire::StreamCommand postpone{reader.stream, reader.taken.epoch,
-                                     wire::Postpone{reader.consumer, reader.taken.lost_from},
-                                     reader.life};
+  const wire::StreamCommand postpone{
+      reader.stream, reader.taken.epoch,
+      wire::Postpone{reader.consumer, reader.taken.lost_from, reader.taken.gaps_told}, reader.life};
   auto submitted = Submit(tries, postpone);
   const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([](const auto&) { return true; });
@@ -352,6 +357,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     open.expected = reader->past_plans.usual();
     open.waited = tries.Spent();
     withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
+    const std::uint64_t gaps_told = reader->gaps_told;
     auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
@@ -372,6 +378,11 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       if (answer.error().code == Code::kDataLost) {
         const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
         if (!resumed) co_return Fail(resumed.error());
+        if (!step && resumed->gaps_told != gaps_told) {
+          // The answer may be from before the last gap, which the reader would take for heard.
+          auto seeking = Seek(tries, reader, step);
+          co_return co_await seeking;
+        }
         // The salvage may have lost the stream's record, or the entry that forgot an earlier one.
         if (reader->life && (answer.error().step || reader->life > resumed->life)) {
           reader->life = resumed->life;

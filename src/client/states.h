@@ -82,6 +82,7 @@ struct Opening {
 struct Heard {
   core::Epoch epoch = 0;
   std::optional<Step> lost_from{};  // That steps from there on were lost as the epoch's era began.
+  std::uint64_t gaps_told = 0;      // The stream's count of them, when it heard that.
   bool operator==(const Heard&) const = default;
 };
 
@@ -113,6 +114,7 @@ struct ReaderState {
   std::optional<Heard> heard{};
   Heard taken{};
   Heard confirmed{};
+  std::uint64_t gaps_told = 0;        // The stream's count of them, when it last resumed.
   std::size_t news_in_calls = 0;      // Results that the caller has yet to take or drop.
   bool blind = true;                  // No open has been called.
   bool resumed = false;               // Next has given it a step.

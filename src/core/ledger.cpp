@@ -353,6 +353,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
+  if (resume != nullptr) outcome.gaps_told = context.stream.news.gaps_told;
   if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
   if (resume != nullptr && (resume->is_new || outcome.epoch != command.epoch)) {
     outcome.first_step = ReadByEarlierReaders(state_, context.stream, resume->consumer);

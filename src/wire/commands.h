@@ -116,10 +116,12 @@ struct Confirm {
   std::optional<Step> lost_from{};
   std::optional<LogIndex> postponed_by{};
   std::uint32_t ranks = 0;
+  std::optional<std::uint64_t> gaps_told{};
 };
 struct Postpone {
   core::Consumer consumer;
   std::optional<Step> lost_from{};
+  std::optional<std::uint64_t> gaps_told{};
 };
 
 // From either, or from an operator.
@@ -257,6 +259,7 @@ struct Outcome {
   core::Tenure tenure = 0;
   Step first_step = 0;
   LogIndex rank_taken_at = 0;
+  std::uint64_t gaps_told = 0;
 };
 
 }  // namespace sluice::wire

@@ -173,6 +173,7 @@ struct StreamNews {
   std::optional<Attempt> groups_lost_in{};  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed{};
   std::optional<std::uint64_t> learnt_from{};  // The source of the last record that was imported.
+  std::uint64_t gaps_told = 0;  // How often it has gone past lost steps. That begins no epoch.
 };
 
 // A declared group whose held steps have been dealt anew. steps/group_ranks.h has its rules.

@@ -195,6 +195,7 @@ struct Tags<core::Stream> {
     field(845, stream.gaps);
     field(850, stream.writers.taken_at);
     field(870, stream.room.accepted_bytes);
+    field(920, stream.news.gaps_told);
   }
 };
 

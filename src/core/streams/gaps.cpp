@@ -1,6 +1,7 @@
 #include "core/streams/gaps.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/streams/news.h"
 
@@ -27,6 +28,8 @@ void TellOfGap(Stream& stream, Step lost, Step next, bool is_listed) {
   }
   loss.last_epoch = stream.epoch();
   NoteLoss(stream, std::move(loss));
+  ++stream.news.gaps_told;
+  for (Postponed& shown : std::views::values(stream.news.postponed)) shown.lost_from.reset();
 }
 
 // The first that the loss may have cost, besides its `dropped`.

@@ -249,7 +249,9 @@ void NoteLoss(Stream& stream, Loss loss) {
 }
 
 void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now) {
-  const auto& [consumer, lost_from] = postpone;
+  const Consumer& consumer = postpone.consumer;
+  const std::optional<Step> lost_from =
+      UnlessOutdated(stream, postpone.lost_from, postpone.gaps_told);
   const auto group = stream.news.groups.find(consumer.group);
   const bool named = group != stream.news.groups.end() && consumer.rank < group->second.ranks;
   // Any name may be told of a loss. One that is left out here is only told again.
@@ -262,6 +264,7 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
 }
 
 void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
+  confirm.lost_from = UnlessOutdated(stream, confirm.lost_from, confirm.gaps_told);
   const auto postponed = stream.news.postponed.find(confirm.consumer);
   const bool noted = postponed != stream.news.postponed.end();
   if (confirm.postponed_by) {
@@ -318,6 +321,15 @@ Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
   if (EraOf(epoch) == stream.epochs.era) return epoch;
   // Rewinds that only the reader knows of went with the salvage.
   return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+}
+
+std::optional<Step> UnlessOutdated(const Stream& stream, std::optional<Step> lost_from,
+                                   std::optional<std::uint64_t> gaps_told) {
+  // Clients of earlier releases do not count, so only the step that they were told can show it.
+  const bool is_outdated =
+      gaps_told ? *gaps_told < stream.news.gaps_told
+                : stream.loss && stream.loss->is_of_gaps && lost_from < stream.loss->first;
+  return is_outdated ? std::nullopt : lost_from;
 }
 
 bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {

@@ -41,6 +41,10 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
 // The attempt that the consumer last read in, if it may take a later one's steps for that one's.
 [[nodiscard]] std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer);
 [[nodiscard]] Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume);
+// What a consumer heard of a loss says nothing of a gap that the stream has passed since.
+[[nodiscard]] std::optional<Step> UnlessOutdated(const Stream& stream,
+                                                 std::optional<Step> lost_from,
+                                                 std::optional<std::uint64_t> gaps_told);
 [[nodiscard]] bool KnowsOfLoss(const Loss& loss, const Consumer& consumer);
 [[nodiscard]] bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss,
                                     const std::string& name);

@@ -16,6 +16,7 @@
 #include "core/steps/workers.h"
 #include "core/streams/early_pins.h"
 #include "core/streams/give_ups.h"
+#include "core/streams/news.h"
 #include "core/streams/order.h"
 #include "core/streams/origin.h"
 #include "core/streams/read_marks.h"
@@ -105,7 +106,8 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     if (core::PredatesImport(stream, open.epoch, consumer)) {
       told = Fail(Code::kDataLost, "the stream was imported");
     }
-    const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from, consumer.group);
+    const std::optional<Step> heard = core::UnlessOutdated(stream, open.lost_from, open.gaps_told);
+    const bool knows = stream.loss && stream.loss->ToldBy(heard, consumer.group);
     // A loss is told before the rewinds that followed it.
     if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });

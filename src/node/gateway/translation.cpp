@@ -73,9 +73,9 @@ core::Command ForLedger(wire::ImportDormant import) { return Translated(import);
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.
   auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step,
-         rank_taken_at] = outcome;
-  return {std::move(error), needs_body, epoch,      index,        to_check, read_in, life,
-          closed,           tenure,     first_step, rank_taken_at};
+         rank_taken_at, gaps_told] = outcome;
+  return {std::move(error), needs_body, epoch,      index,         to_check, read_in, life,
+          closed,           tenure,     first_step, rank_taken_at, gaps_told};
 }
 
 }  // namespace sluice::node
