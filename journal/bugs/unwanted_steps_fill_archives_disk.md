@@ -1,13 +1,16 @@
 # unwanted_steps_fill_archives_disk
 
-**Open.** **Found by** a model, testing [the fix that saves those steps](mistyped_every_frees_first_steps.md).
+**Found by** a model, testing [the fix that saves those steps](mistyped_every_frees_first_steps.md).
 
 **How it showed.** A right `--every` filled a small disk with the steps before its first multiple. The archive exited, and the model waited.
 
-**Cause.** Those steps are saved whole while the cluster is short of room.
+**Cause.** Those steps were saved whole while the cluster was short of room, whatever `--arrays` said, and a full disk ended the archive.
 
-**What was done.** The error now advises `--trust-filters`. And the saved steps are deleted before the first multiple is written, since they would otherwise have stopped that run too.
+**Fix.** Of a step that has every name in `--arrays`, only those arrays are saved, since no value of `--every` would have kept the others. If the disk
+is full all the same, the archive says so, holds the step, and tries again every 30 s. It goes on as soon as the shortage passes. The saved steps are
+deleted before the first multiple is written.
 
-**Why it stays.** With no room in the cluster or on the disk, going on means freeing steps unsaved, which is the loss that the fix prevents. Saving only the chosen arrays would make it rarer, and was not tried.
+**Test.** `test_unwanted_steps_fill_archives_disk`, and the others in its file.
 
-**Tests.** `test_saved_steps_make_way_for_the_first_multiple`, and `test_unwanted_steps_fill_archives_disk`, which is expected to fail.
+**Cost.** With room neither in the cluster nor on the disk, the model waits until the archive is given `--trust-filters`, as its message says. To go
+on would free steps unsaved, and until the first multiple a right `--every` looks like a mistyped one.

@@ -28,6 +28,26 @@ Status WriteSignpost(const fs::path& step_folder) {
   return WriteNode(step_folder, {".zgroup", {{"zarr_format", text}}, Json::object()});
 }
 
+std::vector<ArraySpec> ArraysToSave(const Declaration& declaration,
+                                    const std::set<std::string>& chosen) {
+  std::vector<ArraySpec> arrays;
+  std::ranges::copy_if(declaration.arrays, std::back_inserter(arrays),
+                       [&](const ArraySpec& array) { return chosen.contains(array.name); });
+  return chosen.empty() || arrays.size() < chosen.size() ? declaration.arrays : arrays;
+}
+
+// `arrays` are some of its own, in its order.
+void Narrow(Manifest& manifest, std::vector<ArraySpec> arrays) {
+  if (arrays.size() == manifest.declaration.arrays.size()) return;
+  std::vector<std::size_t> coverage_of;
+  for (std::size_t number = 0; coverage_of.size() < arrays.size(); ++number) {
+    if (manifest.declaration.arrays[number].name == arrays[coverage_of.size()].name)
+      coverage_of.push_back(manifest.coverage_of[number]);
+  }
+  manifest.coverage_of = std::move(coverage_of);
+  manifest.declaration.arrays = std::move(arrays);
+}
+
 }  // namespace
 
 StepExport::StepExport(Context& context, LiveStep live)
@@ -147,12 +167,15 @@ Status StepExport::Begin() {
   const Result<OpenStep> step = Observe(context_.client, live_, options_.patience);
   if (!step) return Fail(step.error());
   Result<Manifest> saved = ReadSaved(context_.folder, live_);
-  if (saved && saved->declaration.arrays == step->declaration().arrays) {
+  std::vector<ArraySpec> arrays = ArraysToSave(step->declaration(), context_.arrays);
+  if (saved && saved->declaration.arrays == arrays) {
     manifest_ = std::move(*saved);
     manifest_.declaration = step->declaration();  // Format 1 has only part of it.
+    manifest_.declaration.arrays = std::move(arrays);
     place_ = home_;
-  } else if (Status described = Describe(*step); !described) {
-    return described;
+  } else {
+    if (Status described = Describe(*step); !described) return described;
+    Narrow(manifest_, std::move(arrays));
   }
   batches_ = BatchesOf(manifest_);
   manifest_.findings.checksums.resize(CountChunks(batches_));

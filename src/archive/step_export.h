@@ -13,6 +13,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ class StepExport {
     const std::filesystem::path& folder;
     const Options& options;
     const Client client;
+    // Of a step that has all of these, no other array is saved. Empty: every step is saved whole.
+    const std::set<std::string> arrays{};
     const client::ArchiveCalls calls{client};
     Crew crew{options};
     Drafts drafts{folder};

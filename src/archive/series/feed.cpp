@@ -23,6 +23,8 @@ constexpr Timeout kStalledPause = 200ms;
 
 // Between looks at whether the model waits for the room of steps that are held.
 constexpr Timeout kYieldPause = 1s;
+// Between tries to save such a step, each of which may fill the disk for a moment.
+constexpr Timeout kFullDiskPause = 30s;
 
 // The stream's first step that waits for room. 0 if something else does, such as another stream of
 // the model, which says nothing of this one's next step.
@@ -112,7 +114,18 @@ Result<Timeout> Feed::YieldToModel() {
           "the steps before are saved in {}. If it is right, --trust-filters spares that",
           Quoted(shelf_.folder().native())));
     }
-    const Status gone = shelf_.Keep(*step).and_then([&] { return ReleaseAll({step->step}); });
+    const Status kept = shelf_.Keep(*step);
+    // The shortage may pass, and the first multiple then empties the shelf.
+    if (!kept && kept.error().code == Code::kSystem) {
+      probation.Hold(*step);
+      next_look_ = Clock::now() + kFullDiskPause;
+      options_.tell(fmt::format(
+          "Could not save {}: {}. It is held, even if the model must wait. If --every is right, "
+          "start the archive again with --trust-filters",
+          core::NameOf(recipe_.stream, step->step), kept.error().message));
+      return kYieldPause;
+    }
+    const Status gone = kept.and_then([&] { return ReleaseAll({step->step}); });
     if (!gone) return Fail(gone.error());
   }
   return kBacklogTimeout;

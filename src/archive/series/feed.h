@@ -30,7 +30,7 @@ class Feed {
         client_(client),
         options_(options),
         crew_(crew),
-        shelf_(ShelfBefore(folder, recipe), client, options) {}
+        shelf_(ShelfBefore(folder, recipe), client, options, recipe.arrays) {}
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join(const Catalog& catalog, const StreamView& view);

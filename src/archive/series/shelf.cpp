@@ -5,8 +5,12 @@
 
 namespace sluice::archive {
 
-Shelf::Shelf(std::filesystem::path folder, const Client& client, Options options)
-    : folder_(std::move(folder)), client_(client), alone_(std::move(options)) {
+Shelf::Shelf(std::filesystem::path folder, const Client& client, Options options,
+             std::set<std::string> arrays)
+    : folder_(std::move(folder)),
+      client_(client),
+      arrays_(std::move(arrays)),
+      alone_(std::move(options)) {
   alone_.part = {};
   alone_.tell = [](const std::string& /*line*/) {};
 }
@@ -16,13 +20,9 @@ Status Shelf::Keep(const LiveStep& step) {
     Status made =
         launch::CreateFolders(folder_).and_then([&] { return SyncFolder(folder_.parent_path()); });
     if (!made) return made;
-    context_.emplace(folder_, alone_, client_);
+    context_.emplace(folder_, alone_, client_, arrays_);
   }
-  return StepExport(*context_, step).Lead().map_error([](Error error) {
-    if (error.code == Code::kSystem)
-      error.message += ". If --every is right, start the archive again with --trust-filters";
-    return error;
-  });
+  return StepExport(*context_, step).Lead();
 }
 
 Status Shelf::Clear() {
