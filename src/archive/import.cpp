@@ -33,6 +33,10 @@ bool EndsTheImport(const Error& error) {
   return error.code == Code::kCancelled || IsRetryable(error.code);
 }
 
+Error AbortedAsGap() {
+  return {Code::kDataLost, "another part or run of the import could not finish it, and aborted it"};
+}
+
 struct Sizes {
   core::StepSize largest_step;
   std::uint64_t all_steps = 0;
@@ -70,6 +74,7 @@ class StreamImport {
   // Does the next thing that it can. It fails with a retryable error if it must wait.
   Status Advance() {
     if (!epoch_) return Begin();
+    if (stops_with_) return Stop(*stops_with_);
     if (IsPastLast(at_)) return End();
     if (const auto ended = verdicts_.ended.find(at_->first); ended != verdicts_.ended.end()) {
       Skip(ended->second);
@@ -93,7 +98,7 @@ class StreamImport {
         !whole && !choices_.skip_gaps && std::any_of(at_, saved_.steps.cend(), is_saved);
     step_ = std::exchange(next_, nullptr);
     ++at_;
-    if (stops) Stop(unreadable ? whole.error().code : Code::kDataLost);
+    if (stops) stops_with_ = unreadable ? whole.error().code : Code::kDataLost;
     return {};
   }
 
@@ -213,6 +218,7 @@ class StreamImport {
 
   void Skip(Verdicts::End end) {
     const Step step = (at_++)->first;
+    if (end == Verdicts::End::kAbortedAsGap) return shortfall_.Note(name_, step, AbortedAsGap());
     if (!context_.options.part.Leads()) return;
     context_.options.tell(fmt::format("Skipped {}: it has been {} since", core::NameOf(name_, step),
                                       end == Verdicts::End::kAborted ? "aborted" : "freed"));
@@ -279,29 +285,43 @@ class StreamImport {
     if (!IsPastLast(next) && Prepare(next_, next)) std::ignore = next_->Declare();
   }
 
-  Status NoteGap(const Error& error) {
-    const auto& [step, entry] = *at_;
-    if (entry.fingerprint && !verdicts_.aborted.contains(step)) {
-      const Result<core::Epoch> noted = context_.calls.Import(
-          name_, epoch_.value(), wire::MissStep{step, *entry.fingerprint, choices_.skip_gaps},
-          context_.options.patience);
-      if (!noted && EndsTheImport(noted.error())) return Fail(noted.error());
+  // Consumers are then told if the stream goes on without the step.
+  Status Miss(Place place) {
+    const auto& [step, entry] = *place;
+    if (!entry.fingerprint || verdicts_.aborted.contains(step)) return {};
+    const Result<core::Epoch> noted = context_.calls.Import(
+        name_, epoch_.value(), wire::MissStep{step, *entry.fingerprint, choices_.skip_gaps},
+        context_.options.patience);
+    return !noted && EndsTheImport(noted.error()) ? Fail(noted.error()) : Status();
+  }
+
+  Status NoteGap(Error error) {
+    if (error.code == Code::kAborted) {
+      const Result<StreamNow> now = LookAtStream(context_, name_);
+      if (!now && EndsTheImport(now.error())) return Fail(now.error());
+      if (now && WasAbortedAsGap(now->record, at_->first)) error = AbortedAsGap();
     }
-    had_gap_ = true;
-    shortfall_.Note(name_, step, error);
-    return {};
+    return Miss(at_).map([&] {
+      had_gap_ = true;
+      shortfall_.Note(name_, at_->first, error);
+    });
   }
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.
-  void Stop(Code code) {
-    NoteWhatIsMissing();
+  Status Stop(Code code) {
     for (; at_ != saved_.steps.end(); ++at_) {
+      const bool is_replaced = verdicts_.mixture && verdicts_.mixture->saved <= at_->first;
+      const bool is_owed =
+          !IsPastLast(at_) && !is_replaced && !verdicts_.ended.contains(at_->first);
+      if (Status noted = is_owed ? Miss(at_) : Status(); !noted) return noted;
       shortfall_.Note(name_, at_->first,
                       at_->second.fingerprint
                           ? Error{code, "it follows a gap, which --skip-gaps passes"}
                           : Unfinished());
     }
+    NoteWhatIsMissing();
     done_ = true;
+    return {};
   }
 
   // Only the operator knows whether they are wanted. In their own cluster, an import has no other
@@ -355,6 +375,7 @@ class StreamImport {
   std::optional<Step> rewound_to_;  // By this import, last.
   Verdicts verdicts_;
   bool had_gap_ = false;
+  std::optional<Code> stops_with_;  // After a gap that it may not pass.
   bool done_ = false;
 };
 

@@ -64,6 +64,7 @@ std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportCho
     if (!is_aborted && (!choices.restore || !history.freed.Has(step))) continue;
     if (!lineage.HadIn(step) || lineage.DiscardedAt(step)) continue;
     ended[step] = is_aborted ? Verdicts::End::kAborted : Verdicts::End::kFreed;
+    if (WasAbortedAsGap(lineage.now.record, step)) ended[step] = Verdicts::End::kAbortedAsGap;
   }
   return ended;
 }
@@ -131,6 +132,11 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
       verdicts.unsaved.empty() &&
       ((is_salvaged && loss->was_closed) || core::WasClosedBeforeRestore(lineage.now.record));
   return verdicts;
+}
+
+bool WasAbortedAsGap(const core::Stream& record, Step step) {
+  return record.history.aborted.contains(step) &&
+         (record.gaps.ahead.Has(step) || record.gaps.passed.Has(step));
 }
 
 }  // namespace sluice::archive

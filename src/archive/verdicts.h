@@ -16,7 +16,7 @@ struct Verdicts {
     Step first = 0;
     Error advice;
   };
-  enum class End : std::uint8_t { kFreed, kAborted };
+  enum class End : std::uint8_t { kFreed, kAborted, kAbortedAsGap };
 
   std::optional<Discarded> discarded{};
   std::map<Step, End> ended{};      // The cluster had these very steps, and is done with them.
@@ -30,5 +30,8 @@ struct Verdicts {
 
 // Fails with kConflict if nothing of the stream may be imported.
 [[nodiscard]] Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices);
+
+// Whether it was an import that aborted the step, since it could not finish it.
+[[nodiscard]] bool WasAbortedAsGap(const core::Stream& record, Step step);
 
 }  // namespace sluice::archive

@@ -1,20 +1,15 @@
-"""A consumer gets `data_lost` if the stream goes on without a step that was complete.
-
-A reader remembers the first step of the last loss that it heard of, and `Loss::ToldBy` takes that
-for knowledge of every loss that begins later.
-"""
+"""A consumer that has heard of one gap gets `data_lost` again when the stream passes the next."""
 
 import shutil
 
 import pytest
 
-from lab import KIB, Lab, declaration, expect, filled, noise, open_bug
+from lab import KIB, Lab, LocalCluster, declaration, expect, filled, noise
 from sluice.errors import DataLostError, EndOfStreamError
 
 
-@open_bug("running_reader_misses_second_gap")
-@pytest.mark.parametrize("role", ["reader", "worker"])
-def test_running_reader_misses_second_gap(lab: Lab, trigger: bool, role: str) -> None:
+def import_with_gaps(lab: Lab) -> LocalCluster:
+    """The stream has passed the lost step 1, and has the lost step 4 ahead."""
     first = lab.up(name="first")
     for number in range(5):
         first.put(number, noise(KIB, number))
@@ -23,7 +18,16 @@ def test_running_reader_misses_second_gap(lab: Lab, trigger: bool, role: str) ->
         shutil.rmtree(f"saved/s/{number}")
     second = lab.up(name="second")
     assert second.sluice("import", "--from", "saved", "--skip-gaps").code == 6
+    return second
 
+
+@pytest.mark.parametrize("role", ["reader", "worker"])
+@pytest.mark.parametrize("others", ["none", "lag"])
+def test_running_reader_misses_second_gap(lab: Lab, trigger: bool, role: str, others: str) -> None:
+    """While another group has yet to hear of the first gap, the news is of both."""
+    second = import_with_gaps(lab)
+    if others == "lag":
+        second.sluice("subscribe", "s", "slow", "--from", 0).must()
     client = second.connect()
     reader = getattr(client, role)("s", "consumers")
     read: list[int] = []
@@ -49,4 +53,21 @@ def test_running_reader_misses_second_gap(lab: Lab, trigger: bool, role: str) ->
     with client.writer("s") as model:
         model.put(5, filled(KIB), declaration(KIB, consumers={"consumers": 1}))
     read_through(6)
-    expect(lost == [1, 4], f"it ended after steps {read}, and heard only of the loss of {lost}")
+    wanted = [1, 4] if others == "none" else [1, 1]
+    expect(lost == wanted, f"it ended after steps {read}, and heard only of the loss of {lost}")
+
+
+def test_script_confirms_a_gap_that_it_was_not_shown(lab: Lab, trigger: bool) -> None:
+    second = import_with_gaps(lab)
+    who = "s", "--consumer", 0
+    assert second.sluice("next", *who).code == 6
+    if not trigger:
+        second.sluice("confirm", *who).must()
+    second.put(5, noise(KIB))
+    if trigger:
+        second.sluice("confirm", *who).must()
+
+    told = second.sluice("next", *who)
+    expect(told.code == 6 and "goes on at step 5" in told.err, told)
+    second.sluice("confirm", *who).must()
+    expect(second.sluice("next", *who).code == 0, "it is told a third time")

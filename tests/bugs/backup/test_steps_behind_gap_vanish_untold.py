@@ -1,15 +1,12 @@
-"""A consumer gets `data_lost` if the stream goes on without a step that was complete.
+"""A consumer gets `data_lost` if the stream goes on without the steps behind an import's gap."""
 
-An import that stops at a gap names at most that one step to the ledger, and `StreamImport::Stop`
-names none of the complete steps behind it. If the gap is an unfinished step, nothing is noted.
-"""
+import pytest
 
-from lab import KIB, Lab, error_of, expect, noise, open_bug
+from lab import KIB, Lab, error_of, expect, noise
 from sluice.errors import DataLostError
 
 
-@open_bug("steps_behind_gap_vanish_untold")
-def test_steps_behind_gap_vanish_untold(lab: Lab, trigger: bool) -> None:
+def export_with_a_gap(lab: Lab) -> None:
     first = lab.up(name="first")
     first.put(0, noise(KIB))
     first.sluice("declare", "s", 1, "--bytes", KIB, "--participants", 1, "--consumers", 1).must()
@@ -17,6 +14,9 @@ def test_steps_behind_gap_vanish_untold(lab: Lab, trigger: bool) -> None:
         first.put(number, noise(KIB, number))
     assert first.sluice("export", "--to", "saved").code == 3
 
+
+def test_steps_behind_gap_vanish_untold(lab: Lab, trigger: bool) -> None:
+    export_with_a_gap(lab)
     second = lab.up(name="second")
     options = [] if trigger else ["--skip-gaps"]
     assert second.sluice("import", "--from", "saved", *options).code in (3, 6)
@@ -32,3 +32,24 @@ def test_steps_behind_gap_vanish_untold(lab: Lab, trigger: bool) -> None:
 
     is_told = isinstance(error_of(analyse), DataLostError)
     expect(is_told or read == [0, 1, 2, 3, 4], f"the reader ended cleanly after steps {read}")
+
+
+@pytest.mark.parametrize("how", ["import", "put", "rewind"])
+def test_steps_behind_gap_that_come_or_are_rewound_are_not_lost(lab: Lab, how: str) -> None:
+    export_with_a_gap(lab)
+    second = lab.up(name="second")
+    assert second.sluice("import", "--from", "saved").code == 6
+    if how == "rewind":
+        second.sluice("rewind", "s", 1).must()
+    second.put(1, noise(KIB), "--attempt", int(how == "rewind"))
+    if how == "import":
+        assert second.sluice("import", "--from", "saved", "--skip-gaps").code == 3
+    for number in (2, 3) if how == "put" else ():
+        second.put(number, noise(KIB))
+    second.connect().close_stream("s")
+
+    read = []
+    for step in second.connect().reader("s", "consumers"):
+        read.append(step.number)
+        step.release()
+    expect(read == [0, 1] if how == "rewind" else read == [0, 1, 2, 3], read)
