@@ -131,6 +131,13 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
   told.Add(consumer.rank);
 }
 
+bool IsRetiredWhole(const Stream& stream, const std::string& name, const Group& group) {
+  const std::set<Retiree>& retired = stream.readers.retired;
+  Rank rank = 0;
+  while (rank < group.ranks && retired.contains({name, rank})) ++rank;
+  return (rank > 0 && rank == group.ranks) || retired.contains({name, std::nullopt});
+}
+
 Group& NoteGroup(Stream& stream, const ConsumerGroup& named) {
   if (!stream.news.groups.contains(named.name)) MakeRoomForGroup(stream);
   if (auto leaver = stream.news.leavers.extract(named.name)) {
@@ -341,7 +348,7 @@ bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
 bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss, const std::string& name) {
   const auto group = stream.news.groups.find(name);
   const auto told = loss.told.find(name);
-  if (group == stream.news.groups.end()) return true;
+  if (group == stream.news.groups.end() || IsRetiredWhole(stream, name, group->second)) return true;
   if (told == loss.told.end()) return false;
   const RankSet& ranks = told->second;
   for (Rank rank = ranks.full() ? ranks.count : 0; rank < group->second.ranks; ++rank) {
@@ -351,8 +358,14 @@ bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss, const std::string&
   return true;
 }
 
+bool HasGroupToTell(const Stream& stream) {
+  return std::ranges::any_of(stream.news.groups, [&](const auto& named) {
+    return !IsRetiredWhole(stream, named.first, named.second);
+  });
+}
+
 bool AllKnowOfLoss(const Stream& stream, const Loss& loss) {
-  return !stream.news.groups.empty() &&
+  return HasGroupToTell(stream) &&
          std::ranges::all_of(std::views::keys(stream.news.groups), [&](const std::string& name) {
            return GroupKnowsOfLoss(stream, loss, name);
          });

@@ -48,6 +48,8 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
 [[nodiscard]] bool KnowsOfLoss(const Loss& loss, const Consumer& consumer);
 [[nodiscard]] bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss,
                                     const std::string& name);
+// One that is not retired.
+[[nodiscard]] bool HasGroupToTell(const Stream& stream);
 [[nodiscard]] bool AllKnowOfLoss(const Stream& stream, const Loss& loss);
 
 }  // namespace sluice::core

@@ -111,7 +111,7 @@ bool HasUntoldLoss(const Stream& stream) {
   const std::optional<Loss>& loss = stream.loss;
   if (!loss || !loss->Covers(loss->first)) return false;
   // With no consumer to tell, its rewind shows that somebody knows.
-  return stream.news.groups.empty() ? !loss->resumed_at : !AllKnowOfLoss(stream, *loss);
+  return HasGroupToTell(stream) ? !AllKnowOfLoss(stream, *loss) : !loss->resumed_at;
 }
 
 bool OwesNews(const Stream& stream) {
