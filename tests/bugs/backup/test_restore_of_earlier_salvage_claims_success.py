@@ -1,0 +1,47 @@
+"""A restore that leaves steps lost exits with 6, and consumers are told of those.
+
+Trigger: the nodes still ran release 0.4.0 when they salvaged the ledger.
+Cause: that release kept no list of the steps that a salvage dropped.
+"""
+
+import signal
+
+from lab import PATIENCE, Lab, LocalCluster, expect, open_bug, release, run
+from lab.commands import Outcome
+from lab.scripted import put_steps
+
+
+def restore_older_backup(lab: Lab, *, salvaged_by_0_4: bool) -> tuple[LocalCluster, Outcome]:
+    old = release("0.4.0") / "bin/sluice"
+    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
+    up = old, "up", "--dir", cluster.folder, "--wait", PATIENCE
+    run(*up, "--nodes=3", "--memory=64MiB").must()
+    put_steps(cluster, range(2))
+    run(old, "export", "--cluster", cluster.folder, "--to", "saved").must()
+    put_steps(cluster, range(2, 4))
+    cluster.sluice("subscribe", "other", "any").must()  # It returns once the ledger is on disk.
+    if salvaged_by_0_4:
+        cluster.power_off()
+        run(*up).must()
+        cluster.await_status(lambda now: now["streams"][-1]["lost_from"] is not None)
+        cluster.kill(how=signal.SIGTERM)
+        cluster.up()
+    else:
+        cluster.reboot()
+    cluster.await_protected()
+    restored = cluster.sluice("import", "--from", "saved", "--restore")
+    assert cluster.steps() == [0, 1]
+    return cluster, restored
+
+
+@open_bug("restore_of_earlier_salvage_claims_success")
+def test_restore_of_earlier_salvage_claims_success(lab: Lab, trigger: bool) -> None:
+    _, restored = restore_older_backup(lab, salvaged_by_0_4=trigger)
+    expect(restored.code == 6, restored)
+
+
+def test_consumers_hear_what_an_earlier_salvage_lost(lab: Lab) -> None:
+    cluster, _ = restore_older_backup(lab, salvaged_by_0_4=True)
+    cluster.sluice("close", "s", "--attempt", 1).must()
+    told = cluster.sluice("next", "s", "--consumer", 0)
+    expect((told.code, told.text.strip()) == (6, "2"), told)
