@@ -59,8 +59,10 @@ struct Release {
 // hears of each later rewind.
 struct Resume {
   Consumer consumer;
-  bool is_new = true;    // Otherwise the reader has been in the command's epoch.
-  bool runs_on = false;  // A new reader is no restart of its rank. See core/steps/group_ranks.h.
+  bool is_new = true;  // Otherwise the reader has been in the command's epoch.
+  // A new reader is no restart of its rank, and another shows that the rank still waits for steps.
+  // See core/steps/group_ranks.h.
+  bool runs_on = false;
 };
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {

@@ -243,7 +243,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }
   for (const auto& [named, resizing] : stream.readers.resized) {
-    bytes += kGroup + NameCost(named) + resizing.gone_on.notes() * kNote;
+    bytes +=
+        kGroup + NameCost(named) + (resizing.gone_on.notes() + resizing.of_old_job.notes()) * kNote;
   }
   bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {

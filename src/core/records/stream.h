@@ -180,6 +180,7 @@ struct StreamNews {
 struct Resizing {
   std::uint32_t ranks = 0;  // As last declared.
   StepSet gone_on{};        // The ranks that have released some step since.
+  StepSet of_old_job{};     // Those from before it grew that have not restarted since.
 };
 
 // rules/read_rules.cpp has its rules.

@@ -213,6 +213,7 @@ Status Apply(StreamContext& context, const Release& release) {
     NoteGiveUp(context.stream, release.step, consumer.group, group.released);
     group.released.AddAll();
   }
+  if (release.ranks == 0) NoteReleaseByOldJob(context.stream, *staged, *index, consumer.rank);
   staged->opens.unpinned_at.erase(consumer);  // It can pin no more.
   ReckonStep(state, *staged);
   if (gives_up || staged->opens.pins.empty()) state.Touch(*staged);

@@ -65,6 +65,16 @@ bool HasReleasedEarlier(
   return ranks && rank < ranks->members.size() && ranks->Has(rank);
 }
 
+// Whether the rank holds the step, and every rank that does has released it in another size.
+bool IsFinishedBut(const StagedStep& staged, std::size_t place, Rank rank) {
+  const RankSet& released = staged.holders.groups[place].released;
+  if (!HasReleasedEarlier(staged, place, rank) || !released.Lacks(rank)) return false;
+  const RankSet& earlier = staged.holders.released_earlier.at(place).in_other_size.value();
+  if (earlier.count < released.absent()) return false;
+  return std::ranges::all_of(std::views::iota(Rank{0}, static_cast<Rank>(released.members.size())),
+                             [&](Rank each) { return HasReleased(staged, place, each); });
+}
+
 // The model may have yet to declare that the group has grown.
 void NoteReleasesBeforeRestart(State& state, const Stream& stream, const Consumer& consumer) {
   for (const Generation generation : std::views::values(stream.steps.live)) {
@@ -145,11 +155,13 @@ std::uint64_t GrownGroupsMetadata(State& state, const Stream& stream, Step step,
 void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declaration& declaration) {
   ForEachResized(state, stream, step, declaration,
                  [&](StagedStep& staged, std::size_t place, std::uint32_t ranks) {
+                   const Step had = staged.holders.groups[place].released.members.size();
                    SetRanks(state, staged, place, ranks);
                    ApplyRetirements(stream, staged);
                    ReckonStep(state, staged);
                    state.Touch(staged);
-                   stream.readers.resized.try_emplace(staged.GroupName(place));
+                   Resizing& resizing = stream.readers.resized[staged.GroupName(place)];
+                   if (had < ranks) resizing.of_old_job.AddAll(StepSet{{{0, had}}});
                  });
   for (auto& [name, resizing] : stream.readers.resized) {
     if (const auto place = FindGroup(declaration, name)) {
@@ -170,6 +182,41 @@ void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank) 
   ranks->Add(rank);
 }
 
+void NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place, Rank rank) {
+  const GroupProgress& group = staged.holders.groups[place];
+  if (!group.subscriber.empty() || !StillHolds(group)) return;
+  const std::size_t ranks = group.released.members.size();
+  const auto resized = stream.readers.resized.find(staged.GroupName(place));
+  if (resized == stream.readers.resized.end() || !resized->second.of_old_job.Has(rank) ||
+      ranks <= staged.declaration().consumers[place].ranks ||
+      HasReleasedEarlier(staged, place, rank)) {
+    return;
+  }
+  std::optional<RankSet>& earlier = staged.holders.released_earlier[place].in_other_size;
+  if (!earlier) earlier = RankSet{std::vector<bool>(ranks)};
+  earlier->Add(rank);
+}
+
+bool HoldsFinishedStep(const State& state, const Stream& stream, const Consumer& consumer) {
+  const auto resized = stream.readers.resized.find(consumer.group);
+  if (resized == stream.readers.resized.end() || resized->second.gone_on.Has(consumer.rank))
+    return false;
+  return std::ranges::any_of(std::views::values(stream.steps.live), [&](Generation generation) {
+    const StagedStep& staged = state.steps.at(generation);
+    if (staged.holders.released_earlier.empty()) return false;
+    const std::optional<std::size_t> place = FindGroup(staged, consumer.group);
+    return place && StillHolds(staged.holders.groups[*place]) &&
+           IsFinishedBut(staged, *place, consumer.rank);
+  });
+}
+
+void NoteWaiting(State& state, Stream& stream, const Consumer& consumer) {
+  ForEachReleasedEarlier(state, stream, consumer, [&](StagedStep& staged, std::size_t place) {
+    if (IsFinishedBut(staged, place, consumer.rank))
+      staged.holders.groups[place].released.Add(consumer.rank);
+  });
+}
+
 void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer) {
   const auto resized = stream.readers.resized.find(consumer.group);
   if (resized == stream.readers.resized.end() || resized->second.gone_on.Has(consumer.rank)) return;
@@ -186,6 +233,8 @@ void NoteRestarted(State& state, Stream& stream, const Consumer& consumer) {
     ApplyRetirements(stream, staged);
   });
   NoteReleasesBeforeRestart(state, stream, consumer);
+  const auto resized = stream.readers.resized.find(consumer.group);
+  if (resized != stream.readers.resized.end()) resized->second.of_old_job.Erase(consumer.rank);
 }
 
 }  // namespace sluice::core

@@ -352,6 +352,7 @@ Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
   for (bool current = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open);
     if (found && ((*found)->complete() || PassesOver(open, **found))) co_return wire::Outcome();
+    NoteRunsOn(open);
     if (found) {
       const core::StagedStep& staged = **found;
       open.pin.step = staged.step;
@@ -414,6 +415,10 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& 
       auto given_up = GiveUp(open, cut_off.value());
       co_await given_up;
       continue;
+    }
+    if (!(found && (*found)->complete()) &&
+        self_.loop.Now() - heard_at <= Timeouts(state_).writer_lease) {
+      NoteRunsOn(open);
     }
     const Instant give_up_at = clock.AnswerAt(open, found);
     if (found) {
@@ -695,6 +700,12 @@ void Gateway::NoteAwaited(const std::string& stream) {
   if (awaited_.try_emplace(stream, self_.loop.Now() + kAwaitPeriod).second) {
     proposer_.Propose(core::AwaitStream{stream});
   }
+}
+
+void Gateway::NoteRunsOn(const wire::Open& open) {
+  if (!lookups_.HoldsFinishedStep(open) || InOutage()) return;
+  const core::Resume waits{.consumer = open.pin.consumer, .is_new = false, .runs_on = true};
+  proposer_.Propose(core::StreamCommand{open.stream, open.epoch, waits, open.life});
 }
 
 void Gateway::Wake(const std::string& stream) {

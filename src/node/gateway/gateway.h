@@ -115,6 +115,8 @@ class Gateway {
   void NoteLastChance(Generation generation, Instant last_chance);
   // Has the ledger keep room for a stream that a reader waits for.
   void NoteAwaited(const std::string& stream);
+  // For a reader with no step to read. See core/steps/group_ranks.h.
+  void NoteRunsOn(const wire::Open& open);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);
 
   const Self& self_;

@@ -7,6 +7,7 @@
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/imports.h"
 #include "core/rules/subscriptions.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
 #include "core/steps/runs.h"
@@ -261,6 +262,11 @@ bool Lookups::MustUseEveryHost() const {
 core::Waits& Lookups::waits() const {
   const std::pair now(state_.index, state_.outcomes_hash);
   return std::exchange(waits_at_, now) == now && waits_ ? *waits_ : waits_.emplace(state_);
+}
+
+bool Lookups::HoldsFinishedStep(const wire::Open& open) const {
+  const core::Stream* const stream = state_.FindStream(open.stream);
+  return stream != nullptr && core::HoldsFinishedStep(state_, *stream, open.pin.consumer);
 }
 
 bool Lookups::IsFinished(const std::string& name) const {
