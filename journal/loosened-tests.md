@@ -25,6 +25,13 @@ A review of the changes between 0.3.0 and 0.4.0 found thirteen places where a te
 | `incomplete` was late after an election | [Clocks are handed over](fill-clocks.md), also [between quick elections](bugs/quick_elections_hide_dead_rank.md) |
 | A repeated put is `unavailable` while more nodes recover than the parity covers | Unchanged. Only that put's own nodes count. The ledger cannot know which fragments a recovering node still has, and success would vouch for bytes that may be lost. Asking the nodes was not built |
 
+Two more were loosened while those were mended, and a later review found them.
+
+| What was loosened | Now |
+|---|---|
+| The search for needless waits ran 40 seeds under sanitizers | It runs all 400, in 20 shards |
+| Beside unread closed streams, its readers that keep two steps open declared a window | Those plans run both ways. That [found a bug](bugs/one_open_step_gets_no_advice.md) |
+
 ## A stream with no step
 
 With producers that close at once, the history broke a rule in one of its first two runs: a reader got `end_of_stream` after one rank had closed, and before the others had. Only a step says how many ranks there are, so the cluster cannot know better.

@@ -45,7 +45,9 @@ On the code before the fixes, 737 of 2,000 seeds failed, in 14 s on 8 cores.
 
 The first version demanded that a reader which keeps two steps open, and declares nothing, finishes beside sixty unread
 closed streams. But each of those has a needed step, so memory does not hold a step of every stream, and only floors are
-promised. Such a reader now declares its window.
+promised. So I had such a reader declare its window, and a review objected that the undeclared case was then gone.
+Those plans now run both ways. Without the window they must finish, or their put must be told to declare `open_steps`.
+In 7 of 2,000 seeds [it was not](bugs/one_open_step_gets_no_advice.md).
 
 ## 15,000 seeds
 
@@ -56,12 +58,6 @@ Of the first 2,000 seeds, two still failed after those fixes. Of 15,000, 38 did.
 | [Margins yield](bugs/margin_holds_other_streams_step.md) | 26 of those 38 |
 | Floors without margins, [crashed streams](bugs/crashed_stream_of_many_ranks_loses_floor.md), and [skipping at once](bugs/step_short_of_records_skips_nothing.md) | 14 of the 38 |
 | [Backlogs fill their windows](bugs/backlog_never_leaves_its_window.md), and margins yield under quotas | 5 of all 15,000 |
+| [Steps that can wait leave the others' largest](bugs/second_step_takes_room_under_shared_quota.md) | 2 of all 15,000 |
 
-None of the five is a needless wait. They are still open:
-
-| Seed | What happens |
-|---|---|
-| 3656 | After a drain, a shared quota lacks the room for an undeclared second open step |
-| 4282 | After a drain, one stream's largest steps do not fit beside all floors and the reserve, so backlogs may take their room |
-| 14156 | Under a shared quota, a rank that runs ahead fills a second step, in the room of another stream's largest |
-| 11748, 14624 | A returning catalog [is counted twice](loans.md#what-is-left) |
+Neither is a needless wait or a deadlock. In both, [a returning catalog is counted twice](bugs/returning_catalog_is_counted_twice.md).

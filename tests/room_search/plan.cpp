@@ -103,8 +103,10 @@ class Draw {
     flow.packs_by = rng_.OneOf({1, 1, 4});
     flow.fill_timeout = rng_.OneOf<Timeout>({1s, 1h});
     // Sluice must guess how many steps to keep room for, and is right only if it has two of each.
-    const bool guessed_right = two_of_each_ && !HasOnlyFloors() ? flow.keeps <= 2 : flow.keeps == 1;
+    const bool guessed_right = two_of_each_ ? flow.keeps <= 2 : flow.keeps == 1;
     flow.declares_window = rng_.Percent(25) || (plan_.sizes_come_first && !guessed_right);
+    flow.may_omit_window = !flow.declares_window && HasOnlyFloors() && flow.keeps > 1;
+    flow.declares_window = flow.declares_window || flow.may_omit_window;
     if (plan_.sizes_come_first && !two_of_each_) flow.monitors = 0;
     std::uint32_t window = flow.keeps;
     if (two_of_each_) window = std::max(window, 2U) + (flow.stride > 1 ? 1 : 0);
@@ -160,6 +162,17 @@ Plan DrawPlan(sim::Rng& rng) {
   for (;;) {
     if (std::optional<Plan> plan = Draw(rng).Take()) return *std::move(plan);
   }
+}
+
+bool OmitWindows(Plan& plan) {
+  for (JobPlan& job : plan.jobs) {
+    for (Flow& flow : job.flows) {
+      if (!flow.may_omit_window) continue;
+      flow.declares_window = false;
+      plan.omits_windows = true;
+    }
+  }
+  return plan.omits_windows;
 }
 
 std::string Describe(const Plan& plan) {

@@ -29,6 +29,7 @@ struct Flow {
   Step stride = 1;
   std::uint32_t keeps = 1;  // Its reader has so many steps open before it releases one.
   bool declares_window = false;
+  bool may_omit_window = false;  // It declares one only for the sake of the closed streams.
   bool declares_puts = false;
   std::uint32_t monitors = 0;
   std::uint32_t packs_by = 1;
@@ -55,9 +56,12 @@ struct Plan {
   bool sizes_come_first = false;
   std::uint64_t abandoned_bytes = 0;  // Of a step that someone declares and never puts.
   std::uint64_t litter_bytes = 0;     // Of each of many closed streams that nobody reads.
+  bool omits_windows = false;         // Then a model may be told to declare one, and not finish.
 };
 
 [[nodiscard]] Plan DrawPlan(sim::Rng& rng);
+// Takes out the windows that may be omitted. Whether there were any.
+bool OmitWindows(Plan& plan);
 [[nodiscard]] std::string Describe(const Plan& plan);
 
 }  // namespace sluice::test::room

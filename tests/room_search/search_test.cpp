@@ -7,6 +7,7 @@
 #include <deque>
 #include <ranges>
 
+#include "core/admission/waits.h"
 #include "core/views.h"
 #include "room_search/job.h"
 #include "room_search/judge.h"
@@ -17,7 +18,7 @@ namespace {
 // Runs a plan's jobs in a drawn order. An actor may nap until all the others are waiting.
 class Run {
  public:
-  explicit Run(std::uint64_t seed) : rng_(seed), plan_(DrawPlan(rng_)), site_(plan_.cluster) {
+  Run(const sim::Rng& rng, Plan plan) : rng_(rng), plan_(std::move(plan)), site_(plan_.cluster) {
     site_.rig.on_applied = [this](const auto&, ByteView, const auto&) { Judge(false); };
     if (plan_.fault == Fault::kDeathAtStart) site_.Suffer(plan_.fault);
     if (plan_.abandoned_bytes > 0) Abandon();
@@ -127,7 +128,28 @@ class Run {
     for (const Job& job : jobs_) {
       if (!job.reader_waits_for.empty()) Report("a reader is locked out: " + job.reader_waits_for);
     }
-    if (plan_.sizes_come_first) Report("a deadlock: every duty is met");
+    const auto is_excused = [&](const Job& job) {
+      return !job.reads || job.finished() || (!begun_ && job.written() >= job.writes_until) ||
+             std::ranges::any_of(job.plan().flows, std::bind_front(&Run::IsToldToDeclare, this));
+    };
+    if (plan_.omits_windows && !std::ranges::all_of(jobs_, is_excused)) {
+      Report("a deadlock: no put is told to declare open_steps");
+    }
+    if (plan_.sizes_come_first && !plan_.omits_windows) Report("a deadlock: every duty is met");
+  }
+
+  // By the backpressure that a gateway gives its first put that waits.
+  [[nodiscard]] bool IsToldToDeclare(const Flow& flow) const {
+    const auto held = site_.held.find(flow.stream);
+    if (!flow.may_omit_window || held == site_.held.end() || held->second.empty()) return false;
+    const auto& [step, refusal] = *held->second.begin();
+    std::string words = refusal;
+    if (const core::StagedStep* staged = site_.rig.Find(flow.stream, step)) {
+      core::Waits waits(site_.rig.state());
+      const std::optional<Error> advice = waits.WhatToDeclare(*staged);
+      words = advice ? advice->message : waits.Of(*staged).words;
+    }
+    return words.find("open_steps") != std::string::npos;
   }
 
   // Adds the plan and the state to the first failure.
@@ -165,12 +187,16 @@ class Run {
   bool reported_ = false;
 };
 
-constexpr std::uint64_t kShards = 8;
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr const char* kUsualSeeds = "0-39";  // All would add minutes to CI, for one thread's work.
-#else
+// What went wrong in the seed's plan, or else in that plan without the windows that it may omit.
+std::string FailureOf(std::uint64_t seed) {
+  sim::Rng rng(seed);
+  Plan plan = DrawPlan(rng);
+  const std::string failure = Run(rng, plan).Play();
+  return failure.empty() && OmitWindows(plan) ? Run(rng, plan).Play() : failure;
+}
+
+constexpr std::uint64_t kShards = 20;  // Under a sanitizer, each is far within its time.
 constexpr const char* kUsualSeeds = "0-399";
-#endif
 
 using RoomSearch = testing::TestWithParam<std::uint64_t>;
 
@@ -179,16 +205,29 @@ TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
   const std::string seeds = given != nullptr ? given : kUsualSeeds;
   const std::uint64_t last = std::stoull(seeds.substr(seeds.find('-') + 1));
   for (std::uint64_t seed = std::stoull(seeds) + GetParam(); seed <= last; seed += kShards) {
-    const std::string failure = room::Run(seed).Play();
+    const std::string failure = FailureOf(seed);
     EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
   }
 }
 
 TEST(RoomSearchOfRareSeeds, FindsNoneOfTheirBugsAgain) {
-  for (const std::uint64_t seed : {1280, 1748, 2315, 2525, 2991, 3458, 4892, 6695, 8623, 11321}) {
-    const std::string failure = room::Run(seed).Play();
+  for (const std::uint64_t seed :
+       {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623, 11321, 14156}) {
+    const std::string failure = FailureOf(seed);
     EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
   }
+}
+
+// Expected to fail: see journal/bugs/returning_catalog_is_counted_twice.md. Another change may
+// shift a seed's history, so each may also pass.
+TEST(RoomSearchOfOpenBugs, ReturningCatalogIsCountedTwice) {
+  std::string failures;
+  for (const std::uint64_t seed : {11748, 14624}) {
+    const std::string failure = FailureOf(seed);
+    EXPECT_TRUE(failure.empty() || failure.starts_with("an overdraft")) << failure;
+    failures += failure;
+  }
+  if (!failures.empty()) GTEST_SKIP() << "an open bug: " << failures;
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, RoomSearch, testing::Range<std::uint64_t>(0, kShards));

@@ -83,6 +83,15 @@ std::int64_t RecordsOf(const State& state, const StagedStep& staged) {
                                    declared.metadata_bytes / declared.references);
 }
 
+// A reader that is only slow looks the same, so the put goes on waiting.
+std::string AdviceOnOpenSteps(const State& state, const Stream& stream, Step step) {
+  const std::uint32_t open = OpenBefore(state, stream, step);
+  if (open < FloorSteps(stream)) return "";
+  return fmt::format(
+      "; if its reader releases nothing until it has this step, declare open_steps of {} or more",
+      open + 1);
+}
+
 }  // namespace
 
 std::string WhyLedgerIsFull(const State& state) {
@@ -166,11 +175,12 @@ Wait Waits::ForMemory(const StagedStep& staged) {
   }
   const std::string behind =
       oldest != staged.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
+  const std::string advice = AdviceOnOpenSteps(state_, stream, staged.step);
   if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(staged, need)) {
-    return {
-        WaitCause::kQuota,
-        fmt::format("{}, and the quota of {} has too little left of its {}{}", why, Quoted(*quota),
-                    FormatSize(*state_.quotas.at(*quota).memory_bytes), behind)};
+    return {WaitCause::kQuota,
+            fmt::format("{}, and the quota of {} has too little left of its {}{}{}", why,
+                        Quoted(*quota), FormatSize(*state_.quotas.at(*quota).memory_bytes), behind,
+                        advice)};
   }
   if (oldest == staged.step && !due) {
     return {WaitCause::kMemory,
@@ -192,7 +202,7 @@ Wait Waits::ForMemory(const StagedStep& staged) {
     why += fmt::format("; step {} comes first, so abort that if it will not be put",
                        state_.steps.at(*first).step);
   }
-  return {WaitCause::kMemory, std::move(why)};
+  return {WaitCause::kMemory, why + advice};
 }
 
 std::optional<Error> Waits::WhatToDeclare(const StagedStep& staged) {

@@ -21,6 +21,14 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
 }
 
+// Some rank has sealed the step before it, so this one is probably not needed to finish that.
+bool RunsAhead(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  const auto own = stream.steps.live.find(staged.step);
+  return own != stream.steps.live.begin() &&
+         state.steps.at(std::prev(own)->second).sealed.count > 0;
+}
+
 // Its readers are at most three steps behind.
 bool IsInUsualLag(const Stream& stream, Step step) {
   const auto beyond = std::ranges::next(stream.steps.live.begin(), 4, stream.steps.live.end());
@@ -61,6 +69,7 @@ Grants::Grants(const State& state)
   }
   std::vector<Request> requests = RequestsInOrder();
   Allow(requests);
+  SumLeanNeeds();
   // Streams take turns with what does not fit beside a step of each.
   const auto lent = static_cast<std::int64_t>(state.lent_bytes() * Members(state));
   loans_ = std::clamp<std::int64_t>(empty_.all - all_.floors - lent, 0, loans_);
@@ -290,6 +299,17 @@ void Grants::Grant(std::vector<Request>& requests) {
   }
 }
 
+void Grants::SumLeanNeeds() {
+  for (Holder& holder : holders_) {
+    const Window& window = holder.window;
+    if (holder.sums.floors == 0 || window.abandoned) continue;
+    Add(holder, &Sums::least, window.least);
+    Add(holder, &Sums::least_empty, std::max<std::int64_t>(window.least - window.filled, 0));
+    Add(holder, &Sums::usual, window.usual);
+    Add(holder, &Sums::usual_empty, std::max<std::int64_t>(window.usual - window.filled, 0));
+  }
+}
+
 bool Grants::IsForRunningFloor(const Request& request) {
   return !request.holder->is_new && IsFloor(*request.holder->stream, request.part);
 }
@@ -316,6 +336,13 @@ Grants::Guesses Grants::GuessesFor(const StagedStep& staged, std::int64_t need, 
   const std::int64_t larger = sums.headroom - holder.sums.headroom + loans;
   const std::int64_t left = sums.floors + larger <= room ? larger : std::min(larger, most);
   return {left, std::min(std::max(most - left / 2, need), sums.unknown * need)};
+}
+
+std::int64_t Grants::ForLargestSteps(const StagedStep& staged, const Sums& sums,
+                                     std::int64_t room) const {
+  const Holder& holder = HolderOf(staged);
+  if (sums.least > room || IsNeeded(state_, *holder.stream, staged.step)) return 0;
+  return sums.least_empty - holder.sums.least_empty;
 }
 
 // Steps fill nodes unevenly, so they take a little more of the room than their bytes. If the whole
@@ -348,8 +375,17 @@ std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged, std::in
   const std::int64_t beside_grants = left - (cap.sums.kept - own.kept);
   if (IsDue(state_, staged)) return beside_grants;
   const auto [larger, unknown] = GuessesFor(staged, need, cap.sums, 0, cap.bytes);
-  return std::max(std::min(beside_grants, own.kept - KeptFromStep(staged)),
-                  left - (cap.sums.owed - own.owed) - larger - unknown);
+  // A cap has no reserve in which a larger step, or a second that lacks its margin, would find
+  // room.
+  const std::int64_t largest = ForLargestSteps(staged, cap.sums, cap.bytes);
+  const bool leaves_usual = cap.sums.usual <= cap.bytes && ExtendsBacklog(state_, staged) &&
+                            !IsNeeded(state_, *HolderOf(staged).stream, staged.step);
+  const std::int64_t in_window = std::min({beside_grants, own.kept - KeptFromStep(staged),
+                                           left - (RunsAhead(state_, staged) ? largest : 0)});
+  const std::int64_t for_others =
+      std::max({cap.sums.owed - own.owed + larger + unknown, largest,
+                leaves_usual ? cap.sums.usual_empty - own.usual_empty : 0});
+  return std::max(in_window, left - for_others);
 }
 
 std::int64_t Grants::InWindow(const StagedStep& staged, const Room& free) const {
@@ -381,7 +417,10 @@ std::int64_t Grants::BeyondWindow(const StagedStep& staged, std::int64_t need,
   const std::int64_t gap = KeptFromStep(staged);
   const std::int64_t beside_reserve =
       others + std::max<std::int64_t>(gap - GapInReserve(holder), 0);
-  return std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
+  const std::int64_t most =
+      std::min(free.safe - (FirstsNeedReserve() ? 0 : beside_reserve), free.all - others - gap);
+  const std::int64_t largest = ForLargestSteps(staged, all_, empty_.wide);
+  return largest > 0 ? std::min(most, free.wide - largest) : most;
 }
 
 std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
@@ -476,6 +515,8 @@ void Grants::Take(const StagedStep& staged, std::int64_t bytes) {
   spend(&Sums::kept_for_floors);
   spend(&Sums::kept);
   spend(&Sums::owed);
+  spend(&Sums::least_empty);
+  spend(&Sums::usual_empty);
   Add(holder, &Sums::owed_to_gaps,
       std::min<std::int64_t>(holder.sums.owed - holder.sums.owed_to_gaps, 0));
   for (const std::size_t cap : holder.caps) caps_[cap].held += bytes;

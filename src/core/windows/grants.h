@@ -63,6 +63,11 @@ class Grants {
     std::int64_t margins_owed = 0;  // and among that and `floors_lack`.
     std::int64_t headroom = 0;      // See Window.
     std::int64_t unknown = 0;       // How many streams have steps of unknown size.
+    // Window's, of the streams that have a floor, and the parts of those that are empty.
+    std::int64_t least = 0;
+    std::int64_t least_empty = 0;
+    std::int64_t usual = 0;
+    std::int64_t usual_empty = 0;
   };
   struct Guesses {
     std::int64_t larger = 0;   // Steps as large as any before.
@@ -97,6 +102,7 @@ class Grants {
   [[nodiscard]] std::vector<Request> RequestsInOrder();
   void Allow(std::vector<Request>& requests);
   void Grant(std::vector<Request>& requests);
+  void SumLeanNeeds();
   void Add(Holder& holder, std::int64_t Sums::*sum, std::int64_t bytes);
   [[nodiscard]] static bool IsForRunningFloor(const Request& request);
   [[nodiscard]] std::size_t PlaceOf(std::string_view stream) const;
@@ -106,6 +112,10 @@ class Grants {
   // What a backlog leaves of so much room, for steps that other streams may yet have.
   [[nodiscard]] Guesses GuessesFor(const StagedStep& staged, std::int64_t need, const Sums& sums,
                                    std::int64_t loans, std::int64_t room) const;
+  // What a step that can wait leaves for the largest steps of the other streams in these sums. It
+  // is nothing unless so much room holds the floors of all at that size.
+  [[nodiscard]] std::int64_t ForLargestSteps(const StagedStep& staged, const Sums& sums,
+                                             std::int64_t room) const;
   [[nodiscard]] std::int64_t SlackBeside(std::int64_t others) const;
   [[nodiscard]] std::int64_t GapInReserve(const Holder& holder) const;
   [[nodiscard]] std::int64_t KeptFromStep(const StagedStep& staged) const;

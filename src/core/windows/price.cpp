@@ -84,9 +84,9 @@ Price Prices::OfNextStep(const Stream& stream, std::int64_t cap) const {
   return std::ranges::max(next, OfWhole(state_.steps.at(*in_line), cap), {}, &Price::wanted);
 }
 
-std::int64_t Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const {
+Price Prices::OfLargestStep(const Stream& stream, std::int64_t cap) const {
   const Price price = Of(stream, stream.room.largest, stream.room.largest, 0, cap);
-  return price.FitsIn(empty_) && price.least <= cap ? price.wanted : 0;
+  return price.FitsIn(empty_) && price.least <= cap ? price : Price{};
 }
 
 std::int64_t Prices::CapFor(const Stream& stream, const Load& step, std::int64_t cap) const {

@@ -35,7 +35,7 @@ class Prices {
   // Of each step of the stream's window, under this cap on memory.
   [[nodiscard]] Price OfNextStep(const Stream& stream, std::int64_t cap) const;
   // The same for the largest that it has had, or 0 if that could no longer fit.
-  [[nodiscard]] std::int64_t OfLargestStep(const Stream& stream, std::int64_t cap) const;
+  [[nodiscard]] Price OfLargestStep(const Stream& stream, std::int64_t cap) const;
   // The cap, or more if the stream has been running under it and its stripes have since narrowed.
   [[nodiscard]] std::int64_t CapFor(const Stream& stream, const Load& step, std::int64_t cap) const;
 

@@ -95,12 +95,18 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
         *state.streams.at(staged.stream).steps.unfinished.begin() != staged.step) {
       return {};
     }
-    return Fail(Code::kTooLarge,
-                "{} can no longer fit: its {} puts so far take {}, which is more than was "
-                "foreseen, and other ranks have filled {} with later steps. Declare puts_per_rank, "
-                "so that small puts have their room from the start",
-                staged.Name(), staged.contents.puts.size(),
-                FormatSize(staged.contents.stored_bytes), FormatSize(ahead));
+    const std::string why =
+        fmt::format("its {} puts so far take {}, which is more than was foreseen",
+                    staged.contents.puts.size(), FormatSize(staged.contents.stored_bytes));
+    constexpr std::string_view kAdvice =
+        "Declare puts_per_rank, so that small puts have their room from the start";
+    if (ahead == 0) {
+      return Fail(Code::kTooLarge, "{} can no longer fit: {}. {}", staged.Name(), why, kAdvice);
+    }
+    return Fail(Code::kBackpressure,
+                "{} has no room: {}, and other ranks have filled {} with later steps. Abort those, "
+                "or add nodes, and put again. {}",
+                staged.Name(), why, FormatSize(ahead), kAdvice);
   }
   return Fail(Code::kTooLarge,
               "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "

@@ -31,9 +31,10 @@ namespace sluice::core {
 // What the stream's unfinished steps after this one have stored. They cannot leave memory.
 [[nodiscard]] std::uint64_t StoredAhead(const State& state, const StagedStep& staged);
 
-// Refuses a put of so many bytes if it would take the step past all that the cluster can hold,
-// beside the stream's later steps that wait for the same ranks. Whether uneven nodes have a
-// place for it is only an estimate, so a put that is still `unrefused` by them may try.
+// Refuses a put of so many bytes if it would take the step past all that the cluster can hold. That
+// is kBackpressure if the stream's later steps are in its way. They wait for the same ranks, so
+// only an abort frees them. Whether uneven nodes have a place for it is only an estimate, so a put
+// that is still `unrefused` by them may try.
 [[nodiscard]] Status CheckStillFits(const State& state, const StagedStep& staged,
                                     std::uint64_t bytes, bool unrefused = false);
 

@@ -201,9 +201,11 @@ Window Windows::Of(const Stream& stream, std::int64_t cap, Margins margins) cons
   const Price next = prices_.OfNextStep(stream, cap);
   window.step_bytes = margins == Margins::kStay ? next.wanted : next.lean;
   window.margin = FloorSteps(stream) * (window.step_bytes - next.lean);
+  const Price largest = prices_.OfLargestStep(stream, cap);
   window.headroom =
-      FloorSteps(stream) *
-      std::max<std::int64_t>(prices_.OfLargestStep(stream, cap) - window.step_bytes, 0);
+      FloorSteps(stream) * std::max<std::int64_t>(largest.wanted - window.step_bytes, 0);
+  window.least = FloorSteps(stream) * std::max(next.lean, largest.lean);
+  window.usual = std::max(window.least, stream.room.open_steps > 0 ? 0 : kUsualSteps * next.lean);
   if (const std::optional<RecordSizes>& records = stream.room.records) {
     window.loan = LoanToCome(state_, stream, records->last);
     window.largest_loan = LoanToCome(state_, stream, records->largest);

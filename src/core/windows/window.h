@@ -47,6 +47,9 @@ struct Window {
   bool ended = false;                               // It is only what the stream has left behind.
   // How much more it would need if its steps were as large as any before. That binds only backlogs.
   std::int64_t headroom = 0;
+  // With no margins: its floor in steps as large as any before, and that or its usual two steps.
+  std::int64_t least = 0;
+  std::int64_t usual = 0;
   std::int64_t margin = 0;  // The part of its floor that is only in case a host is lost.
   // For its floor's records, if they are like the last or like the largest. See loan_price.h.
   std::int64_t loan = 0;

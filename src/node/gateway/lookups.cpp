@@ -232,7 +232,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   if (!grant.repeat_only && begin.outline) {
     if (Status fits = core::CheckStillFits(state_, staged, begin.outline->bytes, begin.unrefused);
         !fits) {
-      return std::move(fits.error());
+      if (!IsRetryable(fits.error().code)) return std::move(fits.error());
+      return wire::Grant{.refusal = std::move(fits.error())};  // Waiting alone would not help.
     }
   }
   const bool waits = core::PutsWait(staged);

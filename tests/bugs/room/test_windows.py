@@ -47,7 +47,11 @@ def test_unforeseen_open_steps_wait(lab: Lab) -> None:
 
 
 def late_rank_makes_small_puts(
-    lab: Lab, puts_per_rank: int, piece: int = 100 * KIB, one_misses: range = range(-1, -1)
+    lab: Lab,
+    puts_per_rank: int,
+    piece: int = 100 * KIB,
+    one_misses: range = range(-1, -1),
+    aborts: bool = False,
 ) -> sluice.SluiceError | None:
     """Rank 1 has sealed a step of over half of memory, and runs ahead through smaller ones."""
     # The records of tiny puts get memory of their own, so that it is their bytes that do not fit.
@@ -69,8 +73,15 @@ def late_rank_makes_small_puts(
         elif index == one_misses.stop:
             cluster.up()
         put = partial(late.put, 0, filled(piece), first, start=(index * piece,), timeout=600)
-        if error := error_of(partial(put, seal=index == pieces - 1)):
-            return error
+        put = partial(put, seal=index == pieces - 1)
+        if error := error_of(put):
+            if not aborts or not isinstance(error, BackpressureError):
+                return error
+            aborts = False
+            for ahead in range(1, step + 1):
+                client.abort("s", ahead)
+            if error := error_of(put):
+                return error
     return None
 
 
@@ -84,7 +95,27 @@ def test_unforeseen_small_puts_are_cut_to_fit(lab: Lab) -> None:
 
 def test_unforeseen_small_puts_are_told_what_to_declare(lab: Lab) -> None:
     error = late_rank_makes_small_puts(lab, 0, 4 * KIB)
-    expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)
+    expect(isinstance(error, BackpressureError) and "Declare puts_per_rank" in str(error), error)
+
+
+def test_late_ranks_tiny_puts_go_on_once_later_steps_are_aborted(lab: Lab) -> None:
+    error = late_rank_makes_small_puts(lab, 0, 4 * KIB, aborts=True)
+    expect(error is None, error)
+
+
+def test_one_unforeseen_open_step_is_told_what_to_declare(lab: Lab) -> None:
+    """The reader may only be slow, so the put waits until its timeout."""
+    client, size = lab.up("--nodes", 6).connect(), 8 * MIB
+    ice, reader = client.writer("ice"), client.reader("ice", "g")
+    ice.put(0, filled(size), declaration(size))
+    for number in count():
+        with client.writer(f"unread{number}") as writer:
+            if refusal_of(partial(writer.put, 0, filled(size), declaration(size), timeout=2)):
+                break
+    kept = reader.next()
+    error = refusal_of(partial(ice.put, 1, filled(4 * size), declaration(4 * size), timeout=5))
+    kept.release()
+    expect(isinstance(error, BackpressureError) and "open_steps of 2" in str(error), error)
 
 
 def test_waiting_stream_stops_others(lab: Lab) -> None:
@@ -197,4 +228,4 @@ def test_a_waiting_step_is_refused_by_a_lowered_quota(lab: Lab) -> None:
 
 def test_small_puts_that_fill_all_nodes_but_one_are_told_what_to_declare(lab: Lab) -> None:
     error = late_rank_makes_small_puts(lab, 0, 4 * KIB, one_misses=range(7500))
-    expect(isinstance(error, TooLargeError) and "Declare puts_per_rank" in str(error), error)
+    expect(isinstance(error, BackpressureError) and "Declare puts_per_rank" in str(error), error)

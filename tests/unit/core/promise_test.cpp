@@ -171,6 +171,7 @@ TEST(Promise, ElseItMustDeclareThem) {
       EXPECT_TRUE(LateRankMakesSmallPuts(participants, bytes, 0, kSmall));
       if (const Status undeclared = LateRankMakesSmallPuts(participants, bytes, 0); !undeclared) {
         EXPECT_THAT(undeclared.error().message, testing::HasSubstr("Declare puts_per_rank"));
+        EXPECT_EQ(undeclared.error().code, Code::kBackpressure);
         ++told;
       }
       const auto puts = static_cast<std::uint32_t>(DivideUp(bytes / participants, kTiny));
