@@ -97,13 +97,22 @@ A reader that computes has a step open only for a moment, so it had not seemed t
 device from its read-ahead. And a slow reader frees nothing for 500 ms at every step, so it had seemed to lag, and drew the allowance that is
 meant for readers who may be waiting. The worst of all 28 cases is now 1.07.
 
-## A twentieth
+## A twentieth, and back
 
-A change that only shifted the simulator's history made the sweep fail: a break of 45 s at 8 KiB/s cost 13%. Three of eight seeds did, so the usual
-seed had been lucky. There an eviction seems to cost up to twice what was foreseen, and we did not trace why. The account now earns a twentieth, so that
-twice its loss is the tenth. That break then costs nothing in four seeds of four, but only because it no longer pays for its one eviction, so a
-slightly longer break can still come near the limit. A twenty-fourth failed the test that readers who wait for the model get their steps. Such
-readers now wait a quarter longer for each step.
+A change that only shifted the simulator's history made the sweep fail: a break of 45 s at 8 KiB/s cost 13%. An eviction seemed to cost twice what was
+foreseen, so the account was made to earn a twentieth. That passed the test, and only moved the bad cases to other breaks.
+
+My first guess at the cause was a copy ahead that takes the device just as the readers return. But the slow cases came with the phase of the break, and a
+trace of the device showed [the scrubber](bugs/scrub_holds_up_slow_flash.md). These are five speeds, seven breaks and four seeds in the simulator:
+
+| | Account earns | Runs over a tenth longer, of 140 | The worst |
+|---|---|---|---|
+| Before | A sixteenth | 22 | 19% |
+| | A twentieth | 6 | 13% |
+| No copy ahead while readers fetch a step | A sixteenth | 21 | 19% |
+| No scrubbing | A sixteenth | 0 | 8% |
+| **A scrub's turn lasts 100 ms** | A sixteenth | 0 | 7% |
+| | A twentieth | 0 | 6% |
 
 ## What it costs
 

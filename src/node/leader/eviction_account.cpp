@@ -6,9 +6,8 @@
 namespace sluice::node {
 namespace {
 
-// Evictions may lose one part in this many of a run's time, or a tenth if they cost twice what was
-// foreseen.
-constexpr int kTimePerLoss = 20;
+// Evictions may lose one part in this many of a run's time.
+constexpr int kTimePerLoss = 16;
 
 }  // namespace
 

@@ -7,6 +7,8 @@ namespace sluice::store {
 namespace {
 
 constexpr std::uint64_t kBytesAtOnce = 256 * kKiB;
+// No reader can interrupt that, so a gentle pass takes less of a device that is slower than this.
+constexpr Duration kLongestTurn = 100ms;
 // A gentle pass rests this many times as long as it reads, and so takes 3% of the device.
 constexpr int kRestPerRead = 32;
 
@@ -28,7 +30,10 @@ void Scrubber::Scrub() {
   if (!pass_ || (Suspect() && pass_->signs_of_loss == cleared_through_)) {
     pass_ = Pass{files_.signs_of_loss()};
   }
-  for (std::uint64_t bytes = 0; bytes < kBytesAtOnce; pass_->queue.pop_back()) {
+  const std::uint64_t in_a_turn = files_.read_bytes_per_s() / (1s / kLongestTurn);
+  const std::uint64_t most =
+      Suspect() || in_a_turn == 0 ? kBytesAtOnce : std::min(in_a_turn, kBytesAtOnce);
+  for (std::uint64_t bytes = 0; bytes < most; pass_->queue.pop_back()) {
     if (!Refill(*pass_)) {
       cleared_through_ = pass_->signs_of_loss;
       pass_.reset();

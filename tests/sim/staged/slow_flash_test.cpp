@@ -120,7 +120,7 @@ Duration RunWithBreak(std::uint64_t flash_bytes, std::uint64_t flash_bytes_per_s
 }
 
 TEST(ABreak, CostsUnderATenthMoreWithAnyFlashAndLessWithQuickFlash) {
-  for (const Duration pause : {3s, 15s, 45s}) {
+  for (const Duration pause : {3s, 15s, 35s, 45s}) {
     const Duration without = RunWithBreak(0, 0, pause);
     for (std::uint64_t rate = 4 * kKiB; rate <= kMiB; rate *= 2) {
       const Duration with = RunWithBreak(16 * kMiB, rate, pause);
