@@ -6,10 +6,16 @@
 
 **Cause.** Each of a script's commands is a new reader.
 
-**Why it stays.** These are the calls of one consumer that is a script, then a program, and then a script again. A command keeps nothing by which it could tell that it goes on from the first. The program is told, if the two take turns.
+**Why it stays.** The program is told if the script reads and releases a step between two of its calls. So both are silent only if all of the program's calls lie between two of the script's releases. Those are the calls of a script that hands its consumer to a program, and then goes on. Each step has then been opened and released by that consumer, in order.
+
+Another model proposed to name a script after its job or its parent process. That was weighed against such a script, and not built:
+
+| Name | Verdict |
+|---|---|
+| The parent process | `timeout`, `xargs` or a pipe gives each command another. And a program that the script runs has the same parent as one that a job script starts beside it by mistake |
+| The job | Likewise within one job, and outside any there is no name |
+| The job, to tell only of programs in other jobs | It would catch that part. It would also stop a script that hands over with `sbatch --wait`, or whose operator has dealt with a step by hand. It needs a name in every release, which clients of 0.4.0 do not send, and a way for the script to go on |
 
 **What to do.** Give each reader a group of its own.
 
-**Test.** `test_program_takes_scripts_steps`, which is expected to fail.
-
-**Review.** Another model sees a fix left to try. A reading command could be named after its job or its parent process, as a writing one is after its job. A script that returns after another reader's release could then be told, as a program is.
+**Tests.** `test_program_takes_scripts_steps` is expected to fail. `test_a_script_may_hand_its_consumer_to_a_program_and_go_on` makes the same calls, and must pass.

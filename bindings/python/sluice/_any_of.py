@@ -42,7 +42,10 @@ class AnyOf:
         return self._next(Reader._look)
 
     def _next(self, hold: Callable[[Reader, _native.Step], Hold]) -> Step:
-        natives = [reader._prepare() for reader in self._readers]
+        natives = []
+        for reader in self._readers:
+            self.reader = reader  # It may fail to repeat a release.
+            natives.append(reader._prepare())
         chosen: list[int] = []
         opened: list[_native.Step] = []
         try:

@@ -112,6 +112,9 @@ Status Apply(StreamContext& context, const Pin& pin) {
   // Nodes evict once the whole entry is applied, so the gateway must pin it in a later one.
   if (context.state.changes->evicted.contains(staged.generation)) return {};
   if (!TryClaim(context.state, context.stream, staged, pin)) return {};
+  // A reboot must not hand the step back to the worker that had it before.
+  if (pin.takes && staged.lasting() && DeliveriesOf(context.state, staged, pin.consumer.group) > 1)
+    MakeEntryDue(context.state, context.stream);
   if (staged.state() == BufferState::kReady) context.state.Touch(staged);
   if (!staged.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = staged.opens.pins[{pin.consumer, pin.token}];

@@ -506,6 +506,7 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.ended = lookups_.EndedAmong(open, staged);
     opened.delivery = lookups_.DeliveryFor(open, staged);
     const bool must_last = open.resumes || !opened.skipped.empty() ||
+                           (opened.delivery > 1 && staged.lasting()) ||
                            core::BeginningMustLast(staged, open.pin.consumer.group);
     auto telling = TellReader(open.stream, std::move(opened), deadline, must_last);
     wire::Reply::What answer = co_await telling;

@@ -1,6 +1,8 @@
 """A program is told if a script reads and releases its consumer's steps."""
 
-from lab import Lab, error_of, expect, open_bug
+import sys
+
+from lab import SLUICE, Lab, error_of, expect, open_bug, run
 
 
 def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
@@ -36,3 +38,18 @@ def test_program_takes_scripts_steps(lab: Lab, trigger: bool) -> None:
         cluster.connect().reader("s", "consumers").next().release()
     got = cluster.sluice("next", "s", "--consumer", 0)
     expect(got.code != 0 or int(got.out) == 1, got)
+
+
+def test_a_script_may_hand_its_consumer_to_a_program_and_go_on(lab: Lab) -> None:
+    """It makes the calls of the test above, from the same job and the same parent process."""
+    cluster = lab.up("--nodes", 3)
+    for number in range(3):
+        cluster.put(number, b"x")
+    program = 'import sluice; sluice.connect().reader("s", "consumers").next().release()'
+    script = f"""
+        {SLUICE} get s 0 --consumer 0 -o first && {SLUICE} release s 0 --consumer 0 &&
+        {sys.executable} -c '{program}' &&
+        {SLUICE} next s --consumer 0
+    """
+    got = run("sh", "-c", script, env={"SLURM_JOB_ID": "7"})
+    expect(got.code == 0 and int(got.out) == 2, got)
