@@ -11,4 +11,4 @@ stream's end (`salvaged_worker_waits_for_itself`).
 
 **Test.** `test_salvage_repeats_open_step`, and `test_salvaged_worker_waits_for_itself`.
 
-**Cost.** A reader that first hears of the loss from an `Open` is not told where the doubt begins, and still forgets them all.
+**Cost.** None. It left out [the later steps that a salvage keeps](salvage_forgets_later_open_step.md).

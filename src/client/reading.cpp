@@ -56,10 +56,16 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, std::optional<Step
   if (resumed_in != heard.epoch) {
     heard = {resumed_in};
     // The steps before the first in doubt are the ones that it opened.
-    reader.opened.erase(reader.opened.lower_bound(lost_from.value_or(0)), reader.opened.end());
+    for (auto& [step, at] : reader.opened) at.doubted |= step >= lost_from.value_or(0);
     reader.incomplete.clear();
   }
   if (lost_from) heard = {resumed_in, lost_from, reader.gaps_told};
+}
+
+// Whether the reader has this step open already. One that a salvage has kept is its own again.
+bool Recognise(const ReaderState& reader, OpenedAt& own, std::uint64_t identity) {
+  if (own.identity == identity && !own.dropped && !reader.is_worker()) own.doubted = false;
+  return own.counts();
 }
 
 // After a salvage that cost the stream nothing, there is no news for the caller to take.
@@ -176,14 +182,14 @@ class Place {
 std::set<Step> ReaderState::OwnSteps() const {
   std::set<Step> own;
   for (const auto& [step, at] : opened) {
-    if (!at.refused) own.insert(own.end(), step);
+    if (at.counts()) own.insert(own.end(), step);
   }
   return own;
 }
 
 bool ReaderState::HoldsAStep() const {
   return std::ranges::any_of(std::views::values(opened),
-                             [](const OpenedAt& at) { return !at.refused && !at.dropped; });
+                             [](const OpenedAt& at) { return at.counts() && !at.dropped; });
 }
 
 void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
@@ -191,7 +197,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   if (is_worker()) {
     open.dropped.clear();
     for (const auto& [step, at] : opened) {
-      if (at.dropped && !at.refused && !at.releasing) open.dropped.insert(step);
+      if (at.dropped && at.counts() && !at.releasing) open.dropped.insert(step);
     }
     if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
   }
@@ -415,8 +421,10 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     }
     reader->resumed = reader->resumed || !step;
     const auto [own, is_new] = reader->opened.try_emplace(answer->step);
-    opened->first_open = is_new || own->second.refused;
-    if (opened->first_open) own->second = {epoch};
+    const std::uint64_t identity =
+        HashOf(opened->fingerprint, answer->put_in, static_cast<std::uint64_t>(answer->generation));
+    opened->first_open = is_new || !Recognise(*reader, own->second, identity);
+    if (opened->first_open) own->second = {.epoch = epoch, .identity = identity};
     if (opened->first_open || step) own->second.index = answer->index;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;

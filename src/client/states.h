@@ -102,6 +102,10 @@ struct OpenedAt {
   bool refused = false;  // That open counts no more, so Next may give the step again.
   bool dropped = false;  // Its handle was unpinned or freed.
   bool releasing = false;
+  bool doubted = false;        // A salvage may have lost the step, and another may have its number.
+  std::uint64_t identity = 0;  // Of the step. One that is imported again has another.
+
+  [[nodiscard]] bool counts() const { return !refused && !doubted; }
 };
 
 struct ReaderState {

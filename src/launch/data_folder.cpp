@@ -25,6 +25,7 @@ constexpr const char* kMachineName = "machine";
 // Attributes and no files, so that a folder with no spills is empty.
 constexpr const char* kFlashSignature = "user.sluice.owner";
 constexpr const char* kFlashFounding = "user.sluice.founding";
+constexpr const char* kFlashLeftovers = "user.sluice.leftovers";
 constexpr const char* kFlashStarts = "user.sluice.starts";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
@@ -156,6 +157,10 @@ void DataFolder::NoteFounding(FoundingId founding) const {
 }
 
 FoundingId DataFolder::Founding() const { return ReadAttribute(*this, kFlashFounding); }
+
+void DataFolder::NoteLeftovers() const { WriteAttribute(*this, kFlashLeftovers, 1); }
+
+bool DataFolder::MayHaveLeftovers() const { return ReadAttribute(*this, kFlashLeftovers) != 0; }
 
 bool DataFolder::NoteStarts(std::uint64_t starts) const {
   return WriteAttribute(*this, kFlashStarts, starts);

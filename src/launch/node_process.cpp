@@ -497,6 +497,7 @@ class NodeProcess {
     config.past = Notes().Recall(record_, options_.run);
     config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
+    config.flash_has_leftovers = DataFolder{record_.flash_folder}.MayHaveLeftovers();
     config.state_dir = folder_.path();
     config.cards = OfferedCards();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
@@ -584,7 +585,13 @@ class NodeProcess {
     record_.succeeded.erase(founding);
     record_.unrelated = record_.succeeded;
     for (const auto& [earlier, at] : given_up) record_.unrelated.erase(earlier);
-    if (has_flash_folder_) DataFolder{record_.flash_folder}.NoteFounding(founding);
+    if (has_flash_folder_) {
+      const DataFolder flash{record_.flash_folder};
+      const FoundingId last = flash.Founding();
+      if (last != 0 && last != founding && !given_up.contains(last) && !flash.IsEmpty())
+        flash.NoteLeftovers();
+      flash.NoteFounding(founding);
+    }
     if (record_.unrelated.contains(record_.founding)) DisownAbsentFlash();
     // The cluster has gone on without this node's device, so it makes a new folder.
     const bool first_was_given_up = record_.founding == 0 && !given_up.empty();

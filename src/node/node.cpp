@@ -117,6 +117,7 @@ class StagingNode final : public Node {
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
     if (!config.can_note_folder) disk_copy_.NoteNothingOutside();
+    if (config.flash_has_leftovers) keeper_.AttestNothingFound();
     folder_in_memory_ = config.folder_in_memory;
     flash_shares_disk_ = config.flash_shares_disk;
     if (config.disk_is_absent && !store_->Generations().empty()) {
@@ -390,6 +391,7 @@ class StagingNode final : public Node {
     report.folder_trouble = TroubleWithDisks(trouble);
     if (trouble.is_only_memory) report.memory_trouble = trouble.cause;
     report.folder_in_memory = folder_in_memory_;
+    report.ledger_copy_fails = disk_copy_.fails() || disk_copy_.is_damaged();
     report.network_troubles = peers_.obstacles().Some();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);

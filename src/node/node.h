@@ -38,7 +38,8 @@ struct NodeConfig {
   std::vector<std::string> addresses{};
   // False if nothing could tell a later start that its state folder has replaced another.
   bool can_note_folder = true;
-  Address control;  // as others reach them
+  bool flash_has_leftovers = false;  // It may, of an earlier job's founding.
+  Address control;                   // as others reach them
   Address data;
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;

@@ -29,6 +29,10 @@ struct Introduce {
   Address address;
   Origin origin{};
   std::vector<Card> cards{};
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const {
+    return ChecksumOf(Encode(origin)) + ChecksumOf(Encode(std::pair(from, address)));
+  }
 };
 // Answered on the same connection, with a LinkAnswer.
 struct LinkCheck {};
@@ -36,6 +40,8 @@ struct LinkAnswer {
   Origin origin;
   std::string obstacle{};  // Why the node cannot call the one that asked, if so.
   NodeId from = kNoNode;
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(Encode(origin)); }
 };
 inline constexpr std::size_t kMaxLinkAnswerBytes = 4 * kKiB;
 // From a client whose gateway fails it, to a voter. Answered on the same connection, with a Pong.

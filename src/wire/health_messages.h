@@ -91,6 +91,7 @@ struct Report {
   std::map<NodeId, std::string> network_troubles{};   // As in ClusterStatus, by node.
   LossAtStake loss_at_stake = LossAtStake::kNothing;  // Of a Consent.
   std::string folder_in_memory{};  // Its state or flash folder, if a reboot would empty that.
+  bool ledger_copy_fails = false;
 };
 
 }  // namespace sluice::wire

@@ -133,7 +133,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(const wire::Introduce& introduction) {
-    if (introduction.from >= kMaxNodes) return false;
+    if (introduction.from >= kMaxNodes || introduction.checksum != introduction.Sum()) return false;
     origin_ = introduction.origin;
     const bool kin = parts_.peers.Vet(introduction.from, origin_);
     if (kin) parts_.peers.Learn(introduction.from, introduction.address, introduction.cards);

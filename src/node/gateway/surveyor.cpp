@@ -191,10 +191,14 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
 void Surveyor::DoubtDurability(const Reports& reports, ClusterStatus& status) const {
   std::set<NodeId> troubled;
   for (const auto& [node, report] : reports) {
-    if (!report.folder_trouble.empty()) troubled.insert(node);
+    if (!report.folder_trouble.empty() || report.ledger_copy_fails) troubled.insert(node);
   }
   if (!troubled.empty() && state_.flash_spread != 0 && status.not_durable.empty()) {
     status.not_durable = core::WhyNoDiskIsSpare(state_, troubled);
+    if (!status.not_durable.empty()) {
+      status.not_durable +=
+          fmt::format(", or mend its disk: see the log of node {}", fmt::join(troubled, ", "));
+    }
   }
   for (const auto& [node, report] : std::views::reverse(reports)) {
     if (report.folder_in_memory.empty() || state_.flash_spread == 0) continue;

@@ -204,7 +204,8 @@ void DiskCopy::Tick(bool votes) {
   if (!keeping_up_ || too_large) StopFollowing();
   if (writing_ || (note_.through >= state_.disk_due && !too_large)) fresh_at_ = now;
   const bool stale = now - fresh_at_ > RefreshDelay(state_, place);
-  const bool behind = !has_file_ || is_damaged_ || stale || (votes && written_ < state_.index);
+  const bool behind =
+      !has_file_ || is_damaged_ || fails_ || stale || (votes && written_ < state_.index);
   if (behind && !writing_ && writes_.Due(now, kWritePeriod)) Write();
   WriteIfOwed();
   if (has_file_ && !reading_back_ && read_backs_.Due(now, kReadBackPeriod)) ReadSomeBack();
@@ -302,6 +303,7 @@ Bytes DiskCopy::WholeFile() {
 void DiskCopy::OnWritten(const Note& note, bool copied, bool whole, const Status& written) {
   writing_ = false;
   lacks_room_ = !written && written.error().code == Code::kBackpressure;
+  fails_ = !written && !lacks_room_;
   const bool in_vain = std::exchange(writing_in_vain_, false);
   if (!written) {
     StopFollowing();

@@ -129,6 +129,7 @@ class Peers::Link {
 
   void OnAnswer(const Ear& ear, ByteView head) {
     wire::LinkAnswer answer = Decode<wire::LinkAnswer>(head).value_or(wire::LinkAnswer());
+    if (answer.checksum != answer.Sum()) answer = {};
     if (&ear != ear_ && answer.from != node_) return rival_.reset();
     if (&ear == ear_) {
       checking_ = false;

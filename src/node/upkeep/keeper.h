@@ -28,6 +28,8 @@ class Keeper {
   // After a snapshot, when anything may have changed.
   void RecheckAll();
   // Whether the ledger's copy finds no room on a disk that it shares with flash.
+  // The fragments that it began with may be of another founding, whose generations mean nothing.
+  void AttestNothingFound() { newest_found_ = {}; }
   void NoteFlashCrowdsLedger(bool crowds) { crowds_ledger_ = crowds; }
   // Looks at everything that may be out of step. What takes over a moment is left to later turns.
   void Audit() { TakeTurn(Auditor::Turn::kRegular); }

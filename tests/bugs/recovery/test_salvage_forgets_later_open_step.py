@@ -1,7 +1,7 @@
 """A reader's open step stays its own through a reboot that keeps it, but loses an earlier one."""
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from lab.flash import FLASH
 
 
@@ -27,7 +27,6 @@ def open_two_steps(lab: Lab, reboots: bool) -> tuple[sluice.Reader, sluice.Step,
     return reader, first, second
 
 
-@open_bug("salvage_forgets_later_open_step")
 def test_salvage_forgets_later_open_step(lab: Lab, trigger: bool) -> None:
     reader, _first, second = open_two_steps(lab, trigger)
     assert (second["a"][:] == filled(MIB, 1)["a"]).all()
@@ -35,7 +34,6 @@ def test_salvage_forgets_later_open_step(lab: Lab, trigger: bool) -> None:
     expect(number == 2, f"one reader's Next returned the steps 0, 1 and {number}")
 
 
-@open_bug("salvage_fences_only_reader")
 def test_salvage_fences_only_reader(lab: Lab, trigger: bool) -> None:
     """It shows only if the second open has not reached the disks, which may take a second."""
     reader, first, second = open_two_steps(lab, trigger)
