@@ -17,3 +17,4 @@ one can do so before the backlog grows.
 **Cost.** None so far.
 
 **Review.** Another model sees a fix left to try. Room for the bits could be kept for the oldest step only, and the others get theirs at their first open, which may wait.
+That was not built: a rank may release a step that it never opened, and that release would then need room.

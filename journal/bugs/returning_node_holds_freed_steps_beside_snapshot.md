@@ -15,4 +15,4 @@ own history, with no salvage or dispute between, and files on flash are left to 
 **Test.** `test_returning_node_holds_freed_steps_beside_snapshot`.
 
 **Cost.** None. The snapshot's own bytes and its first half still come before that, and must fit in what is free and in
-the ledger's own share.
+the ledger's own share. Where they do not, [the node still passes its limit](returning_node_takes_snapshot_before_freeing.md).

@@ -17,3 +17,4 @@ step.
 **Cost.** None so far.
 
 **Review.** Another model sees a fix left to try. The deadlock needs later steps to take the skipped one's room. They could be admitted as long as it would still fit beside them once the earlier steps are freed.
+That was not built: the line, the windows and pausing all take a stream's steps to be admitted in order. And its readers would still wait for the skipped step, until that is aborted.

@@ -15,3 +15,4 @@ puts would refuse those that are put whole. Declaring `puts_per_rank` gives the 
 **Cost.** None so far.
 
 **Review.** Another model sees a fix left to try. The argument takes mirroring as final. Stored small puts could be striped together as the step nears its cap.
+That was not built: it needs a new kind of placement, with stripes across puts, for repair and reads too.

@@ -20,3 +20,4 @@ lend. The trace led to [a bug of plain restarts](restart_replays_freed_records_p
 **Cost.** None so far.
 
 **Review.** Another model sees a fix left to try. The node could keep some fragments in its state folder while it replays the old log. Unmapping the code sooner is unbuilt too.
+That was not built: it would move acknowledged fragments to a new place during an upgrade, to save a few percent of memory.

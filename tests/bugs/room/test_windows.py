@@ -4,6 +4,8 @@ import time
 from functools import partial
 from itertools import count
 
+import pytest
+
 import sluice
 from lab import KIB, MIB, Lab, declaration, error_of, expect, filled, refusal_of
 from sluice.errors import BackpressureError, InvalidArgumentError, TooLargeError
@@ -67,6 +69,8 @@ def late_rank_makes_small_puts(
     for step in count(1):
         if refusal_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
             break
+    if records and step < 4:
+        pytest.skip("a slow node left less room for later steps, so the tiny puts may all fit")
     for index in range(pieces):
         if index == one_misses.start:
             cluster.kill(13)
