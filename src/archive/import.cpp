@@ -104,6 +104,10 @@ class StreamImport {
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] bool done() const { return done_; }
+  // Whether another import may bring more of it.
+  [[nodiscard]] bool IsCutShort() const {
+    return !epoch_ || (had_gap_ && !choices_.skip_gaps) || verdicts_.discarded;
+  }
   [[nodiscard]] std::uint64_t written_bytes() const { return step_ ? step_->written_bytes() : 0; }
 
  private:
@@ -411,6 +415,7 @@ class Importer {
     for (;;) {
       active_.remove_if([&](const StreamImport& stream) {
         if (stream.done()) window_.Finish(stream.name(), sizes_.at(stream.name()).all_steps);
+        is_cut_short_ = is_cut_short_ || (stream.done() && stream.IsCutShort());
         return stream.done();
       });
       BeginMore();
@@ -421,7 +426,8 @@ class Importer {
       }
       if (active_.empty()) {
         Status verdict = shortfall_.Verdict("imported");
-        const bool is_final = verdict || verdict.error().code == Code::kIncomplete;
+        const bool is_final =
+            !is_cut_short_ || verdict || verdict.error().code == Code::kIncomplete;
         if (Status set = SetQuotas(is_final); !set) return set;
         return verdict;
       }
@@ -559,6 +565,7 @@ class Importer {
   const ImportChoices& choices_;
   std::set<std::string> unnamed_;  // The folder's other streams.
   bool surveyed_in_wait_ = false;  // Since it last began to wait for room.
+  bool is_cut_short_ = false;
   std::deque<std::string> waiting_;
   // The ledger may lack room for all the names, so these go last, or when the others lack room.
   std::deque<std::string> stepless_;
