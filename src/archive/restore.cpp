@@ -46,7 +46,6 @@ struct Discards {
 // What a rewind to `first` would discard, if an export could save none of it.
 Result<Discards> Discarded(const Lineage& lineage, Step first) {
   const auto& [context, name, saved, now] = lineage;
-  if (now.image.has_live_writer) return Fail(Code::kConflict, "it has a writer: stop the model");
   Discards discarded;
   for (const wire::StepImage& live : now.image.steps) {
     if (live.step < first || (!live.complete && !live.has_puts)) continue;
@@ -116,6 +115,12 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
   std::set<Step> gone;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
+    if (now->image.has_live_writer && !verdicts.is_closed) {
+      return Fail(Code::kConflict,
+                  "it has a writer: stop the model. One that was killed counts until its fill "
+                  "timeout is over, unless you run `sluice close`. Then give --keep-open if the "
+                  "model is to go on");
+    }
     Result<Discards> discarded = Discarded({context, name, saved, *now}, *first);
     if (!discarded) return Fail(discarded.error());
     gone = std::move(discarded->gone);

@@ -118,6 +118,7 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   }
   const std::optional<core::Loss>& loss = lineage.now.record.loss;
   if (!choices.restore) return verdicts;
+  verdicts.is_closed = lineage.now.record.closed();
   const bool is_salvaged = loss && lineage.now.image.awaits_writer;
   // Disks that lost the record of its groups may have lost its close too.
   verdicts.was_reopened = is_salvaged && !loss->was_closed && lineage.saved.record.closed() &&
