@@ -21,7 +21,8 @@ class Court {
         standing_(log_.steps().size()) {}
 
   Result<Ruling> Decide(std::span<const LiveStep> steps) {
-    Status status = FollowRewindsSince(IsOwnStream() ? SeenInOwnStream() : EnterStream());
+    Status status =
+        FollowRewindsSince(IsThisStream(source_.stream) ? SeenInOwnStream() : EnterStream());
     if (status) status = MeetWriters();
     for (const LiveStep& step : steps) {
       if (status) status = Place(step);
@@ -34,10 +35,10 @@ class Court {
   }
 
  private:
-  [[nodiscard]] bool IsOwnStream() const {
+  [[nodiscard]] bool IsThisStream(const StepLog::Identity& known) const {
     const StepLog::Identity& now = view_.identity;
-    return source_.stream.cluster == now.cluster && source_.stream.life == now.life &&
-           (source_.stream.era == now.era || !view_.record.news.groups_lost_in);
+    return known.cluster == now.cluster && known.life == now.life &&
+           (known.era == now.era || !view_.record.news.groups_lost_in);
   }
 
   // No rewind up to this attempt has discarded a step of the group without its knowing.
@@ -56,6 +57,7 @@ class Court {
   }
 
   core::Attempt EnterStream() {
+    LeaveStream();
     source_.unproven = standing_;
     source_.export_void_from = kNoStep;
     // A log that has been in this cluster may have followed the rewinds before its salvage.
@@ -76,10 +78,28 @@ class Court {
     return std::min(exported, std::max(source_.attempt, Heard()));
   }
 
+  // A move may be given up, and the steps that were archived before it are then no restart.
+  void LeaveStream() {
+    const bool has_own_rows = std::max(source_.unproven, source_.restored) < standing_;
+    const StepLog::Former former = std::exchange(
+        source_.former,
+        {source_.stream, source_.attempt, has_own_rows ? LastStanding() + 1 : source_.agrees_to});
+    const bool returns =
+        IsThisStream(former.stream) && former.attempt <= view_.record.epochs.attempt;
+    source_.agrees_to = returns ? former.agrees_to : 0;
+    if (returns) DisagreeFromRewindsSince(former.attempt);
+  }
+
+  void DisagreeFromRewindsSince(core::Attempt seen) {
+    if (seen >= view_.record.epochs.attempt) return;
+    source_.agrees_to = std::min(source_.agrees_to, core::FirstDiscardedSince(view_.record, seen));
+  }
+
   Status FollowRewindsSince(core::Attempt seen) {
     const core::Epochs& epochs = view_.record.epochs;
     if (seen >= epochs.attempt) return {};
     ruling_.is_settled = true;
+    DisagreeFromRewindsSince(seen);
     const std::size_t unseen = epochs.attempt - seen;
     // The oldest that the record has also stands for earlier ones, of whatever kinds.
     if (unseen >= epochs.rewinds.size() && epochs.attempt > epochs.rewinds.size()) {
@@ -140,7 +160,8 @@ class Court {
   // The model has made its steps anew from there on, whether or not the archive gets them all.
   Status MeetWriters() {
     const std::size_t earlier = std::min(std::max(source_.unproven, source_.restored), standing_);
-    const std::optional<Step> first = view_.FirstWritten();
+    std::optional<Step> first = view_.FirstWritten();
+    if (first && *first < source_.agrees_to) first = view_.FirstOfferedFrom(source_.agrees_to);
     return first && log_.CountBelow(*first) < earlier ? Replace(*first) : Status();
   }
 
@@ -167,6 +188,7 @@ class Court {
   void Cut(Step first, std::optional<Step>& from) {
     from = std::min(from.value_or(first), first);
     standing_ = std::min(standing_, log_.CountBelow(first));
+    source_.former.agrees_to = std::min(source_.former.agrees_to, first);
     for (Step& void_from : std::views::values(source_.exports)) {
       void_from = std::min(void_from, first);
     }

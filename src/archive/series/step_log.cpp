@@ -12,6 +12,21 @@
 #include "wire/settings_file.h"
 
 namespace sluice::archive {
+namespace {
+
+StepLog::Identity IdentityFrom(const Json& json) {
+  return {json.at("cluster"), json.value("life", core::Life{}), json.value("era", core::Epoch{})};
+}
+
+Json FormerJson(const StepLog::Former& former) {
+  return {{"cluster", former.stream.cluster},
+          {"life", former.stream.life},
+          {"era", former.stream.era},
+          {"attempt", former.attempt},
+          {"agrees_to", former.agrees_to}};
+}
+
+}  // namespace
 
 // A file has a line for each step, and the folder's record says how much of that file counts.
 StepLog::StepLog(const std::filesystem::path& archive)
@@ -23,22 +38,27 @@ Status StepLog::Create() {
   });
 }
 
+Status StepLog::DropDraft() const { return Remove(DraftOf(folder_ / kRecordFile)); }
+
 Status StepLog::Load() {
   steps_.clear();
   lines_.clear();
   ever_lacking_.clear();
   const Result<Line> last = ReadRecord(folder_, [&](const Json& json) {
     rows_ = json.at("rows");
-    source_ = {
-        {json.at("cluster"), json.value("life", core::Life{}), json.value("era", core::Epoch{})},
-        json.at("attempt"),
-        json.at("inherited"),
-        json.value("unproven", std::size_t{}),
-        json.value("restored", std::size_t{}),
-        json.value("knows_every_rewind", false),
-        json.value("aborted", std::set<Step>()),
-        json.value("exports", decltype(Source::exports){}),
-        json.value("export_void_from", kNoStep)};
+    source_ = {IdentityFrom(json),
+               json.at("attempt"),
+               json.at("inherited"),
+               json.value("unproven", std::size_t{}),
+               json.value("restored", std::size_t{}),
+               json.value("knows_every_rewind", false),
+               json.value("aborted", std::set<Step>()),
+               json.value("exports", decltype(Source::exports){}),
+               json.value("export_void_from", kNoStep),
+               json.value("agrees_to", Step{})};
+    if (const auto former = json.find("former"); former != json.end()) {
+      source_.former = {IdentityFrom(*former), former->at("attempt"), former->at("agrees_to")};
+    }
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -167,7 +187,9 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"knows_every_rewind", source_.knows_every_rewind},
                                {"aborted", source_.aborted},
                                {"exports", source_.exports},
-                               {"export_void_from", source_.export_void_from}});
+                               {"export_void_from", source_.export_void_from},
+                               {"agrees_to", source_.agrees_to},
+                               {"former", FormerJson(source_.former)}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {

@@ -51,6 +51,14 @@ class StepLog {
     bool operator==(const Identity&) const = default;
   };
 
+  // The stream that it followed before the last.
+  struct Former {
+    Identity stream{};
+    core::Attempt attempt = 0;
+    Step agrees_to = 0;
+    bool operator==(const Former&) const = default;
+  };
+
   // A rewind discards only its own stream's steps, and a folder may outlive many streams.
   struct Source {
     Identity stream{};          // The last that it has followed.
@@ -67,12 +75,18 @@ class StepLog {
     // Of the export that began this stream, as it was when the log came to it.
     Step export_void_from = kNoStep;
 
+    // It has come back to this stream, and had dealt with what was written there before this step.
+    Step agrees_to = 0;
+    Former former{};
+
     bool operator==(const Source&) const = default;
   };
 
   explicit StepLog(const std::filesystem::path& archive);
 
   [[nodiscard]] Status Create();
+  // Then no commit that another process has begun can still take effect.
+  [[nodiscard]] Status DropDraft() const;
   [[nodiscard]] Status Load();
 
   // Each takes effect whole or not at all, and is on the disk when it succeeds. After a failure,

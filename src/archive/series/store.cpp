@@ -39,8 +39,12 @@ Status SeriesStore::Load(const Recipe& recipe) {
 
 // Readers that list the store take a folder that is no group for a mistake.
 Status SeriesStore::Open() {
-  Status status = context_.orders.TakeOver().and_then(
-      [&] { return Remove(DraftOf(OwnFolder(folder_) / kRecordFile)); });
+  // An archive of another stream or cluster may have gone on until now, where locks did not show
+  // it.
+  Status status = context_.orders.TakeOver()
+                      .and_then([&] { return Remove(DraftOf(OwnFolder(folder_) / kRecordFile)); })
+                      .and_then([&] { return log_.DropDraft(); })
+                      .and_then([&] { return Load(Recipe(catalog_.recipe)); });
   if (status && is_new_) {
     status = log_.Create()
                  .and_then(

@@ -75,6 +75,22 @@ bool Tenure::WasElsewhere(const StreamView& view) const {
          !AreOneFolder(claim_.path, other.path);
 }
 
+bool Tenure::HasEnded(const core::GroupClaim& other) const {
+  return other.pid == 0 || (other.process_table == claim_.process_table &&
+                            ::kill(static_cast<pid_t>(other.pid), 0) != 0 && errno == ESRCH);
+}
+
+// The group's own claim, or if that has ended, another group's on this very folder.
+wire::ClaimImage Tenure::RivalIn(const StreamView& view) const {
+  const core::GroupClaim own = view.ClaimOn(group_);
+  if (!HasEnded(own)) return {group_, own};
+  for (const wire::ClaimImage& other : view.image.claims) {
+    const bool is_here = other.claim.folder == claim_.folder && other.claim.path == claim_.path;
+    if (is_here && !HasEnded(other.claim)) return other;
+  }
+  return {group_, own};
+}
+
 Result<StreamView> Tenure::AwaitVacancy(bool may_move) const {
   Result<StreamView> view;
   std::uint64_t beat = 0;
@@ -83,20 +99,17 @@ Result<StreamView> Tenure::AwaitVacancy(bool may_move) const {
   const auto look = [&]() -> Status {
     view = StreamView::Of(stream_, connected_, options_.patience);
     if (!view) return Fail(view.error());
-    const core::GroupClaim other = view->ClaimOn(group_);
+    const auto [group, other] = RivalIn(*view);
     // While the cluster does not answer, the other cannot renew its lease either.
     const Clock::time_point now = Clock::now();
     silence += std::min<Clock::duration>(now - std::exchange(looked_at, now), kBeat);
     if (std::exchange(beat, other.beat) != other.beat) silence = {};
-    const bool is_gone =
-        other.pid == 0 || (other.process_table == claim_.process_table &&
-                           ::kill(static_cast<pid_t>(other.pid), 0) != 0 && errno == ESRCH);
-    if (is_gone || silence > kLease || (other.binds && IsOfOtherFolder(other) && !may_move))
+    if (HasEnded(other) || silence > kLease || (other.binds && IsOfOtherFolder(other) && !may_move))
       return {};
     return Fail(Code::kUnavailable,
                 "another archive is at work in {} as group {}. If that has been killed, the group "
                 "is free after {} s, so give a longer --wait",
-                Quoted(other.path), Quoted(group_), kLease / 1s);
+                Quoted(other.path), Quoted(group), kLease / 1s);
   };
   return launch::Retry(options_.patience, look).and_then([&] { return std::move(view); });
 }

@@ -17,8 +17,8 @@ class Tenure {
   Tenure(const std::filesystem::path& folder, std::uint64_t folder_id, std::string stream,
          std::string group, const Options& options, const Connected& connected);
 
-  // Waits until no other process has the group, or that is bound to another folder and may not be
-  // moved. Gives the stream as it is then. It changes nothing.
+  // Waits until no other process has the group or the folder, or the group is bound to another
+  // folder and may not be moved. Gives the stream as it is then. It changes nothing.
   [[nodiscard]] Result<StreamView> AwaitVacancy(bool may_move) const;
   // Whether the group's last archive had another folder.
   [[nodiscard]] bool WasElsewhere(const StreamView& view) const;
@@ -34,6 +34,8 @@ class Tenure {
   using Clock = std::chrono::steady_clock;
 
   [[nodiscard]] bool IsOfOtherFolder(const core::GroupClaim& other) const;
+  [[nodiscard]] bool HasEnded(const core::GroupClaim& other) const;
+  [[nodiscard]] wire::ClaimImage RivalIn(const StreamView& view) const;
   [[nodiscard]] Status Renew(const Client& client, Timeout timeout);
   void KeepRenewing(const std::stop_token& stop);
 
