@@ -11,4 +11,4 @@ of that at its time limit.
 
 **Test.** `test_export_needs_flock`.
 
-**Cost.** There, as in 0.4.0, nothing stops two hosts from exporting to one folder at once.
+**Cost.** There, two hosts could export to one folder at once, until [the lock got a mark](second_export_publishes_empty_step.md).

@@ -16,10 +16,22 @@ Index::Stream WithoutRecord(const Index::Dormant& dormant) {
   return {.cluster = dormant.cluster, .epoch = dormant.streams.epoch, .landmark = {.index = 1}};
 }
 
+std::set<core::NameHash> NamesOfOthers(const Index& index, const std::string& cluster) {
+  std::set<core::NameHash> names;
+  for (const auto& [name, saved] : index.streams) {
+    if (saved.cluster != cluster) names.insert(core::HashOfName(name));
+  }
+  for (const Index::Dormant& dormant : index.dormant) {
+    if (dormant.cluster != cluster)
+      names.insert(dormant.streams.names.begin(), dormant.streams.names.end());
+  }
+  return names;
+}
+
 }  // namespace
 
-Status SaveDormant(const client::ArchiveCalls& calls, const std::string& cluster, Timeout patience,
-                   Index& index) {
+Result<std::size_t> SaveDormant(const client::ArchiveCalls& calls, const std::string& cluster,
+                                Timeout patience, Index& index) {
   const Result<wire::StreamImage> lists = calls.Read({}, patience);
   if (!lists) return Fail(lists.error());
   std::map<std::pair<core::Epoch, Bytes>, std::vector<core::NameHash>> by_record;
@@ -31,11 +43,16 @@ Status SaveDormant(const client::ArchiveCalls& calls, const std::string& cluster
     }
   }
   std::erase_if(index.dormant, [&](const Index::Dormant& old) { return old.cluster == cluster; });
+  const std::set<core::NameHash> claimed = NamesOfOthers(index, cluster);
+  std::size_t left_out = 0;
   for (auto& [record, names] : by_record) {
+    left_out +=
+        std::erase_if(names, [&](const core::NameHash& name) { return claimed.contains(name); });
+    if (names.empty()) continue;
     std::ranges::sort(names);
     index.dormant.push_back({cluster, {record.first, record.second, std::move(names)}});
   }
-  return {};
+  return left_out;
 }
 
 std::optional<Index::Stream> FindDormant(const Index& index, const std::string& name) {

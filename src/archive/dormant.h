@@ -6,9 +6,11 @@
 
 namespace sluice::archive {
 
-// In place of those that the index had from that cluster.
-[[nodiscard]] Status SaveDormant(const client::ArchiveCalls& calls, const std::string& cluster,
-                                 Timeout patience, Index& index);
+// In place of those that the index had from that cluster. It leaves out those whose names the index
+// has from another, and says how many they are.
+[[nodiscard]] Result<std::size_t> SaveDormant(const client::ArchiveCalls& calls,
+                                              const std::string& cluster, Timeout patience,
+                                              Index& index);
 
 // As if it had been saved by its name.
 [[nodiscard]] std::optional<Index::Stream> FindDormant(const Index& index, const std::string& name);

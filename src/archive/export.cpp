@@ -3,6 +3,8 @@
 
 #include "archive/archive.h"
 #include "archive/dormant.h"
+#include "archive/export_lock.h"
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/lineage.h"
 #include "archive/rewound_steps.h"
@@ -71,12 +73,15 @@ bool HasOnlyStepsOf(const fs::path& folder, const std::string& stream,
 class Exporter {
  public:
   Exporter(const fs::path& folder, const std::set<std::string>& wanted, const Options& options,
-           const Connected& connected)
+           const Connected& connected, std::function<Status()> check_lead)
       : folder_(folder),
         wanted_(wanted),
         options_(options),
         cluster_(connected.cluster),
-        context_{folder, options, connected.client} {}
+        context_{.folder = folder,
+                 .options = options,
+                 .client = connected.client,
+                 .check_lead = std::move(check_lead)} {}
 
   Status Run() {
     Result<Index> earlier = Index::Read(folder_);
@@ -99,6 +104,7 @@ class Exporter {
                       "to another folder",
                       Quoted(folder_.native()));
         }
+        if (Status held = context_.check_lead(); !held) return held;
         context_.drafts.DiscardDead(live_);
         at_start = index_;
       }
@@ -150,13 +156,18 @@ class Exporter {
       Status& outcome = outcomes_[step];
       if (outcome) outcome = std::invoke(action, StepExport(context_, step));
       if (!outcome && outcome.error().code == Code::kCancelled) return outcome;
+      if (Status held = outcome ? Status() : context_.check_lead(); !held) return held;
     }
     return {};
   }
 
   [[nodiscard]] Status WriteIndex() const {
     if (!options_.part.Leads()) return {};
-    return index_.Write(folder_).and_then([&] { return WriteGroup(folder_); });
+    const Fence fence(context_.check_lead);
+    // A successor may have read the index before this one came.
+    return index_.Write(folder_)
+        .and_then([&] { return WriteGroup(folder_); })
+        .and_then(context_.check_lead);
   }
 
   // With none named: those that the cluster lists, that owe news, or were saved from it before.
@@ -170,8 +181,11 @@ class Exporter {
     }
     // A stream that wakes while the dormant ones are saved is on the lists that come after.
     return (options_.part.Leads() ? SaveDormant(context_.calls, cluster_, options_.patience, index_)
-                                  : Status())
-        .and_then([&] { return context_.calls.Read({}, options_.patience); })
+                                  : 0)
+        .and_then([&](std::size_t left_out) {
+          dormant_left_out_ = left_out;
+          return context_.calls.Read({}, options_.patience);
+        })
         .map([&](const wire::StreamImage& lists) {
           names.insert(lists.unlisted.begin(), lists.unlisted.end());
           names.insert(lists.awake.begin(), lists.awake.end());
@@ -318,6 +332,13 @@ class Exporter {
                       "the cluster has lost part of its history. If it lists all that you expect, "
                       "name them, or run `sluice forget`"});
     }
+    if (dormant_left_out_ > 0) {
+      shortfall.Note(fmt::format("{} of the streams that finished long ago could not be exported",
+                                 dormant_left_out_),
+                     {Code::kConflict,
+                      fmt::format("{} has their names from another cluster: choose another folder",
+                                  Quoted(folder_.native()))});
+    }
     for (const auto& [name, clashes] : streams_) {
       if (!clashes) {
         shortfall.Note(fmt::format("stream {} was not exported", Quoted(name)), clashes.error());
@@ -385,6 +406,7 @@ class Exporter {
   std::set<LiveStep> live_;
   std::map<std::string, Step> importing_from_;  // The first step that an import has not finished.
   bool may_lack_streams_ = false;
+  std::size_t dormant_left_out_ = 0;
   std::map<LiveStep, Status> outcomes_;
 };
 
@@ -401,10 +423,13 @@ Status Export(const fs::path& folder, const std::set<std::string>& streams,
   return launch::CreateFolders(folder)
       .and_then([&] { return SyncFolder(folder / ".."); })
       .and_then([&] {
-        return options.part.Leads() ? LockExport(folder, options.patience) : FolderLock();
-      })
-      .and_then([&](const FolderLock& /*lock*/) {
-        return Exporter(folder, streams, options, *connected).Run();
+        const auto run = [&](std::function<Status()> check_lead) {
+          return Exporter(folder, streams, options, *connected, std::move(check_lead)).Run();
+        };
+        if (!options.part.Leads()) return run([] { return Status(); });
+        return ExportLock::Take(folder, options.patience).and_then([&](const ExportLock& lock) {
+          return run([&] { return lock.Check(); });
+        });
       });
 }
 

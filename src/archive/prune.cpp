@@ -3,6 +3,8 @@
 #include <boost/range/join.hpp>
 
 #include "archive/archive.h"
+#include "archive/export_lock.h"
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/receipts.h"
 #include "archive/rewound_steps.h"
@@ -66,10 +68,11 @@ Status PruneStream(const fs::path& folder, const std::string& name, Index::Strea
 }  // namespace
 
 Status Prune(const fs::path& folder, const std::set<std::string>& streams, const Options& options) {
-  const Result<FolderLock> lock = ReadExport(folder, streams).and_then([&](const Index&) {
-    return LockExport(folder, options.patience);
+  const Result<ExportLock> lock = ReadExport(folder, streams).and_then([&](const Index&) {
+    return ExportLock::Take(folder, options.patience);
   });
   if (!lock) return Fail(lock.error());
+  const Fence fence([&] { return lock->Check(); });
   Result<Index> index = ReadExport(folder, streams);
   if (!index) return Fail(index.error());
   for (auto& [name, saved] : index->streams) {

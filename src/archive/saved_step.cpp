@@ -57,10 +57,6 @@ Result<Index> ReadExport(const fs::path& folder, const std::set<std::string>& st
   return index;
 }
 
-Result<FolderLock> LockExport(const fs::path& folder, Timeout timeout) {
-  return LockFolder(folder, folder / ".lock", timeout);
-}
-
 fs::path AsideOf(const fs::path& folder, const std::string& stream) {
   return folder / ".rewound" / FileNameFor(stream);
 }

@@ -7,7 +7,6 @@
 
 #include "archive/chunk_files.h"
 #include "archive/crew.h"
-#include "archive/folder_lock.h"
 #include "archive/live_step.h"
 
 namespace sluice::archive {
@@ -15,9 +14,6 @@ namespace sluice::archive {
 // The index of an export that a user has named, which must have those streams.
 [[nodiscard]] Result<Index> ReadExport(const std::filesystem::path& folder,
                                        const std::set<std::string>& streams);
-
-// For whoever writes its index.
-[[nodiscard]] Result<FolderLock> LockExport(const std::filesystem::path& folder, Timeout timeout);
 
 // Where a stream's steps go when others take their numbers.
 [[nodiscard]] std::filesystem::path AsideOf(const std::filesystem::path& folder,

@@ -103,7 +103,8 @@ Status StepExport::SaveAll() {
     status = CollectOrSave(part);
   }
   return status.and_then([&] { return WriteRecords(); }).and_then([&] {
-    if (place_ != home_) return Publish();
+    if (place_ != home_)
+      return CheckDraft().and_then(context_.check_lead).and_then([&] { return Publish(); });
     Touch(Manifest::FileIn(home_));
     return Status();
   });
@@ -303,6 +304,20 @@ Status StepExport::WriteRecords() {
       .and_then([&] { return WriteGroup(group, manifest_.declaration.attributes); })
       .and_then([&] { return zipped.empty() ? Status() : WriteSignpost(place_); })
       .and_then([&] { return manifest_.Write(place_); });
+}
+
+// An export that this one has replaced may have taken the draft away, and the records then made it
+// anew.
+Status StepExport::CheckDraft() const {
+  for (const Batch& batch : batches_) {
+    for (const Chunk& chunk : batch) {
+      std::error_code error;
+      if (fs::exists(place_ / chunk.File(), error)) continue;
+      return Fail(Code::kUnavailable, "{} has gone since it was written: export again",
+                  Quoted((place_ / chunk.File()).native()));
+    }
+  }
+  return {};
 }
 
 // The reports go last, since a part that finds neither its report nor the step starts anew.

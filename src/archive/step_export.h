@@ -33,6 +33,8 @@ class StepExport {
     const Client client;
     // Of a step that has all of these, no other array is saved. Empty: every step is saved whole.
     const std::set<std::string> arrays{};
+    // Fails if another process has taken the leading part's place.
+    const std::function<Status()> check_lead = [] { return Status(); };
     const client::ArchiveCalls calls{client};
     Crew crew{options};
     Drafts drafts{folder};
@@ -66,6 +68,7 @@ class StepExport {
   [[nodiscard]] Status SaveAll();
   void TellOfLargeIntegers() const;
   [[nodiscard]] Status WriteRecords();
+  [[nodiscard]] Status CheckDraft() const;
   [[nodiscard]] Status Publish() const;
   [[nodiscard]] Status Await(Timeout patience, const std::function<Status()>& attempt) const;
 

@@ -1,0 +1,55 @@
+"""An export that exits with 0 has saved every step, even if another is at work in its folder.
+
+docs/export.md makes that promise for any file system. Where locks do not span hosts, as on Lustre
+with `localflock` or `noflock`, two exports meet. That happens if `srun` is given no `--part`, or if
+a backup runs beside the job's export. The trigger is that the second does not see the first's lock.
+"""
+
+import os
+import signal
+from pathlib import Path
+
+from lab import PATIENCE, SLUICE, Lab, expect, noise, run, wait_until
+
+DATA = noise(1000)
+TRACE = ["strace", "-f", "-e", "trace=flock,mkdir,rename"]
+
+
+def export_twice(lab: Lab, stream: str, paused_at: str, has_locks: bool) -> None:
+    """Exports `stream` while an export of "s" is paused, and again later if it was kept out."""
+    saved = lab.folder / "saved"
+    export = [SLUICE, "export", "--to", saved, "--wait", 3]
+    pause = ["-P", saved / paused_at, "-e", "inject=mkdir,rename:signal=STOP:when=1"]
+    slow = lab.spawn(*TRACE, "-o", "slow", *pause, *export, "s", start_new_session=True)
+    wait_until(lambda: Path("slow").exists() and "stopped" in Path("slow").read_text(), "its pause")
+    no_locks = [*TRACE, "-o", "quick", "-e", "inject=flock:error=ENOSYS"]
+    quick = run(*([] if has_locks else no_locks), *export, stream)
+    os.killpg(slow.pid, signal.SIGCONT)
+    if slow.wait(PATIENCE) != 0:
+        run(*export, "s").must()
+    if quick.code != 0:
+        run(*export, stream).must()
+
+
+def test_second_export_publishes_empty_step(lab: Lab, trigger: bool) -> None:
+    """They share one draft, which the slower must not publish once the quicker has."""
+    lab.up(name="first").put(0, DATA)
+    # It has written the step's chunks when it makes the stream's folder.
+    export_twice(lab, "s", paused_at="s", has_locks=not trigger)
+
+    second = lab.up(name="second")
+    imported = second.sluice("import", "--from", "saved")
+    expect(imported.code == 0, f"both exports exited with 0, and then {imported}")
+    assert second.gives(0, DATA)
+
+
+def test_second_export_drops_other_stream(lab: Lab, trigger: bool) -> None:
+    """Each writes the whole index, as it had read it at its start."""
+    first = lab.up(name="first")
+    for stream in "s", "t":
+        first.put(0, DATA, stream=stream)
+    export_twice(lab, "t", paused_at=".draft-.zgroup", has_locks=not trigger)
+
+    second = lab.up(name="second")
+    second.sluice("import", "--from", "saved").must()
+    expect(second.steps("t") == [0], "every command exited with 0, and a stream is gone")
