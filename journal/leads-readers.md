@@ -12,18 +12,20 @@ What became of each suspicion about who is owed a step.
 | The command of `sluice work` reads the next attempt's step | Fixed | [Its page](bugs/work_command_reads_next_attempts_step.md) |
 | A dropped step stays with its worker after a reboot | Fixed | [Its page](bugs/dropped_step_stays_with_its_worker.md) |
 | A pin outlives its gateway | Fixed | [A pin lasts only while it is listed](bugs/abandoned_next_keeps_step_from_workers.md) |
-| A monitor that keeps many steps open stalls the model | A limit | An open step may be neither freed nor evicted. Not tried again |
+| A monitor that keeps many steps open stalls the model | A limit | With 1 or 3 steps open, 40 steps passed. With all open, the model waited at the 14th, and was told of the oldest. Opens that waited or skipped instead would blind for good a monitor that releases a step only after opening the next |
 | A worker gets steps that do not name its group | Seen, and kept | A worker subscribes its group to the stream. Nothing is lost |
 | A monitor's backlog makes a drain fail | Not shown | A drain of one of four nodes passed with the 26 steps that the cluster had kept of 60. Tighter clusters were not tried |
-| A monitor of two ranks stalls a model whose steps come out of order, under a quota | Not tried | It was seen once |
+| A monitor of two ranks stalls a model whose steps come out of order, under a quota | Not shown | 40 steps in swapped pairs passed a quota of 16 MiB, while one rank never read |
 | A reboot lets a group skip an opened step | Fixed | [Its page](bugs/reboot_skips_opened_step.md) |
-| `delivery` falls short after a reboot | Not tried | |
-| After a salvage with a loss, a worker stands by for itself | Not tried | |
+| `delivery` falls short after a reboot | Fixed | [Its page](bugs/reboot_forgets_later_deliveries.md) |
+| After a salvage with a loss, a worker stands by for itself | Not shown | A worker kept a durable step through a reboot that lost a later one. It heard of the loss, got every other kept step, and then waited only for the model. What it gets once the model closes again was not tried |
 | A repeated import releases for a new subscription | Fixed | [Its page](bugs/repeated_import_releases_for_new_subscription.md) |
 | A refused declaration has already freed the kept step | Ruled out for `too_large` | The step stayed. By reading, a declaration that waits for the ledger does free it. That was not tried |
-| Python's `any_of` names the last reader if a repeated release fails | Not tried | By reading, it still does |
+| Python's `any_of` names the last reader if a repeated release fails | Fixed | [Its page](bugs/any_of_blames_last_reader.md) |
 | `sluice history` lists a missed step as released | Not shown | It did not after `every` was widened. Other ways to miss a step were not tried |
-| A skip is told a step late | Not tried | It was seen once, and the skip was told |
+| A skip is told a step late | Not shown | A monitor opened 1,100 of 3,000 steps, and each listed exactly the skips before it. There were no faults |
+| A displaced worker's release succeeds after a salvage | Fixed | [Its page](bugs/reboot_forgets_later_deliveries.md) |
+| A live observer pins nothing | A limit | An observer must never stall the model, and a loop of gets would renew a pin for ever. The history check holds an observer's gets to the exact bytes while steps are spilled |
 
 ## Review of the limits
 

@@ -34,7 +34,7 @@ A killed reader's release can arrive after its successor has begun. So a new rea
 
 What of a step that some ranks have released? If the job was replaced, their parts have moved, and keeping the releases leaves a band that nobody read. If ranks were added to a running job, dropping the releases gives
 a step twice. The first fix dropped the releases, and had a reader repeat its own. That [failed](bugs/growth_erases_releases.md) for every rank that did not
-use a new client's `Next`. Now the ledger keeps them apart, and waits for each rank to show which it is: one that releases another step is running on, and one that opens a new reader has restarted.
+use a new client's `Next`. Now the ledger keeps them apart, and waits for each rank to show which it is: one that releases a step of the new size, or reads on after the others have finished, is running on, and one that opens a new reader has restarted.
 
 For [a subscription that is larger than the declaration](bugs/early_subscriber_loses_ranks_to_declaration.md), the first plan was to refuse callers that state the larger size. But ranks whose job script subscribed for them state
 nothing, and would have lost half of each step as before. And the job could never have read the steps. Dealing to the larger size needs no error.

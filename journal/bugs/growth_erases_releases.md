@@ -6,7 +6,7 @@
 
 **Cause.** [Growth](added_analysis_rank_skips_backlog.md) erased the releases, and left it to the client's `Next` to repeat its own.
 
-**Fix.** The ledger keeps those releases apart. They count once the rank has released another step, and are dropped if it restarts while its group still holds the step.
+**Fix.** The ledger keeps those releases apart. They count once the rank [shows that it runs on](slow_successor_of_old_rank_skips_step.md), and are dropped if it restarts while its group still holds the step.
 
 **Cost.** One more set of ranks for each such step. An old job that runs on until the other ranks have finished a step still releases it for its successor, as ranks that were only added would make the same calls.
 

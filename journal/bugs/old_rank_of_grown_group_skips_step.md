@@ -6,9 +6,7 @@
 
 **Cause.** Only the releases from before the declaration were noted as those of another size.
 
-**Fix.** The stream notes which ranks have not restarted since the group grew. Their releases of the backlog count, but a restart voids them while the group still holds the step.
-
-**What stays.** If all other ranks of the new job finish such a step before this one has made its first call, the step is freed. Those are the calls of a job to which ranks were added, whose old rank has finished. The manual says to stop the old job first.
+**Fix.** The stream notes which ranks have not restarted since the group grew. Their releases of the backlog are set aside too, and a restart voids them. At first they still [counted until then](slow_successor_of_old_rank_skips_step.md).
 
 **Cost.** One more set of ranks for a group that has grown.
 

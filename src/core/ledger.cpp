@@ -98,7 +98,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           if (action.is_new && !action.runs_on) {
             NoteRestarted(context.state, context.stream, action.consumer);
           } else if (!action.is_new && action.runs_on) {
-            NoteWaiting(context.state, context.stream, action.consumer);
+            NoteStillReads(context.state, context.stream, action.consumer);
           }
           return {};
         } else if constexpr (std::is_same_v<Action, Confirm>) {

@@ -216,12 +216,13 @@ Status Apply(StreamContext& context, const Release& release) {
     NoteGiveUp(context.stream, release.step, consumer.group, group.released);
     group.released.AddAll();
   }
-  if (release.ranks == 0) NoteReleaseByOldJob(context.stream, *staged, *index, consumer.rank);
+  const bool in_doubt = NoteReleaseByOldJob(context.stream, *staged, *index, release);
   staged->opens.unpinned_at.erase(consumer);  // It can pin no more.
   ReckonStep(state, *staged);
   if (gives_up || staged->opens.pins.empty()) state.Touch(*staged);
   FreeIfReleased(state, *staged);
-  NoteGoneOn(state, context.stream, consumer);
+  in_doubt ? NoteStillReads(state, context.stream, consumer)
+           : NoteGoneOn(state, context.stream, consumer);
   return {};
 }
 

@@ -182,19 +182,25 @@ void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank) 
   ranks->Add(rank);
 }
 
-void NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place, Rank rank) {
-  const GroupProgress& group = staged.holders.groups[place];
-  if (!group.subscriber.empty() || !StillHolds(group)) return;
+bool NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place,
+                         const Release& release) {
+  GroupProgress& group = staged.holders.groups[place];
+  const Rank rank = release.consumer.rank;
+  const auto resized = stream.readers.resized.find(release.consumer.group);
   const std::size_t ranks = group.released.members.size();
-  const auto resized = stream.readers.resized.find(staged.GroupName(place));
   if (resized == stream.readers.resized.end() || !resized->second.of_old_job.Has(rank) ||
-      ranks <= staged.declaration().consumers[place].ranks ||
-      HasReleasedEarlier(staged, place, rank)) {
-    return;
+      release.ranks != 0 || !group.subscriber.empty() ||
+      ranks <= staged.declaration().consumers[place].ranks) {
+    return false;
   }
+  // One that is blind may be an operator's, for a rank that will show nothing more.
+  const bool in_doubt = !release.blind && !resized->second.gone_on.Has(rank);
+  if (!StillHolds(group)) return in_doubt;
   std::optional<RankSet>& earlier = staged.holders.released_earlier[place].in_other_size;
   if (!earlier) earlier = RankSet{std::vector<bool>(ranks)};
-  earlier->Add(rank);
+  if (!earlier->Has(rank)) earlier->Add(rank);
+  if (in_doubt) group.released.Erase(rank);
+  return in_doubt;
 }
 
 bool HoldsFinishedStep(const State& state, const Stream& stream, const Consumer& consumer) {
@@ -210,7 +216,7 @@ bool HoldsFinishedStep(const State& state, const Stream& stream, const Consumer&
   });
 }
 
-void NoteWaiting(State& state, Stream& stream, const Consumer& consumer) {
+void NoteStillReads(State& state, Stream& stream, const Consumer& consumer) {
   ForEachReleasedEarlier(state, stream, consumer, [&](StagedStep& staged, std::size_t place) {
     if (IsFinishedBut(staged, place, consumer.rank))
       staged.holders.groups[place].released.Add(consumer.rank);

@@ -4,10 +4,10 @@
 // the group has yet to finish is owed to as many ranks as it declares, as a later step declares,
 // or as the group has subscribed with, whichever is most.
 //
-// A rank that had released the step is not given it again, since it may just be running on. But the
-// step stays until that rank shows so, by releasing another, or by waiting for another once the
-// rest of the group has finished. If it restarts instead, it has another part to read, and is owed
-// the step anew. A restart likewise voids what a rank of the old job has released since.
+// A rank of the old job that has released the step, before the growth or since, is not given it
+// again, since it may just be running on. But the step stays until that rank shows so: it releases
+// a step that declares the new size, or it waits or releases once the rest of the group has
+// finished. If it restarts instead, it has another part to read, and is owed the step anew.
 #pragma once
 
 #include "core/records/state.h"
@@ -27,13 +27,14 @@ void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declarati
 // In a group of any size. `place` is in StepHolders::groups.
 [[nodiscard]] bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank);
 void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank);
-// For a release that has just been counted.
-void NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place, Rank rank);
+// For a release that has just been counted. True if it does not show that its rank runs on.
+[[nodiscard]] bool NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place,
+                                       const Release& release);
 // Whether some step is held only by ranks that have released it in another size, as this one has.
 [[nodiscard]] bool HoldsFinishedStep(const State& state, const Stream& stream,
                                      const Consumer& consumer);
-// The consumer has not restarted, and has no step to read.
-void NoteWaiting(State& state, Stream& stream, const Consumer& consumer);
+// The consumer has not restarted, and still reads. It lets go of such steps.
+void NoteStillReads(State& state, Stream& stream, const Consumer& consumer);
 // The consumer has released a step.
 void NoteGoneOn(State& state, Stream& stream, const Consumer& consumer);
 void NoteRestarted(State& state, Stream& stream, const Consumer& consumer);

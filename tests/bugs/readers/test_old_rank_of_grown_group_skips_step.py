@@ -3,7 +3,9 @@
 The old job is still working through its backlog when the model declares the grown group.
 """
 
-from lab import Lab, declaration, expect, filled
+import pytest
+
+from lab import Lab, declaration, expect, filled, open_bug
 
 OLD_RANK = """
     step = client.reader("s", "g", 1).next()
@@ -46,3 +48,49 @@ def test_a_new_rank_of_a_grown_group_keeps_its_releases(lab: Lab) -> None:
         step = cluster.connect().reader("s", "g", 1).next()
         expect(step.number == number, f"a restarted rank gets step {step.number} again")
         step.release()
+
+
+def replace_job(lab: Lab, *, old_steps: int) -> None:
+    """The new job's other ranks finish step 0 before rank 1 has made its first call."""
+    cluster = lab.up()
+    old = cluster.connect().reader("s", "g", 1)
+    with cluster.connect().writer("s") as model:
+        for number in range(2):
+            model.put(number, filled(4), declaration(4, consumers={"g": 2}))
+        first = old.next()
+        model.put(2, filled(4), declaration(4, consumers={"g": 4}))
+    for number in range(old_steps):
+        (old.next() if number else first).release()
+    old.close()
+    for rank in (0, 2, 3, 1):
+        step = cluster.connect().reader("s", "g", rank).next()
+        expect(step.number == 0, f"the new rank {rank} never gets its part of step 0")
+        step.release()
+
+
+def test_slow_successor_of_old_rank_skips_step(lab: Lab, trigger: bool) -> None:
+    replace_job(lab, old_steps=2 if trigger else 0)
+
+
+@open_bug("old_job_reads_step_of_grown_group")
+def test_old_job_reads_step_of_grown_group(lab: Lab, trigger: bool) -> None:
+    replace_job(lab, old_steps=3 if trigger else 2)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 0, 1), (0, 2, 1)])
+def test_ranks_that_run_on_free_a_grown_groups_backlog(lab: Lab, order: tuple[int, ...]) -> None:
+    cluster = lab.up()
+    readers = [cluster.connect().reader("s", "g", rank) for rank in range(3)]
+    with cluster.connect().writer("s") as model:
+        for number in range(4):
+            model.put(number, filled(4), declaration(4, consumers={"g": 2}))
+        for reader in readers[:2]:
+            reader.next().release()
+        model.put(4, filled(4), declaration(4, consumers={"g": 3}))
+    for number in range(1, 5):
+        for rank in order:
+            step = readers[rank].next()
+            assert step.number == number
+            step.release()
+        expect(min(cluster.steps(), default=5) >= number, cluster.steps())
+    expect(not cluster.steps(), cluster.steps())

@@ -98,6 +98,7 @@ TEST_F(OwedSteps, StayUntilARankOfAGrownGroupShowsThatItRunsOn) {
   Read({"g", 1}, 0);
   ocean_.declaration.consumers = {{"g", 3}};
   ASSERT_TRUE(ocean_.Puts(1, 2));
+  BeginReading({"g", 0});
   for (const Rank rank : {0, 2}) Read({"g", rank}, 0);
   EXPECT_THAT(ocean_.Live(), ElementsAre(0, 1));
   Read({"g", 1}, 1);
