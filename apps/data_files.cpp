@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -74,15 +73,6 @@ Status CheckInherited(int descriptor, const fs::path& path) {
 
 int Examine(const fs::path& path, struct stat& info) {
   return path == "-" ? ::fstat(STDIN_FILENO, &info) : ::stat(path.c_str(), &info);
-}
-
-// Without one, the draft must lose any that its folder has given it.
-bool CopyAccessList(const fs::path& from, int draft) {
-  const char* const name = "system.posix_acl_access";
-  std::vector<char> list(XATTR_SIZE_MAX);
-  const ssize_t size = ::getxattr(from.c_str(), name, list.data(), list.size());
-  if (size >= 0) return ::fsetxattr(draft, name, list.data(), size, 0) == 0;
-  return ::fremovexattr(draft, name) == 0 || errno == ENODATA || errno == ENOTSUP;
 }
 
 }  // namespace
@@ -200,7 +190,7 @@ void OutputFile::OpenDraft(const struct stat* replaced) {
   // Only root can keep the owner. The rights of a group that cannot be kept pass to no other.
   const bool same_group = ::fchown(descriptor, replaced->st_uid, replaced->st_gid) == 0 ||
                           ::fchown(descriptor, static_cast<uid_t>(-1), replaced->st_gid) == 0;
-  const bool same_rights = CopyAccessList(path_, descriptor) && same_group;
+  const bool same_rights = wire::CopyAccessList(path_, descriptor) && same_group;
   // It fails only where the file system has no permissions to keep.
   ::fchmod(descriptor, replaced->st_mode & (same_rights ? ACCESSPERMS : S_IRWXU | S_IRWXO));
 }

@@ -142,11 +142,7 @@ Status EditClusterFile(const std::filesystem::path& file_or_folder, const auto& 
       return ReadCards(document, edited);
     });
     if (!readable) return readable;
-    if (Status written = WriteJson(path, document); !written) return written;
-    // Only root may keep the owner, and only a member the group.
-    std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
-    if (::chmod(path.c_str(), before.st_mode & ALLPERMS) == 0) return {};
-    return Fail(FileError("write", path, errno));
+    return WriteJson(path, document, Rights::kAsBefore);
   });
 }
 

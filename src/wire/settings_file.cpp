@@ -1,13 +1,16 @@
 #include "wire/settings_file.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
 #include <memory>
 #include <system_error>
+#include <vector>
 
 #include "io/descriptor.h"
 
@@ -45,7 +48,25 @@ File OpenAfresh(const std::filesystem::path& path) {
   return {std::fopen(path.c_str(), "re"), &std::fclose};
 }
 
+bool CopyRights(const std::filesystem::path& from, int draft) {
+  struct stat before {};
+  if (::stat(from.c_str(), &before) != 0) return false;
+  // Only root may keep the owner, and only a member the group.
+  std::ignore = ::fchown(draft, ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
+  // With an access list, the group's bits are its mask, which must not pass to the group.
+  const mode_t kept = CopyAccessList(from, draft) ? ALLPERMS : ALLPERMS & ~S_IRWXG;
+  return ::fchmod(draft, before.st_mode & kept) == 0;
+}
+
 }  // namespace
+
+bool CopyAccessList(const std::filesystem::path& from, int draft) {
+  const char* const name = "system.posix_acl_access";
+  std::vector<char> list(XATTR_SIZE_MAX);
+  const ssize_t size = ::getxattr(from.c_str(), name, list.data(), list.size());
+  if (size >= 0) return ::fsetxattr(draft, name, list.data(), size, 0) == 0;
+  return ::fremovexattr(draft, name) == 0 || errno == ENODATA || errno == ENOTSUP;
+}
 
 Error FileError(std::string_view verb, const std::filesystem::path& path, int cause) {
   return {Code::kSystem, fmt::format("cannot {} {}: {}", verb, Quoted(path.native()),
@@ -81,13 +102,15 @@ Result<std::string> ReadText(const std::filesystem::path& path, Trust trust) {
   return text;
 }
 
-Status WriteText(const std::filesystem::path& path, std::string_view text) {
+Status WriteText(const std::filesystem::path& path, std::string_view text, Rights rights) {
   std::string draft = path.native() + std::string(kDraftSuffix);
   const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
   const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "w"), &std::fclose);
   if (!file) return Fail(FileError("create", path, errno));
   const bool written = std::fwrite(text.data(), 1, text.size(), file.get()) == text.size() &&
-                       std::fflush(file.get()) == 0 && ::fsync(::fileno(file.get())) == 0 &&
+                       std::fflush(file.get()) == 0 &&
+                       (rights == Rights::kOwnerOnly || CopyRights(path, descriptor)) &&
+                       ::fsync(::fileno(file.get())) == 0 &&
                        std::rename(draft.c_str(), path.c_str()) == 0;
   if (written) {
     SyncNameOf(path);
@@ -116,9 +139,9 @@ void RemoveText(const std::filesystem::path& path) {
   ::unlink(path.c_str());
 }
 
-Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document) {
+Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document, Rights rights) {
   try {
-    return WriteText(path, document.dump(2) + "\n");
+    return WriteText(path, document.dump(2) + "\n", rights);
   } catch (const nlohmann::json::type_error&) {
     return Fail(Code::kInvalidArgument, "cannot write {}: a name or path in it is not UTF-8",
                 Quoted(path.native()));

@@ -1,4 +1,4 @@
-// Small text and JSON files, which only their owner can read.
+// Small text and JSON files, which at first only their owner can read.
 #pragma once
 
 #include <filesystem>
@@ -23,12 +23,22 @@ enum class Trust : std::uint8_t {
   kOwn,
 };
 
+// Who may read a file that has been written.
+enum class Rights : std::uint8_t {
+  kOwnerOnly,
+  kAsBefore,  // By the owner, group, mode and access list of the file that it replaces.
+};
+
+// If `from` has none, the draft loses any that its folder has given it.
+[[nodiscard]] bool CopyAccessList(const std::filesystem::path& from, int draft);
+
 // Without a byte order mark. kUnavailable if the file is not there, and kDenied if it, or a link to
 // it, is not to be believed.
 [[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path,
                                            Trust trust = Trust::kAnyone);
 // Readers see the old contents or the new, never a part. The new outlast a power cut.
-[[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text);
+[[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text,
+                               Rights rights = Rights::kOwnerOnly);
 // Makes the creation or removal of that name outlast a power cut, where its folder can be synced.
 void SyncNameOf(const std::filesystem::path& path);
 // Removes such a file, and what interrupted writes of it have left.
@@ -51,6 +61,7 @@ template <class Interpret>
   }
 }
 
-[[nodiscard]] Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document);
+[[nodiscard]] Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document,
+                               Rights rights = Rights::kOwnerOnly);
 
 }  // namespace sluice::wire
