@@ -20,6 +20,9 @@ What testers suspected, and what became of it. A link leads to the bug's page, w
 | A put traps under Clang | Fixed: [clang_kernel_traps_in_put](bugs/clang_kernel_traps_in_put.md) |
 | `work` passes on an ignored SIGXFSZ | Fixed: [work_passes_on_ignored_sigxfsz](bugs/work_passes_on_ignored_sigxfsz.md) |
 | `get` does not sync its file | Fixed: [power_cut_empties_file_of_released_step](bugs/power_cut_empties_file_of_released_step.md) |
+| The PyTorch loader dies of `conflict` after a pause | Fixed: [manual_loader_dies_after_pause](bugs/manual_loader_dies_after_pause.md) |
+| The PyTorch loader stands by for its own steps while a traceback lives | Fixed: [manual_loader_leaves_steps_with_traceback](bugs/manual_loader_leaves_steps_with_traceback.md). Also tried with Ctrl-C while a batch fills |
+| `open_member` releases a step that its caller still has | Fixed: [ensemble_recipe_releases_held_step](bugs/ensemble_recipe_releases_held_step.md) |
 | The chain of jobs never rewinds, or rewinds by the last step exported | Fixed: [slurm_chain_cannot_restart_model](bugs/slurm_chain_cannot_restart_model.md) |
 | The third job imports the first's steps | Fixed: [carry_recipe_repeats_first_jobs_steps](bugs/carry_recipe_repeats_first_jobs_steps.md) |
 | The export races the last puts after USR1 | Fixed: `test_slurm_export_races_last_put` |
