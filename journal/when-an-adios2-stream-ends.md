@@ -41,7 +41,7 @@ have every step that it put, whole, as after any `Close`.
 
 **Review.** Another model agrees. The exit code does not exist until `MPI_Finalize` has returned, which may need the reader's end.
 
-## A step of attributes alone was tried twice
+## A step of attributes alone took three tries
 
 BP5 makes a step for a stream that is closed without one, which keeps its attributes. The plugin did so too for a while.
 But a program that makes an empty stream and then appends had its outputs numbered from 1, so its unchanged `FirstStep`
@@ -54,4 +54,7 @@ ranks took its place. That was undone too, for three reasons:
 - A rerun was refused over the unread step of a stream that nobody reads.
 - A put from an exit handler crashed, since the thread's own storage was gone by then.
 
-A fix needs attributes that belong to the stream and take no step's number. Until then they are dropped.
+In the third, which stays, the attributes belong to the stream. `Close` leaves them in its record in the ledger, where a
+first step or a rewind deletes them. A reader that comes to the end without having had a step is given them as one. So
+no number is taken, no rerun is refused, and nothing is put at an exit. Nobody releases them either. The ledger
+therefore keeps them only within the streams' share of its memory, and of a dormant stream only that there were some.

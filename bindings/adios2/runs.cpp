@@ -185,7 +185,8 @@ Result<Run> BeginAnew(const std::string& stream, std::optional<std::uint64_t> ke
   if (!settings.first_step || openers.AreWholeJob()) return run;
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
-        return client::ArchiveCalls(client).Mark(stream, Encode(openers.MarkOf(run.key, run.step)),
+        return client::ArchiveCalls(client).Mark(stream,
+                                                 {Encode(openers.MarkOf(run.key, run.step))},
                                                  std::max(settings.open_timeout, kLeastPatience));
       })
       .map([&] { return run; });

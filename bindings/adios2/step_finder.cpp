@@ -59,6 +59,21 @@ Result<std::vector<StepRange>> StepFinder::SkippedAtEnd() const {
   return reader_.Skipped(std::max(patience_.for_cluster, kLeastPatience));
 }
 
+Result<std::optional<Bytes>> StepFinder::TakeLeftAttributes() {
+  if (has_read_ || has_taken_attributes_) return std::nullopt;
+  const Result<wire::StreamImage> image =
+      client::ArchiveCalls(patience_.client)
+          .Read({stream_, 0}, std::max(patience_.for_cluster, kLeastPatience));
+  if (!image) return Fail(image.error());
+  has_taken_attributes_ = image->parting_note.has_value();
+  if (!image->parting_note || !image->parting_note->empty()) return image->parting_note;
+  return Fail(
+      Code::kTooLarge,
+      "stream {} has ended with attributes and no step, and the cluster had no room to keep "
+      "them. Have its writer call BeginStep and EndStep",
+      Quoted(stream_));
+}
+
 Result<OpenStep> StepFinder::Next(Timeout timeout) {
   const Instant began = Clock::now();
   if (!writer_due_) writer_due_ = began + settings_.open_timeout;

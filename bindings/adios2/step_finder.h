@@ -22,6 +22,8 @@ class StepFinder {
   void Unsubscribe() const;  // For rank 0.
   // For rank 0, at the end of the stream.
   [[nodiscard]] Result<std::vector<StepRange>> SkippedAtEnd() const;
+  // Likewise, and only once: the encoded Catalog of a run that had attributes and no step.
+  [[nodiscard]] Result<std::optional<Bytes>> TakeLeftAttributes();
 
   // For rank 0. The group's next run is not given a kRewound or kDataLost again.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
@@ -51,6 +53,7 @@ class StepFinder {
   // Until then, a stream that has ended may be one of an earlier run.
   std::optional<Instant> writer_due_;
   bool has_read_ = false;
+  bool has_taken_attributes_ = false;
   bool has_waited_ = false;  // For a step of an open stream, whose end is then no earlier run's.
   bool answered_ = false;    // The cluster has answered `reader_`.
   std::optional<Step> reached_;  // If known: the group has seen only steps before this one.

@@ -17,6 +17,7 @@ struct Choice {
   Step step = 0;
   std::uint64_t fingerprint = 0;
   std::vector<StepRange> skipped{};
+  std::optional<Bytes> attributes{};  // If they are all that the step has.
 };
 
 void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
@@ -39,11 +40,15 @@ StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& s
 }
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout, const std::function<void()>& show) {
-  if (open_) Refuse("BeginStep was called inside a step");
+  if (in_step()) Refuse("BeginStep was called inside a step");
   for (bool asked_again = false;; asked_again = true) {
     std::uint64_t fingerprint = 0;
     const adios2::StepStatus status = Choose(timeout, fingerprint);
     if (status != adios2::StepStatus::OK) return status;
+    if (has_only_attributes_) {
+      Together(ranks_, show);
+      return status;
+    }
     const Result<OpenStep> own = open_ ? *open_ : finder_.Open(step_, fingerprint);
     try {
       ReadHeader(own);
@@ -72,6 +77,11 @@ adios2::StepStatus StepReader::Choose(Timeout timeout, std::uint64_t& fingerprin
       choice = skipped ? Choice{choice.failure, {}, 0, 0, *skipped}
                        : Choice{skipped.error().code, skipped.error().message};
     }
+    if (choice.failure == Code::kEndOfStream) {
+      const Result<std::optional<Bytes>> left = finder_.TakeLeftAttributes();
+      if (!left) choice = {left.error().code, left.error().message};
+      if (left && *left) choice = {.attributes = *left};
+    }
   }
   choice = Must(Decode<Choice>(ranks_.Broadcast(Encode(choice))));
   skipped_ = std::move(choice.skipped);
@@ -83,7 +93,14 @@ adios2::StepStatus StepReader::Choose(Timeout timeout, std::uint64_t& fingerprin
 
   step_ = choice.step;
   fingerprint = choice.fingerprint;
+  if (choice.attributes) TakeAttributesAlone(*choice.attributes);
   return adios2::StepStatus::OK;
+}
+
+void StepReader::TakeAttributesAlone(ByteView catalog) {
+  header_ = {{{}, Must(Decode<Catalog>(catalog)).attributes}, {}};
+  places_.clear();
+  has_only_attributes_ = true;
 }
 
 void StepReader::ReadHeader(const Result<OpenStep>& step) {
@@ -173,7 +190,7 @@ std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
 }
 
 std::size_t StepReader::Find(const std::string& name) const {
-  if (!open_) Refuse("a stream can be read only between BeginStep and EndStep");
+  if (!in_step()) Refuse("a stream can be read only between BeginStep and EndStep");
   return FindBlocks(name);
 }
 
@@ -377,6 +394,7 @@ void StepReader::AddAroundHoles(const Target& target, bool zeroes, std::vector<T
 }
 
 void StepReader::EndStep() {
+  if (std::exchange(has_only_attributes_, false)) return;
   if (!open_) Refuse("EndStep was called outside a step");
   try {
     Together(ranks_, [this] {
@@ -405,6 +423,7 @@ void StepReader::Close() {
 void StepReader::PutBack() {
   if (open_) open_->PutBack();
   open_.reset();
+  has_only_attributes_ = false;
   targets_.clear();
   unmet_ = {};
   dropped_gets_ = false;

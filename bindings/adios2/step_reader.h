@@ -26,7 +26,7 @@ class StepReader {
   StepReader(const std::string& stream, Ranks ranks, const Settings& settings);
 
   [[nodiscard]] Step step() const { return step_; }
-  [[nodiscard]] bool in_step() const { return open_.has_value(); }
+  [[nodiscard]] bool in_step() const { return open_ || has_only_attributes_; }
   [[nodiscard]] const Header& header() const { return header_; }
   // As the last BeginStep was told, also at the end of the stream.
   [[nodiscard]] const std::vector<StepRange>& skipped() const { return skipped_; }
@@ -55,8 +55,9 @@ class StepReader {
   void Close();
 
  private:
-  // These two are collective. Rank 0 opens the step that it chooses.
+  // These three are collective. Rank 0 opens the step that it chooses.
   [[nodiscard]] adios2::StepStatus Choose(Timeout timeout, std::uint64_t& fingerprint);
+  void TakeAttributesAlone(ByteView catalog);
   void ReadHeader(const Result<OpenStep>& step);
   // Leaves the step, if there is one, without releasing it.
   void PutBack();
@@ -86,7 +87,8 @@ class StepReader {
   Step step_ = 0;
   std::vector<StepRange> skipped_;
   std::optional<OpenStep> open_;
-  std::optional<OpenStep> owed_;  // It has ended, but its release has not succeeded.
+  bool has_only_attributes_ = false;  // The step is no Sluice step, but what its stream was left.
+  std::optional<OpenStep> owed_;      // It has ended, but its release has not succeeded.
   bool dropped_gets_ = false;
   UnmetReads unmet_;
   Header header_;

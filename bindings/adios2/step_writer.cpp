@@ -5,11 +5,13 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/archive_calls.h"
 #include "extremes.h"
 #include "geometry/strided.h"
 #include "held_streams.h"
 #include "precision.h"
 #include "protocol/declaration.h"
+#include "protocol/stream_commands.h"
 
 namespace sluice::adios {
 namespace {
@@ -186,6 +188,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
+  if (run_.step == 0 && any[1] > 0) LeaveAttributes(attributes);
   // A program that only makes an empty stream is about to append to it.
   const bool may_append = run_.came_back || !has_sent_;
   if (settings_.stream_end == StreamEnd::kExit ||
@@ -193,6 +196,22 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
     return HoldStream(stream_, settings_, ranks_.rank(), writer_);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
+}
+
+void StepWriter::LeaveAttributes(const std::vector<Attribute>& attributes) {
+  std::map<std::string, Attribute> last;
+  for (const Attribute& one : Agree({{}, attributes}).attributes) last[one.name] = one;
+  Catalog all;
+  std::ranges::copy(std::views::values(last), std::back_inserter(all.attributes));
+  Bytes note = Encode(all);
+  if (note.size() > core::Mark::kMaxPartingBytes) note.clear();
+  Status left;
+  if (ranks_.rank() == 0) {
+    left = client::ArchiveCalls(patience_.client)
+               .Mark(stream_, {{}, note}, std::max(patience_.for_cluster, kLeastPatience));
+  }
+  // Otherwise another run has begun, which discards this one's.
+  MustAll(ranks_, left || IsRetryable(left.error().code) ? left : Status());
 }
 
 void StepWriter::CheckNotTorn() const {

@@ -36,6 +36,7 @@ class StepWriter {
   void NoteVariables(const std::function<bool(const std::string&)>& is_defined);
   void EndStep(std::vector<Attribute> attributes);
   // Ends the step if any rank is in one. A program without variables gets one for its attributes.
+  // One with variables may yet append its first output, so it leaves them as the stream's own.
   // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 
@@ -59,6 +60,8 @@ class StepWriter {
   void Keep(const Variable& variable, Held& block);
   [[nodiscard]] Bytes ValuesOf(const Variable& variable, const Held& block) const;
   void Send(std::vector<Attribute> attributes);
+  // Collective.
+  void LeaveAttributes(const std::vector<Attribute>& attributes);
   // These two are collective. `elements` are those that all ranks have put, by variable.
   void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
   void CheckExemptions(const Catalog& catalog);

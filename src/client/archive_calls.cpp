@@ -135,9 +135,10 @@ Status ArchiveCalls::Rewind(const std::string& stream, const wire::Rewind& rewin
   });
 }
 
-Status ArchiveCalls::Mark(const std::string& stream, Bytes note, Timeout timeout) const {
+Status ArchiveCalls::Mark(const std::string& stream, const wire::Mark& mark,
+                          Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.Administer(tries, stream, wire::Mark{std::move(note)});
+    return session.Administer(tries, stream, mark);
   });
 }
 

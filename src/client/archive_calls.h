@@ -44,7 +44,8 @@ class ArchiveCalls {
   [[nodiscard]] Status Rewind(const std::string& stream, const wire::Rewind& rewind,
                               Timeout timeout) const;
   // In the client's attempt. See wire::Mark.
-  [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;
+  [[nodiscard]] Status Mark(const std::string& stream, const wire::Mark& mark,
+                            Timeout timeout) const;
   // In whatever attempt.
   [[nodiscard]] Status Claim(const std::string& stream, const wire::ClaimGroup& claim,
                              Timeout timeout) const;

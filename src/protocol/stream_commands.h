@@ -49,6 +49,10 @@ struct Rewind {
 struct Mark {
   static constexpr std::size_t kMaxBytes = 64;
   Bytes note;
+  // Or one for readers, from a run that has no step to carry it. The last stands, until a step or a
+  // rewind. Nobody releases it, so the ledger empties one that it has no room for.
+  static constexpr std::size_t kMaxPartingBytes = 64 * kKiB;
+  std::optional<Bytes> parting_note{};
 };
 // From the leader: a rewind that was refused as late has not come again. See late_commands.h.
 struct EndHold {

@@ -150,6 +150,7 @@ struct Rewind {
 };
 struct Mark {
   Bytes note;
+  std::optional<Bytes> parting_note{};
 };
 // The ledger's Subscribe and Unsubscribe.
 struct JoinStream {

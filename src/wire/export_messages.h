@@ -78,6 +78,7 @@ struct StreamImage {
   std::uint64_t earlier_source = 0;           // Of the `earlier_origin`.
   std::optional<Step> lost_to_observers{};
   std::map<std::string, std::uint64_t> quotas_sized_for{};  // With the lists. See core::SetQuota.
+  std::optional<Bytes> parting_note{};                      // See core::Mark.
 };
 
 }  // namespace sluice::wire

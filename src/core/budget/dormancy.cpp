@@ -77,6 +77,7 @@ void Strip(Stream& stream) {
   for (Postponed& news : std::views::values(stream.news.postponed)) news.at = 0;
   ForgetWhenChanged(stream.subscriptions);
   stream.readers.withdrawn = {};
+  if (stream.parting_note) stream.parting_note = Bytes();
   stream.room = {};
   stream.lists.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.writers.opens_from = stream.dormancy.finished_at = 0;
@@ -195,6 +196,13 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
               "the ledger has no room for more than its {} streams; close some, or raise the "
               "nodes' --memory (the limit is {} streams)",
               state.streams.size() - 1, kMaxStreams);
+}
+
+bool HasRoomForNote(const State& state, std::uint64_t bytes) {
+  const std::uint64_t cost = 2 * bytes;
+  return bytes <= Mark::kMaxPartingBytes &&
+         state.stream_metadata_bytes + cost <= ShareOfStreams(state) &&
+         state.metadata_bytes + cost <= MetadataBudget(state);
 }
 
 void EndDormancy(State& state, const std::string& name) {

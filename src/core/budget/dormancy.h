@@ -23,6 +23,8 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 // take too much memory. None is ever forgotten, so a name that is not `dormant` is refused once
 // the ledger cannot remember more.
 [[nodiscard]] Status MakeRoomForNewStream(State& state, bool dormant);
+// For a parting note, which must not take what steps or other streams need.
+[[nodiscard]] bool HasRoomForNote(const State& state, std::uint64_t bytes);
 [[nodiscard]] Status Apply(State& state, const ForgetStreams& forget);
 // For a recalled stream that stays among the state's.
 void EndDormancy(State& state, const std::string& name);

@@ -233,6 +233,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += stream.loss->dropped.notes() * kNote + stream.loss->earlier_for.size() * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
+  if (const auto& note = stream.parting_note) bytes += Cost(Block(note->size()), note->size());
   for (const auto* groups : {&stream.news.groups, &stream.news.leavers}) {
     for (const auto& [named, group] : *groups) {
       bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;

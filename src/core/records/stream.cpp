@@ -38,6 +38,7 @@ void Stream::NoteDeclaration(const StagedStep& staged) {
   writers.missed = {writers.lost.begin(), writers.lost.lower_bound(participants)};
   writers.former.missed.EraseFrom(participants);
   writers.newest_discarded = false;
+  parting_note.reset();
   ending.OnStepDeclared(staged.declared_at);
   beginning.written_from = std::min(beginning.written_from.value_or(staged.step), staged.step);
 }

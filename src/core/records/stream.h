@@ -257,7 +257,8 @@ struct Stream {
   std::optional<Loss> loss;
   Gaps gaps;
   std::optional<StreamOrigin> origin;
-  Bytes mark;  // See Mark.
+  Bytes mark;  // See Mark, for both.
+  std::optional<Bytes> parting_note;
 
   Writers writers;
   Readers readers;

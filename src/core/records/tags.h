@@ -196,6 +196,7 @@ struct Tags<core::Stream> {
     field(850, stream.writers.taken_at);
     field(870, stream.room.accepted_bytes);
     field(920, stream.news.gaps_told);
+    field(950, stream.parting_note);
   }
 };
 

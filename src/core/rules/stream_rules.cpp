@@ -93,6 +93,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.ForgetWriters();
   if (!restores) stream.readers.retired.clear();
   if (!rewind.keeps_mark) stream.mark = Bytes();
+  stream.parting_note.reset();
   stream.ending.Open();
   if (std::optional<Loss>& loss = stream.loss) {
     stream.beginning.is_resumed = AwaitsWriter(stream);
@@ -126,6 +127,9 @@ Status Apply(StreamContext& context, const Mark& mark) {
     return Fail(Code::kTooLarge, "a stream's mark can have {} bytes", Mark::kMaxBytes);
   }
   if (context.stream.mark.empty()) context.stream.mark = mark.note;
+  if (const std::optional<Bytes>& note = mark.parting_note; note && context.stream.End() == 0) {
+    context.stream.parting_note = HasRoomForNote(context.state, note->size()) ? *note : Bytes();
+  }
   return {};
 }
 

@@ -51,7 +51,8 @@ bool IsSound(const Stream& stream) {
          (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
          std::ranges::all_of(stream.news.groups, sound_group) &&
          std::ranges::all_of(stream.news.leavers, sound_leaver) && CheckDeclaration(settings) &&
-         core::IsSound(stream.subscriptions);
+         core::IsSound(stream.subscriptions) &&
+         (!stream.parting_note || stream.parting_note->size() <= Mark::kMaxPartingBytes);
 }
 
 // With nothing else of the stream.
@@ -84,6 +85,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.epochs.rewinds = from.epochs.rewinds;
   for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
   to.gaps = from.gaps;
+  to.parting_note = from.parting_note;
   to.beginning.is_resumed = from.beginning.is_resumed;
   if (to.beginning.is_resumed) {
     to.beginning.restored_to = from.beginning.restored_to;

@@ -43,6 +43,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   image.end = stream.End();
   image.mark = stream.mark;
+  image.parting_note = stream.parting_note;
   image.index = state.index;
   image.attempt_at_salvage = stream.epochs.attempt_at_era;
   image.awaits_writer = core::AwaitsWriter(stream);

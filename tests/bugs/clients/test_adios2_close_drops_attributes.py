@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from lab import Lab, Outcome, expect, open_bug, run, wait_until
-from lab.adios import ENVIRONMENT, PREFIX
+from lab import Lab, Outcome, expect, run, wait_until
+from lab.adios import ENVIRONMENT, PREFIX, adios, throws
 
 
 def fussy_writer(lab: Lab, engine: str, case: str, **variables: str) -> Outcome:
@@ -22,13 +22,47 @@ def fussy_writer(lab: Lab, engine: str, case: str, **variables: str) -> Outcome:
     return run(program, engine, case, env=ENVIRONMENT | variables)
 
 
-@open_bug("adios2_close_drops_attributes")
 def test_adios2_close_drops_attributes(lab: Lab, trigger: bool) -> None:
     lab.up()
     case = "unused-variable" if trigger else "plain"
     assert fussy_writer(lab, "BP5", case).must().text == "seed 42\nend\n"
     ended = fussy_writer(lab, "Plugin", case)
     expect(ended.text == "seed 42\nend\n", f"the reader said {ended.text!r} {ended.err[:200]}")
+
+
+def without_a_step(attributes: str) -> str:
+    return f"write grid; put t 1 0 0; close; {attributes}; write s; close"
+
+
+def read(calls: str, ranks: int = 1) -> list[str]:
+    """A reader of an ended stream that has no step first waits that long for another run."""
+    return adios(f"read s; {calls}; close", ranks, OpenTimeoutSecs=5)
+
+
+def test_attributes_without_a_step_are_read_as_from_a_file(lab: Lab) -> None:
+    lab.up()
+    model = without_a_step("attribute a first; @2 attribute a last")
+    analysis = "between; begin; between; has t; end; between; begin"
+    assert adios(model, 3, "BP5") == []
+    assert adios(model, 3) == []
+    for calls in analysis, "all a":
+        assert read(calls, 2) == adios(f"read s; {calls}; close", 2, "BP5")
+
+
+def test_attributes_without_a_step_last_until_the_next_run(lab: Lab) -> None:
+    cluster = lab.up()
+    assert adios(without_a_step("attribute a old")) == []
+    cluster.sluice("export", "--to", "saved").must()
+    lab.up().sluice("import", "--from", "saved").must()
+    assert read("all a") == ["old", "end"]
+    assert adios("write s; close") == []
+    assert read("all a") == ["end"]
+
+
+def test_attributes_that_were_not_kept_are_reported(lab: Lab) -> None:
+    lab.up()
+    assert adios(without_a_step(f"attribute a {'x' * 70_000}")) == []
+    assert throws(read("all a"), "no room to keep them")
 
 
 def test_adios2_inherited_rank_discards_turn(lab: Lab, trigger: bool) -> None:

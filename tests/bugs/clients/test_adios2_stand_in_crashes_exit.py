@@ -1,4 +1,4 @@
-"""A model without MPI exits cleanly, and its stream with no output delivers its attributes.
+"""A model without MPI exits cleanly, though its stream with no output has attributes.
 
 An attempt to give attributes a step of their own broke that.
 """

@@ -47,5 +47,27 @@ TEST(Mark, StandsUntilAnotherRunBegins) {
   EXPECT_EQ(stream.mark, second);
 }
 
+TEST(Mark, APartingNoteStandsUntilAStepOrARewind) {
+  Rig rig;
+  const auto leave = [&](std::size_t bytes) {
+    ASSERT_FALSE(rig.Apply("sst", core::Mark{{}, Bytes(bytes)}).error);
+  };
+  ASSERT_FALSE(rig.Apply("sst", core::Rewind{.token = Token{1}}).error);
+  const core::Stream& stream = rig.state().streams.at("sst");
+  leave(1);
+  leave(2);
+  EXPECT_EQ(stream.parting_note, Bytes(2));
+  leave(core::Mark::kMaxPartingBytes + 1);
+  EXPECT_EQ(stream.parting_note, Bytes());
+  ASSERT_FALSE(rig.Apply("sst", core::Rewind{.token = Token{2}}).error);
+  EXPECT_FALSE(stream.parting_note);
+
+  leave(3);
+  ASSERT_FALSE(rig.Apply("sst", DeclareOf(0, StepOf(100, 1, 1))).error);
+  EXPECT_FALSE(stream.parting_note);
+  leave(4);
+  EXPECT_FALSE(stream.parting_note);
+}
+
 }  // namespace
 }  // namespace sluice::test
