@@ -6,6 +6,7 @@ stream, from which rank 0 saves the results and draws them. Under srun, leave RA
 
 import os
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -35,8 +36,19 @@ def add_up(reader: sluice.Reader, rows: slice, file: Path) -> Sums:
     """Reads this rank's part of each step, until the model closes the stream.
 
     A released step is gone, so the sums are saved first. A rank that is started again goes on from
-    them, and may be given the step that it saved last once more.
+    them, even if it had finished, and may be given the step that it saved last once more.
     """
+    while True:
+        try:
+            return add_steps(reader, rows, file)
+        except sluice.errors.RewoundError as error:
+            if error.step == FIRST_STEP:
+                file.unlink(missing_ok=True)
+            elif file.exists() and np.load(file)["last"][0] >= error.step:
+                sys.exit(f"{file} has steps that were taken back: rewind to step {FIRST_STEP}")
+
+
+def add_steps(reader: sluice.Reader, rows: slice, file: Path) -> Sums:
     sums = dict(np.load(file)) if file.exists() else None
     for step in reader:
         if step.number == FIRST_STEP:
@@ -71,10 +83,10 @@ def analyse(folder: Path, ranks: int, rank: int) -> None:
         writer.put(0, band, layout, start=(rows.start, 0))
 
     if rank == 0:
-        with client.reader("summary", "report").open(0) as step:
+        finished = suppress(sluice.errors.AlreadyFreedError)  # By an earlier launch.
+        with finished, client.reader("summary", "report").open(0) as step:
             report(step.read(), folder)
             step.release()
-    file.unlink()
 
 
 def report(results: dict[str, Field], folder: Path) -> None:
