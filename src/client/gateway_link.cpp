@@ -233,7 +233,11 @@ Address GatewayLink::Choose() {
     return *answering;
   }
   // With a slow name server each new name is silent, and the first has been found by now.
-  if (!silent_.empty() && silent_.size() % kSilencesBeforeReturning == 0) return silent_.front();
+  // Only straight after a silence, since that one may now refuse.
+  if (!silent_.empty() && silent_.size() % kSilencesBeforeReturning == 0 &&
+      address_ == silent_.back() && address_ != silent_.front()) {
+    return silent_.front();
+  }
   std::vector<const Address*> choices;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     const ClusterMap::Node& node = map_.nodes[id];
