@@ -22,7 +22,7 @@ add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp foreign_ste
                                  settings.cpp stack_search.cpp step_finder.cpp step_reader.cpp
                                  step_writer.cpp)
 sluice_unity(sluice_adios2)
-target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
+target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core ${CMAKE_DL_LIBS})
 # ADIOS2 unloads its plugins, but this one has threads and streams that last until the program ends.
 target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete)
 if(ADIOS2_HAVE_MPI)

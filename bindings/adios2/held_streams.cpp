@@ -1,11 +1,15 @@
 #include "held_streams.h"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <map>
 #include <mutex>
+#include <ranges>
 
 #include "patience.h"
 #include "ranks.h"
@@ -16,6 +20,7 @@ namespace {
 struct Hold {
   Writer writer;
   Timeout patience;
+  bool may_be_awaited;  // By a reader in the same job, for which MPI_Finalize waits in turn.
 };
 
 // By cluster and stream. On another communicator, a process may have had another rank.
@@ -53,6 +58,28 @@ void EndAllHolds() {
   holder.process = 0;
 }
 
+bool PythonIsEnding() {
+  return std::ranges::any_of(
+      std::array{"Py_IsFinalizing", "_Py_IsFinalizing"}, [](const char* name) {
+        const auto ask =
+            reinterpret_cast<int (*)()>(::dlsym(RTLD_DEFAULT, name));  // NOLINT(*-cast)
+        return ask != nullptr && ask() != 0;
+      });
+}
+
+// mpi4py finalizes as the interpreter ends, also after an exception. The exit code follows at once.
+void EndHoldsAtFinalize() {
+  if (!PythonIsEnding()) return EndAllHolds();
+  Holder& holder = TheHolder();
+  if (holder.process != ::getpid() || holder.has_failed) return;
+  const std::scoped_lock lock(holder.mutex);
+  std::erase_if(holder.holds, [](const auto& stream) {
+    const bool ends = std::ranges::any_of(std::views::values(stream.second), &Hold::may_be_awaited);
+    if (ends) End(stream.second);
+    return ends;
+  });
+}
+
 void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
   if (exit_code == 0) return EndAllHolds();
   TheHolder().has_failed = true;  // A later handler may yet call MPI_Finalize.
@@ -60,13 +87,18 @@ void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
 
 }  // namespace
 
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer) {
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
+                bool by_whole_job) {
+  // Unless it is said to end at the exit, one of its writers may read it, and end only its own
+  // hold.
+  const bool may_be_awaited = !by_whole_job || settings.stream_end != StreamEnd::kExit;
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
   holder.holds[{settings.cluster_file, stream}].insert_or_assign(
-      rank, Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience)});
+      rank,
+      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience), may_be_awaited});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
-  Ranks::AtFinalize(EndAllHolds);
+  Ranks::AtFinalize(EndHoldsAtFinalize);
   std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);
 }
 

@@ -10,7 +10,8 @@
 namespace sluice::adios {
 
 // Closes the writer in MPI_Finalize, or else as the process exits.
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer);
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
+                bool by_whole_job);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.

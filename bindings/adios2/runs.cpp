@@ -19,7 +19,7 @@ namespace {
 struct Remembered {
   std::mutex mutex;
   std::map<std::pair<std::string, std::string>, Run> runs;  // By cluster and stream.
-  std::map<std::uint64_t, HoleCounts> holes;                // By a run's key.
+  std::map<std::uint64_t, Habits> habits;                   // By a run's key.
 };
 
 // A program may close its streams as it exits, so this is never destroyed.
@@ -298,9 +298,9 @@ Status CheckNoReaderHasLeft(const std::string& stream, const Run& run, const Ran
               Quoted(stream));
 }
 
-HoleCounts& HolesOfRun(const Run& run) {
+Habits& HabitsOfRun(const Run& run) {
   const std::scoped_lock lock(OfProcess().mutex);
-  return OfProcess().holes[run.key];
+  return OfProcess().habits[run.key];
 }
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/checksum.h"
@@ -37,8 +38,12 @@ struct Run {
 // For this process's later Opens of the stream.
 void RememberRun(const std::string& stream, const Settings& settings, Run run);
 
-// How many each variable had when this process last took part in putting it.
-using HoleCounts = std::map<std::string, std::uint64_t>;
-[[nodiscard]] HoleCounts& HolesOfRun(const Run& run);
+// What a run's steps had, of those in which this process took part.
+struct Habits {
+  std::map<std::string, std::uint64_t> holes;  // When each variable was last put.
+  // The variables that were in every step. None, once the program has left out an EndStep.
+  std::optional<std::set<std::string>> constant;
+};
+[[nodiscard]] Habits& HabitsOfRun(const Run& run);
 
 }  // namespace sluice::adios

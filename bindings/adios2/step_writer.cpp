@@ -183,6 +183,7 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
   if (run_.torn) return;
   may_be_partial_ = true;
+  skips_end_ = began_;
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
@@ -193,7 +194,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
   const bool may_append = run_.came_back || !has_sent_;
   if (settings_.stream_end == StreamEnd::kExit ||
       (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
-    return HoldStream(stream_, settings_, ranks_.rank(), writer_);
+    return HoldStream(stream_, settings_, ranks_.rank(), writer_, run_.by_whole_job);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
@@ -252,6 +253,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   elements.push_back(blocks_bytes.size());
   const std::vector<std::uint64_t> all = ranks_.Sum(elements);
   std::vector<std::uint64_t> before = ranks_.SumOfLowerRanks(elements);
+  CheckNoneIsLeftOut(header.catalog);
   CheckNoNewHoles(header.catalog, all);
   CheckExemptions(header.catalog);
 
@@ -308,8 +310,8 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
 // Holes may pass for zeros. Those that the variable had before are the model's own, such as land.
 void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements) {
   const bool is_in_doubt = ranks_.Sum({may_be_partial_ ? 1U : 0U}).front() > 0;
-  HoleCounts& usual = HolesOfRun(run_);
-  HoleCounts now;
+  auto& usual = HabitsOfRun(run_).holes;
+  std::map<std::string, std::uint64_t> now;
   const auto check = [&] {
     for (auto put = elements.begin(); const Variable& variable : catalog.variables) {
       const std::uint64_t whole = ElementsIn(StoredShape(variable, *put, ranks_));
@@ -325,6 +327,27 @@ void StepWriter::CheckNoNewHoles(const Catalog& catalog, std::span<const std::ui
   };
   is_in_doubt ? Together(ranks_, check) : check();
   for (const auto& [name, holes] : now) usual[name] = holes;
+}
+
+// A program that fails between two arrays has put some of the usual ones, and nothing else.
+void StepWriter::CheckNoneIsLeftOut(const Catalog& catalog) {
+  const bool skips_end = ranks_.Sum({skips_end_ ? 1U : 0U}).front() > 0;
+  std::optional<std::set<std::string>>& usual = HabitsOfRun(run_).constant;
+  std::set<std::string> now;
+  for (const Variable& variable : catalog.variables) now.insert(variable.name);
+  if (!usual) usual = now;
+  const auto is_left_out = [&](const std::string& name) { return !now.contains(name); };
+  if (!skips_end) return void(std::erase_if(*usual, is_left_out));
+  Together(ranks_, [&] {
+    const auto lacking = std::ranges::find_if(*usual, is_left_out);
+    if (lacking == usual->end() || now.empty() || !std::ranges::includes(*usual, now)) return;
+    Refuse(
+        "step {} is not published: variable {} was in every earlier step but not in this, and "
+        "Close "
+        "came before EndStep. If the step is meant so, call EndStep on every rank",
+        run_.step, Quoted(*lacking));
+  });
+  usual->clear();
 }
 
 void StepWriter::CheckExemptions(const Catalog& catalog) {

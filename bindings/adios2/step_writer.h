@@ -62,8 +62,9 @@ class StepWriter {
   void Send(std::vector<Attribute> attributes);
   // Collective.
   void LeaveAttributes(const std::vector<Attribute>& attributes);
-  // These two are collective. `elements` are those that all ranks have put, by variable.
+  // These three are collective. `elements` are those that all ranks have put, by variable.
   void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
+  void CheckNoneIsLeftOut(const Catalog& catalog);
   void CheckExemptions(const Catalog& catalog);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
   // Also leaves only the lowest rank to send a variable that several ranks put whole.
@@ -84,6 +85,7 @@ class StepWriter {
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;
   bool may_be_partial_ = false;  // This rank has not said that the step has all that it should.
+  bool skips_end_ = false;       // It has gone from BeginStep to Close.
   // The exemptions that no variable is yet known to have, and whether this rank has defined one.
   std::map<std::string, bool> exemptions_;
   std::map<std::string, Written> written_;

@@ -209,6 +209,7 @@ class Program {
       {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
       {"crash", [] { _exit(1); }},
       {"fail", [] { std::exit(1); }},  // NOLINT(*-mt-unsafe)
+      {"finalize", [] { MPI_Finalize(); }},
       {"finalize-at-exit", [] { std::ignore = std::atexit([] { MPI_Finalize(); }); }},
       {"float-max", [this] { Say(io_.InquireVariable<float>(Word()).Max()); }},
       {"trap", [] { feenableexcept(FE_INVALID); }},

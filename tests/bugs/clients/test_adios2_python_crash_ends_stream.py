@@ -1,0 +1,71 @@
+"""The readers of a Python ADIOS2 model that dies of an exception get no clean end.
+
+Promise: with `EndOfStream=Exit`, readers are told that the writer died if the program fails
+(docs/adios2.md). The model never calls `MPI_Finalize`, but mpi4py does as the interpreter ends.
+
+$SLUICE_ADIOS2_PYTHON names a Python that has mpi4py and ADIOS2, as after
+`micromamba create -p DIR -c conda-forge 'adios2=2.12.1=mpi_openmpi*' mpi4py`.
+"""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from lab import Lab, expect, run
+from lab.adios import ENVIRONMENT, adios, throws
+
+MODEL = """
+import sys, adios2, numpy as np
+from mpi4py import MPI
+
+if sys.argv[1] == "False":
+    import mpi4py.run
+    sys.excepthook = lambda kind, error, trace: mpi4py.run.set_abort_status(1)
+context = adios2.Adios(MPI.COMM_WORLD)
+io = context.declare_io("io")
+io.set_engine("Plugin")
+io.set_parameters({"PluginName": "Sluice", "PluginLibrary": "sluice_adios2", "EndOfStream": "Exit"})
+for hour in range(5):
+    if hour == 2:
+        raise FloatingPointError("the model has blown up")
+    with adios2.Stream(io, "s", "a" if hour else "w", MPI.COMM_WORLD) as output:
+        output.begin_step()
+        output.write("t", np.full(1, float(hour)), [1], [0], [1])
+        output.end_step()
+"""
+
+
+def test_adios2_python_crash_ends_stream(lab: Lab, trigger: bool) -> None:
+    """In the control, mpi4py aborts in place of finalizing."""
+    if not (python := os.environ.get("SLUICE_ADIOS2_PYTHON")):
+        pytest.skip("$SLUICE_ADIOS2_PYTHON is not set")
+    lab.up()
+    mpiexec = Path(python).with_name("mpiexec")
+    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)}
+    assert run(mpiexec, "-n", 1, python, "-I", "-c", MODEL, trigger, env=env).code == 1
+
+    said = adios("read s; all t", OpenTimeoutSecs=5)
+    assert said[:2] == ["0", "1"]
+    expect(throws(said, "sluice"), f"after 2 of 5 outputs, the reader said {said}")
+
+
+@pytest.mark.parametrize("fails", [True, False])
+def test_stream_of_ending_python_awaits_exit_code(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch, fails: bool
+) -> None:
+    """With a stand-in for the interpreter."""
+    lab.up()
+    Path("ending.c").write_text("int Py_IsFinalizing(void) { return 1; }")
+    run("cc", "-shared", "-fPIC", "ending.c", "-o", "ending.so").must()
+    monkeypatch.setenv("LD_PRELOAD", str(lab.folder / "ending.so"), prepend=":")
+    end = "finalize; fail" if fails else ""
+    adios(f"write s; begin; put t 1 0 7; end; close; {end}", EndOfStream="Exit")
+    said = adios("read s; all t")
+    assert said[0] == "7"
+    assert throws(said, "sluice") if fails else said[1:] == ["end"]
+
+    # MPI_Finalize waits for a reader in the same job.
+    model = "@0 write t; @0 begin; @0 put t 1 0 8; @0 end; @0 close"
+    said = adios(f"split 1; {model}; @1 read t; @1 all t; @1 close", 2, EndOfStream="Exit")
+    assert said == []
