@@ -462,7 +462,10 @@ std::uint64_t FragmentIndex::MoveDown(const FragmentId& id, std::unique_lock<Pol
   }
   original.index_.reset();
   ReleasePin(found.slot());
-  if (!sound) Verify(id, lock, Which::kAll);
+  if (!sound) {
+    memory_was_damaged_ = true;
+    Verify(id, lock, Which::kAll);
+  }
   return copied;
 }
 

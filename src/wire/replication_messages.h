@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "protocol/node_commands.h"
 #include "sluice/cluster_status.h"
 #include "wire/founding_end.h"
@@ -36,6 +37,14 @@ struct Pulse {
   Lifeline lifeline{};
   std::vector<NodeId> unheard{};  // By the leader, though it has summoned them. In order.
   std::uint64_t lent_bytes = 0;   // So that a node can make room before a snapshot arrives.
+  Checksum checksum = Sum();
+  // Of what the leader says. Each relay sets `sent` and `route` anew.
+  [[nodiscard]] Checksum Sum() const {
+    const auto of = [](const auto& field) { return ChecksumOf(Encode(field)); };
+    return HashOf(term, serial, leader, of(address), index, of(shunning.version),
+                  of(shunning.verdicts), outcomes_hash, founding, era, salvaged_into, of(lifeline),
+                  of(unheard), lent_bytes);
+  }
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

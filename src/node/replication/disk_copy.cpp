@@ -273,7 +273,9 @@ void DiskCopy::Write(io::Task then) {
   auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies, whole));
   disk_loop_.Post([&directory = directory_, files = files_, &loop = self_.loop, copies, whole, note,
                    kept_through, bytes = std::move(bytes), then = std::move(then), done]() mutable {
-    Status written = kept_through != 0 ? SetAside(directory, kept_through) : Status();
+    const bool sets_aside = kept_through != 0 && kept_through != files->set_aside_through;
+    Status written = sets_aside ? SetAside(directory, kept_through) : Status();
+    if (written && copies) files->set_aside_through = kept_through;
     if (written && copies) written = files->copy.Store(whole, std::exchange(bytes, {}));
     if (written) written = StoreNote(files->note, whole, note);
     then();

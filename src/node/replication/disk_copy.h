@@ -80,6 +80,8 @@ class DiskCopy {
   struct Files {
     ReadBack copy;
     ReadBack note;
+    // A write that is repeated, after a failure or at a stop, may find the copy replaced already.
+    LogIndex set_aside_through = 0;
   };
 
   [[nodiscard]] Status LoadCopy();

@@ -1,17 +1,16 @@
 """Two voters whose ledgers differ, and a third that can only copy one of them."""
 
 import time
+from pathlib import Path
 
 import pytest
 
-from lab import Lab, eventually, expect
+from lab import Lab, Nodes, eventually, expect, open_bug
 from lab.ties import await_tie, damage
 
 
-@pytest.mark.parametrize("odd", [0, 1])
-def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
-    """The sound ledger outlasts a reboot of its host, and the operator's command chooses it."""
-    sound, third = 1 - odd, 2
+def tie(lab: Lab, odd: int) -> tuple[Nodes, list[Path]]:
+    """Returns the cluster and its copies of the ledger. Node 2 has lost its own."""
     cluster = lab.nodes(3)
     cluster.start_all()
     cluster.put(0, b"the only copy", stream="ocean")
@@ -22,11 +21,19 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     assert eventually(lambda: time.time() - copies[odd].stat().st_mtime > 3)
     cluster.kill(0, 1, 2)
     damage(copies[odd], b"ocean", b"ocdan")
-    copies[third].unlink()
-    next(cluster.memory_folder(third).rglob("ledger.log")).unlink()
+    copies[2].unlink()
+    next(cluster.memory_folder(2).rglob("ledger.log")).unlink()
     for node in range(3):
         cluster.start(node)
     await_tie(cluster)
+    return cluster, copies
+
+
+@pytest.mark.parametrize("odd", [0, 1])
+def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
+    """The sound ledger outlasts a reboot of its host, and the operator's command chooses it."""
+    sound, third = 1 - odd, 2
+    cluster, copies = tie(lab, odd)
     refused = cluster.sluice("recover", "--accept-loss", "--wait", 3)
     expect(refused.code == 75, refused)
 
@@ -48,3 +55,19 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     status = cluster.await_protected(3)
     assert [step["stream"] for step in status["buffers"]] == ["ocean"]
     assert eventually(lambda: b"ocdan" not in copies[odd].read_bytes())
+
+
+@open_bug("copy_without_its_note_breaks_tie")
+def test_copy_without_its_note_breaks_tie(lab: Lab, trigger: bool) -> None:
+    """The third voter restarts without the note that says that its ledger is a copy."""
+    cluster, copies = tie(lab, 0)
+    note = copies[2].with_name("ledger.standing")
+    assert eventually(lambda: copies[2].exists() and note.exists())
+    cluster.kill(2)
+    if trigger:
+        note.unlink()  # As if that write had failed.
+    cluster.start(2)
+
+    cluster.reaches(lambda now: now["quorum"], 7)
+    got = cluster.get(0, "ocean", wait=1)
+    expect("not declared" not in got.err, got)

@@ -141,6 +141,7 @@ TEST_F(ArenaTest, RecordsAreMovedTogetherButNoDamagedOrPinnedOne) {
   while (store_->GatherFreePages()) {
   }
 
+  EXPECT_TRUE(store_->served().index.TakeSignOfBadMemory());
   const StoreNews news = store_->TakeNews();
   EXPECT_LT(news.splintered_bytes, 4 * kBlockBytes);
   EXPECT_EQ(news.damaged, std::vector{Generation{1}});
