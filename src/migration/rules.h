@@ -22,12 +22,16 @@ using StateRule = void (*)(const old::core::State& was, core::State& state);
 // They count as under way, and as having had any size that their quotas could have passed.
 void NoteSizesOfRunningStreams(const old::core::State& was, core::State& state);
 
+// At the lowest step of each stream that shows no trace of an import or a loss.
+void NoteWhereWritersBegan(const old::core::State& was, core::State& state);
+
 // Nothing says that no writer went on after them.
 inline void TakeRewindsForFollowed(const old::core::Stream& /*was*/, core::Stream& stream) {
   for (core::PastRewind& rewind : stream.epochs.rewinds) rewind.was_followed = true;
 }
 
 inline const std::initializer_list<StreamRule> kStreamRules{TakeRewindsForFollowed};
-inline const std::initializer_list<StateRule> kStateRules{NoteSizesOfRunningStreams};
+inline const std::initializer_list<StateRule> kStateRules{NoteSizesOfRunningStreams,
+                                                          NoteWhereWritersBegan};
 
 }  // namespace sluice::migration
