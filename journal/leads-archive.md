@@ -10,7 +10,7 @@ Models that tested `sluice archive`, or read its code, left these suspicions. A 
 | State folders that are put back repeat a rewind | Fixed | `old_state_folders_mislead_archive` |
 | An aborted step stays in the store, unmarked | Fixed | `aborted_step_stays_in_archived_mean` |
 | One mistyped name in `--arrays` frees every step | Fixed | `one_mistyped_array_is_freed_unsaved` |
-| Deleted chunks, and new folders above `--to`, are not synced | Fixed, by reading | `DeleteVoidChunks` and `CreateLastingFolder` sync them |
+| Deleted chunks, and new folders above `--to`, are not synced | Fixed | Traced with `strace`: each new folder's parent is synced, and so is a variable's folder after a rewind has taken its chunk |
 | A late step makes a second row for a period whose sums are gone | A limit | No value is wrong, and `step_count` shows it: `late_steps_complete_their_period_or_make_a_row` |
 | A late `int64` array is rounded | Fixed | `late_int64_array_is_rounded_in_archive` |
 | Marks of complex arrays are ignored | Fixed | `complex_marks_enter_the_mean` |
@@ -19,5 +19,5 @@ Models that tested `sluice archive`, or read its code, left these suspicions. A 
 | With its cluster gone, the archive outlasts `--wait` | True, and harmless | With `--wait 5` it exited with 75 after 18 s. Each call waits by itself |
 | Outdated imported steps are released unsaved | Fixed | `left_out_steps_are_freed_unsaved` |
 | A stalled archive deletes its successor's chunk | Fixed | `paused_archive_deletes_successors_chunk` |
-| An export lacks `written_from` | No loss, but a refusal | Tried with `--every` 1 and 2. If a job replaces archived steps and is exported before the archive has seen them, the next job's archive stops at the first, even with `--replace`, and removes nothing. To cut there would let an old export replace newer rows |
+| An export lacks `written_from` | No loss, but a refusal whose advice works. Open | [replace_refuses_newer_export](bugs/replace_refuses_newer_export.md) |
 | The drawn life of an archive once gave wrong values, at seed 16 | Not reproduced | Of four runs, one passed and three ended with exit code 1. The one log that was kept shows the refusal above. Of seeds 12 to 17, five then passed, and one met that refusal. None gave a wrong value |

@@ -13,19 +13,22 @@ other tools. A name is that of a test in `tests/bugs`.
 | A writer that opens before the import hides a forgotten rewind | Fixed | `early_writer_hides_forgotten_rewind` |
 | A worker that starts before the import replaces the exported terms | Fixed | `early_worker_drops_exported_terms` |
 | `forget` drops the news of a rewind | Fixed | `forget_erases_news_of_rewind` |
-| A helping part skips its check of the index if a step was freed meanwhile | Fixed, by reading | `Exporter::Run` checks before every success. The race was not tried |
+| A helping part skips its check of the index if a step was freed meanwhile | Fixed | Tried with a lone part 1, whose step was released while it waited: it exits with 75, and names the stream |
 | A stream whose only subscriber has `every=2` cannot be restored | Fixed | `thin_subscription_cannot_be_restored` |
 | After an abort in the new cluster, every repeated import fails | Fixed | Tried: it skips the step, and exits with 0 |
 | Old releases' `down` and `node` delete a newer cluster | Fixed | `earlier_releases_delete_nothing`, `release_0_1_takes_down_new_cluster` |
 | An old release's `init --force` replaces the key | A limit | Tried: 0.3.0 and 0.4.0 refuse, and so does 0.2.0 without `--force`. With it, 0.2.0 replaces the files |
-| A repeated import prints "Imported" for a freed step that is still remembered | Not tried | By reading, that step has the same fingerprint, so the word is true |
+| A repeated import prints "Imported" for a freed step that is still remembered | True, and harmless | Tried: it does, for the very step that it had imported. The step stays freed, and the consumer gets the next |
 | `down --discard` that is killed leaves part of a cluster | No loss | Tried at one point: a second `down` finishes, and `up` then works. The steps were to go anyway |
 | `down` on a parent folder exits with 0 | Fixed | Tried: it exits with 1, and names a cluster's folder |
-| A second `down` by 0.2.0 names the machine '' | Not tried | It is a message of that release |
-| With one of three nodes dead, an upgrade in place has no leader | Open | Tried from 0.4.0: the other two had none for 40 s. The cause was not traced. The manual now says to have every node up |
-| `remove` down to three nodes leaves wide stripes unprotected, with no reason | Not settled | One try ended protected, but its step may have had a narrow stripe |
+| A second `down` by 0.2.0 names the machine '' | Ruled out | Tried twice on a running cluster of today's: both refuse in the same words, which name no machine, and the step stays |
+| With one of three nodes dead, an upgrade in place has no leader | No fault of the upgrade, and no loss | Tried: 0.4.0 waits just so if it is restarted itself, since [restarted voters of three need the third](../docs/recovery.md). `status` says to start that, with or without data. Either way every step came back |
+| `remove` down to three nodes leaves wide stripes unprotected, with no reason | True, with no loss | Tried with a stripe of 4+1, and two of six nodes removed. Four nodes cannot hold its five fragments. The step is readable, and `status` says "NOT protected", but not why. `remove` refuses a third node that the step needs |
 | A backup folder never loses its freed steps | A limit | A restore needs them: see [restores with gaps](restores-with-gaps.md). A new folder starts empty |
 | Release 0.4.0's `import --restore` rewinds today's nodes, and then fails | Fixed | `earlier_import_rewinds_and_fails` |
-| `Loss::dropped` and `was_closed` have no rule of migration | No silent loss, but a wrong exit code | Tried with a salvage under 0.4.0, an upgrade, and a restore that lacks the last step, on an open and a closed stream. Consumers get `data_lost` at the close. The restore exits with 0, not 6, since 0.4.0 kept no list of the dropped steps |
-| `Beginning::written_from` and `GroupProgress::retired` have none either | Not tried | By reading, the second only makes a step count as begun |
+| `Loss::dropped` and `was_closed` have no rule of migration | No silent loss, but a wrong exit code. Open | [restore_of_earlier_salvage_claims_success](bugs/restore_of_earlier_salvage_claims_success.md) |
+| `Beginning::written_from` has none either | Fixed | `upgrade_mixes_two_jobs_in_one_mean` |
+| Nor has `GroupProgress::retired` | No loss | Tried with a rank that was retired under 0.4.0, an upgrade and a move. The other rank gets the step, and its release frees it |
+| With `--part` and a damaged chunk, a part exits with 1, and a repeat with 0 | Fixed | `repeated_import_hides_damaged_step` |
+| Repeated restores of steps that are numbered in tens call step 11 lost | Open | [second_restore_calls_skipped_number_lost](bugs/second_restore_calls_skipped_number_lost.md) |
 | Imported fields pack worse | Open | [import_packs_less](bugs/import_packs_less.md) |

@@ -13,5 +13,6 @@ archive of another stream or cluster.
 
 **Test.** `test_archive_of_other_group_erases_rows`.
 
-**Cost.** The log is read twice at the start. Without locks, an archive of another stream can still take a folder that has no step yet, and one of
+**Cost.** The log is read twice at the start. A group whose archive was killed on another host delays each start of another group's in that folder by 20 s.
+Without locks, an archive of another stream can still take a folder that has no step yet, and one of
 another cluster a folder that has. The first then exits with 75, and loses nothing.

@@ -14,4 +14,16 @@ way out, since in a large cluster it is under 1%. Neither was built.
 
 **Test.** `test_import_packs_less` in tests/bugs/export/test_full_clusters.py, which is expected to fail.
 
-**Review.** Another model sees a fix left to try. The export could record the width of the ranks' tiles, and the import pack by that width within its large puts.
+**What was tried.** Another model proposed to record the width of the ranks' tiles, and to pack by that width within the import's large puts. The
+test's field was put in each of these ways:
+
+| Put | Bytes in memory |
+|---|---|
+| By its eight ranks | 1,341,952 |
+| Whole, as an import does | 2,444,800 |
+| The same bytes, packed by the tiles' width | 2,548,480 |
+| One put, with its bytes in the order of the tiles | 1,407,488 |
+
+The width alone makes it worse. It only says where an element's neighbours are, and each block still mixes all tiles. Only another order of bytes
+helps, and the ledger can describe that only by a box for each tile, which is [what filled it](import_of_tiles_fills_ledger.md). Even that leaves the
+step 5% larger.
