@@ -35,3 +35,14 @@ Another model judged each argument, by reading.
 |---|---|
 | A monitor that keeps many steps open stalls the model | A fix is left to try. Its opens beyond the stream's window could wait, in place of the model's puts |
 | A worker gets steps that do not name its group | It holds. That is what a subscription means, and nothing is lost |
+
+## What the checks cover
+
+The history check's `coupled` and the simulator's `ManyStreamsTest` each have several streams on one client, ranks without leases, failed puts before a seal, a subscriber behind a running model's backlog, a group that grows, and `any_of`. They lack the following.
+
+| Gap | What has it instead |
+|---|---|
+| The simulator's random seeds draw none of those workloads, so these meet no reboot, rewind or full memory | Single cases in `tests/bugs` |
+| A declared group grows only before its readers begin, and never shrinks. No rank of it restarts, and its stream is never full. [Three](bugs/old_rank_of_grown_group_skips_step.md) [bugs](bugs/slow_successor_of_old_rank_skips_step.md) lay [there](bugs/grown_group_deadlocks_full_stream.md) | `OwedSteps.*` and `tests/bugs/readers` |
+| Those streams have one participant, so no failed put or missing lease meets a second rank or run | `tests/bugs/writers` |
+| No program reads, puts and releases, and is launched again | The tests of [relaunched stages](bugs/relaunched_stage_strands_sealed_step.md) |
