@@ -10,6 +10,7 @@ every time.
 
 **Fix.** It returns only straight after a silence of another contact.
 
-**Test.** `test_new_client_sticks_to_refusing_contact`.
+**Test.** `test_new_client_sticks_to_refusing_contact`. It plays the silent nodes itself and watches whom the client dials. Its first form
+waited only for a failed call, which was a race: a scout that happens to go out frees a client that is stuck.
 
 **Cost.** None.

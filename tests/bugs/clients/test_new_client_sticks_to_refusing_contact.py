@@ -1,36 +1,50 @@
-"""A new client does not find a serving cluster, since it dials only one node, which is gone.
+"""A new client finds a serving cluster, though the contact that it tried first is gone.
 
 Promise: calls go on while fewer than half of the voters are down (docs/recovery.md).
 
-Trigger: a client starts while five nodes are silent, as when their hosts hang. The nodes are
-started again, but for the first that it had tried, which refuses from then on.
+Trigger: a client starts while five nodes are silent, as when their hosts hang. The first
+that it has tried refuses from then on, and the others are started again.
 """
 
+import select
+import socket
 import subprocess
-import time
+from contextlib import ExitStack
 
-from lab import SLUICE, Lab, expect
+from lab import PATIENCE, SLUICE, Lab, expect
+from lab.nodes import CONTROL_PORT
 
-CLIENTS = 50  # Each begins with a contact at random.
+NODES = 5
+# Its scouts dial every node at most once a second, and it gives up on five within 20 s.
+ENOUGH_DIALS = 25 * NODES
 
 
 def test_new_client_sticks_to_refusing_contact(lab: Lab, trigger: bool) -> None:
-    cluster = lab.nodes(5)
+    cluster = lab.nodes(NODES)
     cluster.start_all()
-    cluster.pause(*range(5))
-    if not trigger:
-        cluster.kill(0)
-    rewinds = [
-        lab.spawn(SLUICE, "rewind", f"s{number}", 0, "--wait", 32, stderr=subprocess.PIPE)
-        for number in range(CLIENTS)
-    ]
-    time.sleep(2.5)  # Nothing shows which contacts they have given up on.
-    if trigger:
-        cluster.kill(0)
-    time.sleep(18)
-    cluster.kill(1, 2, 3, 4)
-    for node in range(1, 5):
-        cluster.start(node)
+    cluster.stop()
+
+    dialled: list[int] = []
+    with ExitStack() as sockets:  # Unlike paused nodes, they show whom the client dials.
+        silent = [
+            sockets.enter_context(socket.create_server((cluster.address(node), CONTROL_PORT)))
+            for node in range(NODES)
+        ]
+        client = lab.spawn(SLUICE, "rewind", "s", 0, "--wait", 3 * PATIENCE, stderr=subprocess.PIPE)
+        while len(dialled) < ENOUGH_DIALS:
+            ready = select.select(silent, [], [], PATIENCE)[0]
+            assert ready, "the client has stopped dialling"
+            for called in ready:
+                connection = sockets.enter_context(called.accept()[0])
+                dialled.append(silent.index(called))
+                if trigger and dialled[-1] == dialled[0] and len(dialled) > 1:
+                    connection.close()
+            expect(dialled[-8:] != dialled[:1] * 8, "the client dials only the one that refuses")
+
+    for node in range(NODES):
+        if node != dialled[0] or not trigger:
+            cluster.start(node)
+
     cluster.await_status(lambda now: now["quorum"])
-    failed = [said for rewind in rewinds if (said := rewind.communicate()[1]) and rewind.returncode]
-    expect(not failed, f"the cluster serves, but {len(failed)} clients get {failed[:1]}")
+    said = client.communicate()[1]
+    expect(client.returncode == 0, f"the cluster serves, but a client gets {said!r}")
