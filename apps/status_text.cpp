@@ -165,6 +165,7 @@ std::string Health(const ClusterStatus& status) {
       status.losses_covered > 1 ? "two" : "one", status.data_fragments, status.parity_fragments,
       status.domains_are_hosts ? "hosts" : "nodes", Share(total.memory_used, total.memory_capacity),
       Share(total.flash_used, total.flash_capacity));
+  if (status.nodes.empty()) text = "The node that answered has no ledger, so it knows no nodes.\n";
   for (const NodeStatus& node : status.nodes) {
     if (node.ailment == Ailment::kNone) continue;
     text += fmt::format(
