@@ -182,8 +182,9 @@ class Import {
     CLI::Option* const restore = app.add_flag(
         "--restore", choices_.restore,
         "Take rewound steps too, and rewind a stream to the first step that the cluster has lost");
-    app.add_option("--of-attempt", choices_.attempt,
-                   "Take the rewound steps that this attempt put, though a later one has gone on")
+    app.add_option(
+           "--of-attempt", choices_.attempt,
+           "Take each stream's rewound steps of this attempt, though a later one has gone on")
         ->transform(Number(0, UINT32_MAX))
         ->needs(restore);
   }
@@ -208,7 +209,8 @@ class Prune {
   }
 
   Status Run() {
-    if (archive::IsArchive(folder_)) return archive::PruneArchive(folder_, {.tell = Tell});
+    if (archive::IsArchive(folder_))
+      return archive::PruneArchive(folder_, streams_, {.tell = Tell});
     return archive::Prune(folder_, streams_, {.tell = Tell});
   }
 

@@ -144,7 +144,11 @@ class Exporter {
   }
 
   Status Save(const std::vector<LiveStep>& steps) {
-    if (options_.part.Leads()) return ForEach(steps, &StepExport::Lead);
+    if (options_.part.Leads()) {
+      // A step is mended in place, where a successor may have put another of its number.
+      const Fence fence(context_.check_lead, {}, Fence::Files::kShared);
+      return ForEach(steps, &StepExport::Lead);
+    }
     return ForEach(steps, &StepExport::NoteStamp)
         .and_then([&] { return ForEach(steps, &StepExport::Help); })
         .and_then([&] { return ForEach(steps, &StepExport::AwaitLeader); });

@@ -53,7 +53,7 @@ bool Holds(const fs::path& path, ByteView contents) {
 
 Status Save(const fs::path& path, ByteView contents) {
   const fs::path draft = DraftOf(path);
-  if (Status cleared = Fence::IsUp() ? Remove(draft) : Status(); !cleared) return cleared;
+  if (Status cleared = Fence::OwnsFiles() ? Remove(draft) : Status(); !cleared) return cleared;
   if (Holds(path, contents)) return {};
   // The draft is never emptied, so that two who save the same contents do not undo each other.
   const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));

@@ -35,10 +35,12 @@ std::optional<Error> Objection(const Lineage& lineage, const ImportChoices& choi
       (lineage.now.record.loss && attempt <= lineage.now.image.attempt_at_salvage) ||
       std::ranges::any_of(since | std::views::drop(1), &core::PastRewind::was_followed);
   if (may_be_replaced && !choices.attempt) {
-    return Error{Code::kDataLost,
-                 fmt::format("a writer may have replaced them since they were saved. "
-                             "If you do want the old ones, give --restore --of-attempt {}",
-                             LastAttemptOf(lineage.saved))};
+    return Error{
+        Code::kDataLost,
+        fmt::format(
+            "a writer may have replaced them since they were saved. "
+            "If you do want the old ones, name this stream and give --restore --of-attempt {}",
+            LastAttemptOf(lineage.saved))};
   }
   if (choices.restore) return std::nullopt;
   return Error{Code::kConflict, "give --restore to put them"};
@@ -77,9 +79,10 @@ std::map<Step, Error> AbortedAndRewound(const Lineage& lineage) {
     if (!lineage.WasAborted(step)) continue;
     aborted[step] = {
         Code::kDataLost,
-        fmt::format("it was aborted before the stream was rewound. Give --skip-gaps to "
-                    "leave it out, or --restore --of-attempt {} to put it back",
-                    old != nullptr ? old->put_in : *entry.attempt)};
+        fmt::format(
+            "it was aborted before the stream was rewound. Give --skip-gaps to "
+            "leave it out. To put it back, name this stream and give --restore --of-attempt {}",
+            old != nullptr ? old->put_in : *entry.attempt)};
   }
   return aborted;
 }

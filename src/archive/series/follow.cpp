@@ -81,13 +81,19 @@ Status Follow(const fs::path& folder, const Recipe& recipe, const FollowChoices&
 
 bool IsArchive(const fs::path& folder) { return LastTouched(OwnFolder(folder) / kRecordFile) != 0; }
 
-Status PruneArchive(const fs::path& folder, const Options& options) {
+Status PruneArchive(const fs::path& folder, const std::set<std::string>& streams,
+                    const Options& options) {
   const Result<FolderLock> lock = LockFolder(folder, LockFileOf(folder), 0s);
   const Result<Catalog> catalog =
       lock.and_then([&](const FolderLock&) { return CheckUntouched(folder); }).and_then([&] {
         return Catalog::Read(folder);
       });
   if (!catalog) return Fail(catalog.error());
+  for (const std::string& stream : streams) {
+    if (stream == catalog->recipe.stream) continue;
+    return Fail(Code::kInvalidArgument, "{} has no stream {}: it is the archive of {}",
+                Quoted(folder.native()), Quoted(stream), Quoted(catalog->recipe.stream));
+  }
   Orders orders(folder, options);
   Crew crew(options);
   SeriesStore store({folder, catalog->id, options, orders, crew, kEveryRestartPoint});

@@ -27,7 +27,8 @@ struct FollowChoices {
 
 [[nodiscard]] bool IsArchive(const std::filesystem::path& folder);
 // Deletes the rows that were taken back and the sums that it keeps for restarts of the model, and
-// shows a last period that is short. It needs no cluster.
-[[nodiscard]] Status PruneArchive(const std::filesystem::path& folder, const Options& options);
+// shows a last period that is short. It needs no cluster. `streams` may name only its own.
+[[nodiscard]] Status PruneArchive(const std::filesystem::path& folder,
+                                  const std::set<std::string>& streams, const Options& options);
 
 }  // namespace sluice::archive

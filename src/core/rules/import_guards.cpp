@@ -30,6 +30,17 @@ Breach UntoldRewind(const Stream& stream, const Stream& record) {
   return std::nullopt;
 }
 
+// Exports of one attempt share a source, and the stream took its news only from the first.
+bool HasLaterGiveUp(const Stream& stream, const Stream& record) {
+  const Attempt brought = AttemptOf(stream.origin.value().epoch);
+  const Step end =
+      brought < stream.epochs.attempt ? FirstDiscardedSince(stream, brought) : kMaxStep + 1;
+  return std::ranges::any_of(std::views::keys(record.give_ups.newest), [&](const auto& given_up) {
+    const Step step = given_up.first;
+    return step < end && record.history.freed.Has(step) && !stream.history.freed.Has(step);
+  });
+}
+
 // Only that writer keeps the stream from taking the record, with the numbers that it has used.
 Breach EarlyWriter(const Stream& stream, const Stream& record) {
   const bool is_new = stream.End() == 0 && stream.epochs.attempt == 0 && !stream.origin;
@@ -89,7 +100,7 @@ Status CheckPromisesKept(const StreamContext& context, const ImportStream& impor
   const bool has_news = stream.origin && stream.origin->source == import.source;
   const bool is_repeat = has_news || stream.news.learnt_from == import.source;
   Breach breach;
-  if (!has_news && OwesNews(record)) {
+  if (has_news ? HasLaterGiveUp(stream, record) : OwesNews(record)) {
     breach =
         "has been used in this cluster, so its consumers could not be told of a rewind, a loss or "
         "a give-up in the export";

@@ -53,3 +53,29 @@ def test_second_export_drops_other_stream(lab: Lab, trigger: bool) -> None:
     second = lab.up(name="second")
     second.sluice("import", "--from", "saved").must()
     expect(second.steps("t") == [0], "every command exited with 0, and a stream is gone")
+
+
+def test_replaced_export_spoils_later_step(lab: Lab, trigger: bool) -> None:
+    """One is paused while it checks a saved step, whose number a later attempt then takes."""
+    first = lab.up(name="first")
+    first.put(0, noise(1000, 1))
+    saved = lab.folder / "saved"
+    export = [SLUICE, "export", "--to", saved]
+    run(*export).must()
+    pause = ["-P", saved / "s/.zgroup", "-e", "inject=openat:signal=STOP:when=1"]
+    slow = lab.spawn("strace", "-f", "-o", "slow", *pause, *export, start_new_session=True)
+    wait_until(lambda: Path("slow").exists() and "stopped" in Path("slow").read_text(), "its pause")
+    if not trigger:
+        os.killpg(slow.pid, signal.SIGCONT)
+        slow.wait(PATIENCE)
+
+    first.sluice("rewind", "s", 0).must()
+    first.put(0, DATA, "--attempt", 1)
+    run(*TRACE, "-o", "quick", "-e", "inject=flock:error=ENOSYS", *export).must()
+    if trigger:
+        os.killpg(slow.pid, signal.SIGCONT)
+        slow.wait(PATIENCE)
+
+    second = lab.up(name="second")
+    imported = second.sluice("import", "--from", "saved")
+    expect(imported.code == 0, f"the last export exited with 0, and then {imported}")
