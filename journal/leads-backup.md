@@ -32,3 +32,6 @@ other tools. A name is that of a test in `tests/bugs`.
 | With `--part` and a damaged chunk, a part exits with 1, and a repeat with 0 | Fixed | `repeated_import_hides_damaged_step` |
 | Repeated restores of steps that are numbered in tens call step 11 lost | Open | [second_restore_calls_skipped_number_lost](bugs/second_restore_calls_skipped_number_lost.md) |
 | Imported fields pack worse | Open | [import_packs_less](bugs/import_packs_less.md) |
+| Two exports of one attempt share a source, so a second import drops the news of a give-up | Fixed | `second_import_drops_give_up` |
+| `--of-attempt` applies to every stream | A limit | Tried with two rewound streams and none named. A new cluster got both streams' old steps, with exit code 0. In their own cluster the second stream kept its newer step, with exit code 1. The default is all streams, so the manual and the messages now say to name one |
+| A replaced export writes over its successor's step | Fixed for part 0 | `replaced_export_spoils_later_step` |
