@@ -67,7 +67,7 @@ install_gfortran() {
 install_torch() {
   if [[ -x build/deps/torch/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
   micromamba create -q -y -p "$PWD/build/deps/torch" -c conda-forge \
-    python=3.11 'pytorch=2.*=cpu_generic*' ml_dtypes pytest xarray
+    python=3.11 'pytorch=2.*=cpu_generic*' ml_dtypes pytest xarray cftime
 }
 
 install_packages

@@ -86,6 +86,7 @@ def to_dataset(
         decode_times=decode_times,
         decode_timedelta=False,
     )
+    _unmake_missing_dates(dataset, variables)
     for name, named in bounds.items():
         dataset.variables[name].attrs["bounds"] = named
     # Given earlier, these would tell xarray that its own masking has widened the values.
@@ -97,6 +98,20 @@ def to_dataset(
     # An integer in `isel` takes the dimension away, by which xarray would know its coordinate.
     dataset = dataset.set_coords(sorted(known & variables.keys()))
     return dataset if lazy else dataset.load()
+
+
+def _unmake_missing_dates(dataset: xarray.Dataset, raw: Mapping[str, xarray.Variable]) -> None:
+    """In the calendars that need cftime, xarray takes a missing time for the epoch."""
+    for name, each in raw.items():
+        dates = dataset.variables[name]
+        if dates.dtype != object or each.dtype == object:
+            continue
+        alone = xarray.Dataset({"times": each})
+        numbers = xarray.decode_cf(alone, decode_times=False, decode_timedelta=False)["times"]
+        if (missing := numbers.isnull().values).any():
+            values = np.array(dates.values)
+            values[missing] = np.nan
+            dataset[name] = xarray.Variable(dates.dims, values, dates.attrs, dates.encoding)
 
 
 def _is_nan(marks: Any) -> bool:
