@@ -34,11 +34,11 @@ What testers suspected, and what became of it. A link leads to the bug's page, w
 | An early worker replaces exported terms | Fixed: [early_worker_drops_exported_terms](bugs/early_worker_drops_exported_terms.md) |
 | Attempts count from 0 in a new cluster | The workers' page now asks for a folder for each such job |
 | A dead monitor's step is lost for all | Fixed: [dead_monitors_step_is_lost_for_all](bugs/dead_monitors_step_is_lost_for_all.md) |
-| Nothing writes a last short period without a cluster | `sluice prune` does, by the manual. Not tried |
+| Nothing writes a last short period without a cluster | Ruled out. With the cluster gone, `sluice prune` showed the mean of a period's one step |
 | `_Unsigned` spoils means and exports | Fixed: [signed_bytes_get_unsigned_mean](bugs/signed_bytes_get_unsigned_mean.md), [export_unmasks_unsigned_fill](bugs/export_unmasks_unsigned_fill.md) |
-| A hole in a float time of the calendar `360_day` reads as the epoch | With Debian's xarray and cftime, `to_xarray` raises instead. Not tried with newer ones, and not mended |
-| A signal handler calls `exit` inside a call | Not tried |
-| Installed examples do not build alone, and links are dead | Not tried |
+| A hole in a float time of the calendar `360_day` reads as the epoch | Fixed for `to_xarray`: [missing_time_reads_as_epoch](bugs/missing_time_reads_as_epoch.md). In a store it is xarray's own fault |
+| A signal handler calls `exit` inside a call | Tried: the program exits, but hangs if an exit handler then closes a writer of that client. A limit, since POSIX forbids `exit` there. The manual says how to end a wait on a signal |
+| Installed examples do not build alone, and links are dead | Tried: only `handoff` builds alone, which the examples' page now says. About 55 links of the installed manual lead to the sources, tests or journal, which are not installed. Not mended |
 | The cluster page's script lacks `set -e` | Not tried. With it, a failing model would end the job before its analysis |
 | No page covers restarting one of two coupled models | Not written |
-| `ncdump` cannot open an archive of odd shapes | Not tried |
+| `ncdump` cannot open an archive of odd shapes | Tried: it reads scalars and odd names, and opens a store that has an empty array. It refuses one with `float16`, complex or `bool`, which netCDF lacks. No value is wrong |

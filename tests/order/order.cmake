@@ -20,6 +20,7 @@ set_tests_properties(
   bugs.catalogs.catalogs_with_nowhere_to_go
   bugs.catalogs.full_disk_stops_repair_of_backlog
   bugs.clients.queued_gets_never_time_out
+  bugs.clients.queued_gets_overrun_their_timeout
   bugs.mounts.a_device_that_comes_back_empty_needs_nobody
   bugs.mounts.a_device_that_never_returns_needs_nobody
   bugs.mounts.hosts_that_each_mount_late_keep_their_steps
@@ -33,6 +34,7 @@ set_tests_properties(
   bugs.room.monitors_take_the_models_loan
   bugs.room.opening_a_large_catalog_passes_memory
   bugs.room.returning_node_outgrows_memory
+  bugs.sites.lossy_link_doubles_puts
   bugs.sites.slow_name_server_stops_every_connection
   install.packages
   simulator.small_steps

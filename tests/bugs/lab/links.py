@@ -31,8 +31,17 @@ def limit_link_to(host: int) -> None:
     shell(f"tc qdisc add dev v{host} root tbf rate 100mbit burst 80kb limit 2mb")
 
 
-def received_by(host: int) -> int:
+def _counters_of(host: int) -> list[int]:
+    """Of the router's end of its link."""
     (line,) = (
         line for line in Path("/proc/net/dev").read_text().splitlines() if f"v{host}:" in line
     )
-    return int(line.split(":")[1].split()[8])
+    return [*map(int, line.split(":")[1].split())]
+
+
+def received_by(host: int) -> int:
+    return _counters_of(host)[8]
+
+
+def sent_by(host: int) -> int:
+    return _counters_of(host)[0]
