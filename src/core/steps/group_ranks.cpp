@@ -161,7 +161,9 @@ void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declarati
                    ReckonStep(state, staged);
                    state.Touch(staged);
                    Resizing& resizing = stream.readers.resized[staged.GroupName(place)];
-                   if (had < ranks) resizing.of_old_job.AddAll(StepSet{{{0, had}}});
+                   if (had >= ranks) return;
+                   resizing.of_old_job.AddAll(StepSet{{{0, had}}});
+                   resizing.gone_on = {};
                  });
   for (auto& [name, resizing] : stream.readers.resized) {
     if (const auto place = FindGroup(declaration, name)) {
