@@ -1,11 +1,14 @@
 # old_flash_joins_after_reboot
 
-**Found by** a model, testing the fix of [old_flash_doubts_closed_streams_at_reboot](old_flash_doubts_closed_streams_at_reboot.md). **It is open**.
+**Found by** a model, testing the fix of [old_flash_doubts_closed_streams_at_reboot](old_flash_doubts_closed_streams_at_reboot.md).
 
-**How it showed.** A host that had died in the last job came back with its old spill files, after this job's reboot and before its next step. The cluster
-said that it may lack streams, and the readers of a closed and released stream got `data_lost`.
+**How it showed.** A host with the last job's spill files first joined just after this job's reboot. Readers of closed and released streams got
+`data_lost`.
 
-**Cause.** The node marks such a flash folder when it learns its founding, but reads the mark only when it starts. So the mark misses the very start in
-which it is made.
+**Cause.** The folder is marked when its node joins, but the mark was read when the node started.
 
-**Test.** `test_old_flash_joins_after_reboot`, which is expected to fail.
+**Fix.** The node also remembers which founding the folder named at its start, and its files count only if the ledger is of that one, or succeeds it.
+
+**Test.** `test_old_flash_joins_after_reboot`.
+
+**Cost.** None.

@@ -1,11 +1,14 @@
 # restored_reader_passes_unreadable_handle
 
-**Found by** a model, testing the fix of [salvage_forgets_later_open_step](salvage_forgets_later_open_step.md), which caused it. **It is open**.
+**Found by** a model, testing the fix of [salvage_forgets_later_open_step](salvage_forgets_later_open_step.md), which caused it.
 
-**How it showed.** The nodes' folders were restored from a backup while a reader had three steps open. Steps 1 and 2 were kept, but `Next` went on to
-step 3, and their old handles gave `data_lost`. Their releases succeeded and freed nothing. Before that fix, `Next` gave them anew.
+**How it showed.** After a restore from a backup, a running reader's `Next` passed the steps that it had open. Their old handles gave `data_lost`, and
+their releases freed nothing.
 
-**Cause.** `Recognise` in `src/client/reading.cpp` asks only whether it is the same step. The ledger honours the old handle only if it continues that
-handle's era, which it does not once it has put every stream in doubt.
+**Cause.** The reader took a step for its own again if it was the same step. But a ledger that was put back honours no open from before.
 
-**Test.** `test_restored_reader_passes_unreadable_handle`, which is expected to fail.
+**Fix.** The answer to an open says since which era the ledger vouches for opens. An older one does not count again, so `Next` gives that step anew.
+
+**Test.** `test_restored_reader_passes_unreadable_handle`.
+
+**Cost.** A few bytes in each such answer. Nodes of 0.4.0 do not send them, so they still give a kept step twice.

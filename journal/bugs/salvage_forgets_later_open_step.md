@@ -9,7 +9,7 @@ before the reboot, its `Next` got `fenced` although the consumer had no other re
 **Cause.** The reader forgot every open step from the first in doubt on, although a salvage keeps the later ones that are on flash. It then did not
 count their release as its own.
 
-**Fix.** It keeps them, as doubted. It does not ask `Next` to pass them, since another step may have taken the number. If `Next` finds one with the same fingerprint and generation, whose handle it still holds, the open counts again and `Next` goes on. A worker is still given the step anew, since its claim may be
+**Fix.** It keeps them, as doubted. It does not ask `Next` to pass them, since another step may have taken the number. If `Next` finds one with the same fingerprint and generation, and [the ledger honours the open](restored_reader_passes_unreadable_handle.md), the open counts again and `Next` goes on. A worker is still given the step anew, since its claim may be
 lost.
 
 **Test.** `test_salvage_forgets_later_open_step`, and `test_salvage_fences_only_reader`.

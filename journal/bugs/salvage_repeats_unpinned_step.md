@@ -1,11 +1,14 @@
 # salvage_repeats_unpinned_step
 
-**Found by** a model, testing the fix of [salvage_forgets_later_open_step](salvage_forgets_later_open_step.md). **It is open**.
+**Found by** a model, testing the fix of [salvage_forgets_later_open_step](salvage_forgets_later_open_step.md).
 
-**How it showed.** A reader had read steps 0 to 3 and unpinned them, to release them later by number. All hosts rebooted, which lost step 0 and kept the
-others. After its one `data_lost`, the reader's `Next` returned step 1 again, so a sum over the window counted it twice.
+**How it showed.** A reader had read some steps and unpinned them, to release them later by number. After a reboot its `Next` gave those that were
+kept once more.
 
-**Cause.** `Recognise` in `src/client/reading.cpp` takes a kept step for the reader's own only while its handle is pinned. With no salvage, or before the
-first step in doubt, `Next` passes an unpinned step like any other that it has given.
+**Cause.** I had made an exception of dropped handles, thinking that a repeat was safer there. But `Next` passes such steps at all other times.
 
-**Test.** `test_salvage_repeats_unpinned_step`, which is expected to fail.
+**Fix.** The exception is gone.
+
+**Test.** `test_salvage_repeats_unpinned_step`.
+
+**Cost.** None.

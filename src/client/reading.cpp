@@ -62,9 +62,12 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, std::optional<Step
   if (lost_from) heard = {resumed_in, lost_from, reader.gaps_told};
 }
 
-// Whether the reader has this step open already. One that a salvage has kept is its own again.
-bool Recognise(const ReaderState& reader, OpenedAt& own, std::uint64_t identity) {
-  if (own.identity == identity && !own.dropped && !reader.is_worker()) own.doubted = false;
+// Whether the reader has this step open already. One that a salvage has kept is its own again, if
+// the ledger still honours that open.
+bool Recognise(const ReaderState& reader, OpenedAt& own, std::uint64_t identity,
+               Era vouched_since) {
+  const bool is_honoured = vouched_since != 0 && vouched_since <= core::EraOf(own.epoch);
+  if (own.identity == identity && is_honoured && !reader.is_worker()) own.doubted = false;
   return own.counts();
 }
 
@@ -423,7 +426,8 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     const auto [own, is_new] = reader->opened.try_emplace(answer->step);
     const std::uint64_t identity =
         HashOf(opened->fingerprint, answer->put_in, static_cast<std::uint64_t>(answer->generation));
-    opened->first_open = is_new || !Recognise(*reader, own->second, identity);
+    opened->first_open =
+        is_new || !Recognise(*reader, own->second, identity, answer->vouched_since);
     if (opened->first_open) own->second = {.epoch = epoch, .identity = identity};
     if (opened->first_open || step) own->second.index = answer->index;
     withdrawal.command.reset();

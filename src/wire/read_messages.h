@@ -68,6 +68,7 @@ struct Opened {
   std::vector<EnclosedPut>
       enclosed{};             // Those of `plan`, if they are small and the gateway has them.
   std::vector<Step> ended{};  // Some of a long `next_after`, which the reader need name no more.
+  Era vouched_since = 0;      // Opens from before this era count no more.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

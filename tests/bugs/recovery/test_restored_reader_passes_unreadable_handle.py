@@ -12,12 +12,11 @@ step. But `EpochForStep` in src/core/recovery/salvage.cpp honours the old handle
 continues its era, and after `PutAllInDoubt` it does not.
 """
 
-from lab import MIB, THREE, Lab, declaration, error_of, expect, filled, open_bug, shell
+from lab import MIB, THREE, Lab, declaration, error_of, expect, filled, shell
 from lab.flash import FLASH, await_spills
 from sluice.errors import DataLostError
 
 
-@open_bug("restored_reader_passes_unreadable_handle")
 def test_restored_reader_passes_unreadable_handle(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

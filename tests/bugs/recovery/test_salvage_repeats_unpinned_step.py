@@ -11,11 +11,10 @@ not `dropped`, though that matters otherwise only to a worker.
 """
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from lab.flash import FLASH
 
 
-@open_bug("salvage_repeats_unpinned_step")
 def test_salvage_repeats_unpinned_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, *FLASH)
     client = cluster.connect()
