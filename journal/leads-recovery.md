@@ -64,7 +64,7 @@ nothing was run. A trial is one run on real processes, unless it says otherwise.
 | Lead | Outcome | Evidence |
 |---|---|---|
 | Six nodes stay `recovering` | Fixed | [Three stalled seeds](three-stalled-seeds.md) |
-| A repeated put waits while more nodes rebuild than the parity covers | Unchanged | Its success would say that the bytes are safe, which nobody knows yet. After two of three nodes restarted with their data, one took 0.7 s. A long rebuild was not tried |
+| A repeated put waits while more nodes rebuild than the parity covers | Unchanged | Its success would say that the bytes are safe, which the ledger cannot tell yet. Asking the recovering nodes was not built. After two of three nodes restarted with their data, one took 0.7 s. A long rebuild was not tried |
 | A dead node is declared late behind a very deep backlog | Unchanged, and not tried | [Catalogs](catalogs.md#what-is-left) has the arithmetic |
 | A waiting drain blames wide stripes that do not exist | The message no longer asserts that. It still gives no true reason | |
 | A drain crawls when the ledger is full | True, and only slow | With 1,521 steps of 12 KB of attributes, a drain of one of six nodes took 32 s on a busy machine, and succeeded. The cause was not traced |

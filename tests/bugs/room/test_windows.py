@@ -69,8 +69,6 @@ def late_rank_makes_small_puts(
     for step in count(1):
         if refusal_of(partial(early.put, step, filled(small), later, start=(1,), timeout=3)):
             break
-    if records and step < 4:
-        pytest.skip("a slow node left less room for later steps, so the tiny puts may all fit")
     for index in range(pieces):
         if index == one_misses.start:
             cluster.kill(13)
@@ -86,6 +84,8 @@ def late_rank_makes_small_puts(
                 client.abort("s", ahead)
             if error := error_of(put):
                 return error
+    if records and step < 4:
+        pytest.skip("a slow node left less room for later steps, so the tiny puts all fitted")
     return None
 
 

@@ -33,6 +33,11 @@ def launch_twice(lab: Lab, *, named: bool) -> tuple[Cluster, Outcome]:
     return cluster, second
 
 
+def expect_every_day(cluster: Cluster) -> None:
+    days = [step.keep()["a"][:].tobytes() for step in cluster.connect().reader("days", "g")]
+    expect(days == [2 * filled(1)["a"].tobytes()] * 3, days)
+
+
 @open_bug("relaunched_collector_strands_its_step")
 def test_relaunched_collector_strands_its_step(lab: Lab, trigger: bool) -> None:
     cluster, _ = launch_twice(lab, named=not trigger)
@@ -44,5 +49,10 @@ def test_relaunched_collector_is_told_and_keeps_its_data(lab: Lab) -> None:
     cluster, second = launch_twice(lab, named=False)
     expect(second.code != 0 and "step 0 has puts of two runs" in second.err, second)
     cluster.sluice("put", "days", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
-    days = [step.keep()["a"][:].tobytes() for step in cluster.connect().reader("days", "g")]
-    assert days == [2 * filled(1)["a"].tobytes()] * 3
+    expect_every_day(cluster)
+
+
+def test_relaunched_collector_of_one_name_needs_no_operator(lab: Lab) -> None:
+    cluster, second = launch_twice(lab, named=True)
+    expect(second.code == 0, second)
+    expect_every_day(cluster)
