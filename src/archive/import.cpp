@@ -96,6 +96,9 @@ class StreamImport {
     const auto is_saved = [](const auto& step) { return step.second.fingerprint.has_value(); };
     const bool stops =
         !whole && !choices_.skip_gaps && std::any_of(at_, saved_.steps.cend(), is_saved);
+    has_brought_any_ = has_brought_any_ || whole;
+    is_of_other_run_ = !whole && whole.error().code == Code::kConflict && !has_brought_any_ &&
+                       !verdicts_.began_with_folder;
     step_ = std::exchange(next_, nullptr);
     ++at_;
     if (stops) stops_with_ = unreadable ? whole.error().code : Code::kDataLost;
@@ -314,7 +317,8 @@ class StreamImport {
   // Readers take steps in order, so one that is left out would go unnoticed by them.
   Status Stop(Code code) {
     for (; at_ != saved_.steps.end(); ++at_) {
-      const bool is_replaced = verdicts_.mixture && verdicts_.mixture->saved <= at_->first;
+      const bool is_replaced =
+          is_of_other_run_ || (verdicts_.mixture && verdicts_.mixture->saved <= at_->first);
       const bool is_owed =
           !IsPastLast(at_) && !is_replaced && !verdicts_.ended.contains(at_->first);
       if (Status noted = is_owed ? Miss(at_) : Status(); !noted) return noted;
@@ -379,6 +383,8 @@ class StreamImport {
   std::optional<Step> rewound_to_;  // By this import, last.
   Verdicts verdicts_;
   bool had_gap_ = false;
+  bool has_brought_any_ = false;
+  bool is_of_other_run_ = false;    // The stream has nothing of the folder, and a step in its way.
   std::optional<Code> stops_with_;  // After a gap that it may not pass.
   bool done_ = false;
 };

@@ -110,6 +110,7 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
                 "consumers may have had these steps; give --restore to put them again");
   }
   Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
+  verdicts.began_with_folder = lineage.BeganIn().has_value();
   if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
   if (!choices.attempt) verdicts.aborted = AbortedAndRewound(lineage);
   const std::optional<Step>& kept = lineage.now.image.lost_to_observers;

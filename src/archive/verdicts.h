@@ -26,7 +26,8 @@ struct Verdicts {
   core::StepSet unsaved{};  // The cluster has lost these, and the folder does not have them either.
   bool was_reopened = false;  // Since the export had it closed, and before a salvage.
   bool was_closed = false;    // When the cluster lost steps, all of which the folder brings back.
-  bool is_closed = false;     // As the import began. A writer that it still has counts as dead.
+  bool began_with_folder = false;  // An earlier import has given the stream its record.
+  bool is_closed = false;  // As the import began. A writer that it still has counts as dead.
 };
 
 // Fails with kConflict if nothing of the stream may be imported.

@@ -57,7 +57,7 @@ class Court {
   }
 
   core::Attempt EnterStream() {
-    LeaveStream();
+    const std::optional<core::Attempt> left_in = LeaveStream();
     source_.unproven = standing_;
     source_.export_void_from = kNoStep;
     // A log that has been in this cluster may have followed the rewinds before its salvage.
@@ -75,11 +75,12 @@ class Court {
       if (log_.CountBelow(void_from) == standing_) void_from = kNoStep;
       source_.export_void_from = void_from;
     }
-    return std::min(exported, std::max(source_.attempt, Heard()));
+    return left_in.value_or(std::min(exported, std::max(source_.attempt, Heard())));
   }
 
-  // A move may be given up, and the steps that were archived before it are then no restart.
-  void LeaveStream() {
+  // A move may be given up, and the steps that were archived before it are then no restart. If
+  // the log returns, this gives the attempt up to which it had followed the stream.
+  std::optional<core::Attempt> LeaveStream() {
     const bool has_own_rows = std::max(source_.unproven, source_.restored) < standing_;
     const StepLog::Former former = std::exchange(
         source_.former,
@@ -87,7 +88,9 @@ class Court {
     const bool returns =
         IsThisStream(former.stream) && former.attempt <= view_.record.epochs.attempt;
     source_.agrees_to = returns ? former.agrees_to : 0;
-    if (returns) DisagreeFromRewindsSince(former.attempt);
+    if (!returns) return std::nullopt;
+    DisagreeFromRewindsSince(former.attempt);
+    return former.attempt;
   }
 
   void DisagreeFromRewindsSince(core::Attempt seen) {
