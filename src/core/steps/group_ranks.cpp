@@ -176,6 +176,14 @@ bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank) {
   return staged.holders.groups[place].released.Has(rank) || HasReleasedEarlier(staged, place, rank);
 }
 
+std::vector<Rank> LastingReleases(const StagedStep& staged, std::size_t place) {
+  const GroupProgress& group = staged.holders.groups[place];
+  std::vector<Rank> ranks = group.released.Members();
+  if (StillHolds(group))
+    std::erase_if(ranks, [&](Rank rank) { return HasReleasedEarlier(staged, place, rank); });
+  return ranks;
+}
+
 void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank) {
   const GroupProgress& group = staged.holders.groups[place];
   if (!group.subscriber.empty() || !StillHolds(group)) return;

@@ -26,6 +26,8 @@ void ResizeGroupsBefore(State& state, Stream& stream, Step step, const Declarati
 
 // In a group of any size. `place` is in StepHolders::groups.
 [[nodiscard]] bool HasReleased(const StagedStep& staged, std::size_t place, Rank rank);
+// The ranks whose releases a restart would not void. An export has only those.
+[[nodiscard]] std::vector<Rank> LastingReleases(const StagedStep& staged, std::size_t place);
 void NoteReleaseBeforeRestart(StagedStep& staged, std::size_t place, Rank rank);
 // For a release that has just been counted. True if it does not show that its rank runs on.
 [[nodiscard]] bool NoteReleaseByOldJob(const Stream& stream, StagedStep& staged, std::size_t place,
