@@ -35,3 +35,5 @@ other tools. A name is that of a test in `tests/bugs`.
 | Two exports of one attempt share a source, so a second import drops the news of a give-up | Fixed | `second_import_drops_give_up` |
 | `--of-attempt` applies to every stream | A limit | Tried with two rewound streams and none named. A new cluster got both streams' old steps, with exit code 0. In their own cluster the second stream kept its newer step, with exit code 1. The default is all streams, so the manual and the messages now say to name one |
 | A replaced export writes over its successor's step | Fixed for part 0 | `replaced_export_spoils_later_step` |
+| That news is still dropped if the new cluster has freed a step of that number | True, and no rank lacks a step | Tried: every rank had read the new cluster's own step of that number, whole, before it was freed. The import exits with 0, and they go on with the next |
+| A paused part of an export writes into a later step | Fixed | `paused_part_spoils_later_step` |

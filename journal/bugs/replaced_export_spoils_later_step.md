@@ -11,5 +11,4 @@ and another host's export saved it and exited with 0. The first then went on, an
 
 **Test.** `test_replaced_export_spoils_later_step`.
 
-**Cost.** Two reads of the mark for each file that part 0 writes. The other parts are not fenced: one that is paused across a rewind and a later
-export may still write old chunks into the new step, which the import then calls damaged. That was seen by reading, and not tried.
+**Cost.** Two reads of the mark for each file that part 0 writes. The other parts have [a fence of their own](paused_part_spoils_later_step.md).

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/storage.h"
 #include "archive/survey.h"
@@ -119,7 +120,13 @@ Status StepExport::NoteStamp() const {
 Status StepExport::Help() {
   // Once an earlier run has reported this share, the leader may rename the draft at any time.
   if (Findings::Read(ReportOf(options_.part)) && !context_.stamps.contains(live_)) return {};
-  Status status = Begin().and_then([&] { return SaveShare(options_.part); });
+  Status status = Begin().and_then([&] {
+    if (place_ != home_) return SaveShare(options_.part);
+    // This part has no lock, and a later export may give another step that name.
+    const Fence fence([&] { return ReadSaved(context_.folder, live_).map([](const auto&) {}); }, {},
+                      Fence::Files::kShared);
+    return SaveShare(options_.part);
+  });
   if (place_ == home_) {
     return status.and_then(
         [&] { return context_.stamps.contains(live_) ? LeaveWord() : Status(); });

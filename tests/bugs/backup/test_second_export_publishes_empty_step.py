@@ -5,6 +5,7 @@ with `localflock` or `noflock`, two exports meet. That happens if `srun` is give
 a backup runs beside the job's export. The trigger is that the second does not see the first's lock.
 """
 
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -79,3 +80,35 @@ def test_replaced_export_spoils_later_step(lab: Lab, trigger: bool) -> None:
     second = lab.up(name="second")
     imported = second.sluice("import", "--from", "saved")
     expect(imported.code == 0, f"the last export exited with 0, and then {imported}")
+
+
+def test_paused_part_spoils_later_step(lab: Lab, trigger: bool) -> None:
+    """Part 1 takes no lock, and is paused as it mends a step."""
+    first = lab.up(name="first")
+    first.put(1, noise(1000, 1))
+    saved = lab.folder / "saved"
+    export, chunk = [SLUICE, "export", "--to", saved], saved / "s/1/bytes/0"
+    run(*export).must()
+    chunk.unlink()
+    pause = ["strace", "-f", "-o", "slow", "-P", chunk, "-e", "inject=openat:signal=STOP:when=1"]
+    slow = lab.spawn(*pause, *export, "--part", "1/2", "--wait", 3, start_new_session=True)
+    wait_until(lambda: Path("slow").exists() and "stopped" in Path("slow").read_text(), "its pause")
+
+    def let_it_end() -> bool:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(slow.pid, signal.SIGCONT)  # Each thread stops once.
+        return slow.poll() is not None
+
+    if not trigger:
+        wait_until(let_it_end, "its end")
+    first.sluice("rewind", "s", 1).must()
+    first.put(1, DATA, "--attempt", 1)
+    run(*export).must()
+    first.kill()  # Or the part would go on to mend the new step too.
+    if trigger:
+        wait_until(let_it_end, "its end")
+
+    second = lab.up(name="second")
+    imported = second.sluice("import", "--from", "saved")
+    expect(imported.code == 0, f"the last export exited with 0, and then {imported}")
+    assert second.gives(1, DATA)
