@@ -20,6 +20,7 @@ What became of each suspicion that had no test. "By reading" means that nothing 
 | ADIOS2's `Max` is 65504 for a mark of 1e20 | Fixed | [adios2_max_is_narrowed_mark](bugs/adios2_max_is_narrowed_mark.md) |
 | A step of only holes never turns durable | Fixed | [step_without_bytes_is_never_durable](bugs/step_without_bytes_is_never_durable.md) |
 | An exported `bool` array with holes shows true as 255 | Reproduced, and kept, since an import must return the bytes that were put | The bytes 255, 0 and 1 and a hole read as 255, 0, 1 and NaN. The manual says so |
+| xarray reads a missing time as the epoch, in a calendar that needs cftime | Fixed for `to_xarray`. Open where xarray opens a store itself | [xarray_opens_missing_time_as_epoch](bugs/xarray_opens_missing_time_as_epoch.md) |
 | A put waits for the ledger, and `status` does not show it | Ruled out | With a put held back by a full ledger, `status` said so, and named the stream and its steps |
 | A float64 array that is read as float32 moves twice the bytes that it returns | True by reading | The client converts. No value is wrong |
 | Real PyTorch tensors, and ARM | PyTorch passes. ARM was not tried, for want of a machine | `python.tensors` and the bugs' tests that import `torch` run with PyTorch 2.13 |

@@ -64,10 +64,10 @@ nothing was run. A trial is one run on real processes, unless it says otherwise.
 | Lead | Outcome | Evidence |
 |---|---|---|
 | Six nodes stay `recovering` | Fixed | [Three stalled seeds](three-stalled-seeds.md) |
-| A repeated put waits while more nodes rebuild than the parity covers | Unchanged | Its success would say that the bytes are safe, which the ledger cannot tell yet. Asking the recovering nodes was not built. After two of three nodes restarted with their data, one took 0.7 s. A long rebuild was not tried |
+| A repeated put waits while more nodes rebuild than the parity covers | Open | [repeat_waits_for_repair_of_other_step](bugs/repeat_waits_for_repair_of_other_step.md). After two of three nodes restarted with all their data, a repeat took 0.7 s |
 | A dead node is declared late behind a very deep backlog | Unchanged, and not tried | [Catalogs](catalogs.md#what-is-left) has the arithmetic |
 | A waiting drain blames wide stripes that do not exist | The message no longer asserts that. It still gives no true reason | |
-| A drain crawls when the ledger is full | True, and only slow | With 1,521 steps of 12 KB of attributes, a drain of one of six nodes took 32 s on a busy machine, and succeeded. The cause was not traced |
+| A drain crawls when the ledger is full | True, and only slow. No promise bounds a drain's time, and it waits 10 minutes by default | With some 1,525 steps of 12 KB of attributes, two drains of one of six nodes took 32 and 44 s on a busy machine, and succeeded. During the second, 379 reads were right and took at most 0.15 s. The cluster was then protected, and every step was read. The cause was not traced |
 | `status` begins with "0 of 0 nodes are up" while it waits for folders | Fixed | [status_counts_no_nodes](bugs/status_counts_no_nodes.md) |
 
 ## Others, from the same lists

@@ -23,7 +23,7 @@ A review of the changes between 0.3.0 and 0.4.0 found thirteen places where a te
 | A worker's stream ended before its dropped step | [Fixed](bugs/worker_ends_with_its_dropped_step.md) |
 | Quotas were not judged during a fault | [Fixed](bugs/repair_passes_quota.md) |
 | `incomplete` was late after an election | [Clocks are handed over](fill-clocks.md), also [between quick elections](bugs/quick_elections_hide_dead_rank.md) |
-| A repeated put is `unavailable` while more nodes recover than the parity covers | Unchanged. Only that put's own nodes count. The ledger cannot know which fragments a recovering node still has, and success would vouch for bytes that may be lost. Asking the nodes was not built |
+| A repeated put is `unavailable` while more nodes recover than the parity covers | [Open](bugs/repeat_waits_for_repair_of_other_step.md). Only that put's own nodes count. The ledger cannot know which fragments a recovering node still has, and success would vouch for bytes that may be lost. Asking the nodes was not built |
 
 Two more were loosened while those were mended, and a later review found them.
 

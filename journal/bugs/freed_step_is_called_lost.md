@@ -1,5 +1,7 @@
 # freed_step_is_called_lost
 
+**Open.** Nothing is lost.
+
 **Found by** a model, testing the core.
 
 **How it showed.** An observer had a durable step open through a reboot of all hosts, and could still read it. Once the consumer had released the step,
