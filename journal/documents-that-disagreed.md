@@ -8,7 +8,7 @@ aim stands, and the row says that it falls short.
 |--:|---|---|
 | 1 | Exact bytes, and rounding | The first promise names `keep_bits` and `convertible`. Both are off unless declared |
 | 2 | Mixed steps | A restarted run must now repeat or accept what is there, and the promise says so. **Falls short** for [unnamed copies](bugs/nameless_copies_are_read_before_they_meet.md) |
-| 3 | `too_large` for a late rank | Fixed but for undeclared puts of a few KiB, where it **falls short**: the error is final. Nothing tells the cluster their cost when it admits later steps |
+| 3 | `too_large` for a late rank | Fixed. Undeclared puts of a few KiB [get `backpressure`](bugs/late_ranks_tiny_puts_get_too_large.md) instead, which still **falls short** of keeping their room. Nothing tells the cluster their cost when it admits later steps |
 | 4 | `backpressure` before the timeout | It comes after 5 s where only a declared window would help. It is retryable, and the promise names it |
 | 5 | The error "within the timeout" | **Falls short** by the seconds that the manual lists, and while there is no quorum. A leader that could not hear a rank [cannot call it dead](leases.md). The reader's own timeout still ends its call |
 | 6 | Copies | The table has a get's buffer for conversion |
@@ -59,5 +59,5 @@ Another model judged each argument, by reading.
 | The error within the timeout (5) | It holds. That is so for time without a leader, since nobody can hear the rank. The reader's own timeout ends its call |
 | Silent readers pin nothing (7) | It holds. A dead reader would hold memory for ever |
 | Observers pin nothing (7) | A fix is left to try. That reason does not cover a live observer, which could have the same pin of 3 s while it gets |
-| A late rank's final `too_large` (3) | A fix is left to try. Give `backpressure` where a release, a spill or an abort of later steps could make the room |
+| A late rank's final `too_large` (3) | It did not hold, and [is fixed](bugs/late_ranks_tiny_puts_get_too_large.md): such a put gets `backpressure` |
 | A restored backup revives released steps (13) | It holds. That is so if every node is restored, since no record of the release is left |

@@ -27,7 +27,7 @@ What testers suspected, and what became of it. A link leads to the bug's page, w
 | `clean --discard` leaves empty folders on FUSE | Ruled out for flash folders on bindfs: nothing was left |
 | NFS hides an export's files, or does not lock `cluster.json` | Tried on two FUSE mounts that remember a missing name for 30 s: an export of three steps in two parts took 30 s, and its import had all three. Real NFS and the lock were not tried |
 | With `ip_nonlocal_bind`, every address seems the host's own | Open, as the same bug: [restart_keeps_unreachable_address](bugs/restart_keeps_unreachable_address.md). Three such hosts did count as three |
-| Containers with a new `boot_id` look rebooted | True, and a limit, since nothing else tells of a reboot. A step outlived kills of one node at a time, and a clean stop of all. After a kill of all at once it was reported lost, as after a reboot |
+| Containers with a new `boot_id` look rebooted | Open: [new_boot_id_counts_as_reboot](bugs/new_boot_id_counts_as_reboot.md) |
 
 ## Review of the limits
 
