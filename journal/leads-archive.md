@@ -22,4 +22,4 @@ Models that tested `sluice archive`, or read its code, left these suspicions. A 
 | An export lacks `written_from` | No loss, but a refusal whose advice works. Open | [replace_refuses_newer_export](bugs/replace_refuses_newer_export.md) |
 | The drawn life of an archive once gave wrong values, at seed 16 | Not reproduced | Of four runs, one passed and three ended with exit code 1. The one log that was kept shows the refusal above. Of seeds 12 to 17, five then passed, and one met that refusal. None gave a wrong value |
 | `prune STREAM` ignores the name for an archive | Fixed | `prune_ignores_archives_stream` |
-| Against nodes of 0.4.0, the archive says only "the peer closed the connection" | Open, with no loss | [archive_blames_connection_to_older_nodes](bugs/archive_blames_connection_to_older_nodes.md) |
+| Against nodes of 0.4.0, the archive says only "the peer closed the connection" | Open, with no loss | [archive_hides_that_nodes_are_older](bugs/archive_hides_that_nodes_are_older.md) |
