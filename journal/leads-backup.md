@@ -37,3 +37,4 @@ other tools. A name is that of a test in `tests/bugs`.
 | A replaced export writes over its successor's step | Fixed for part 0 | `replaced_export_spoils_later_step` |
 | That news is still dropped if the new cluster has freed a step of that number | True, and no rank lacks a step | Tried: every rank had read the new cluster's own step of that number, whole, before it was freed. The import exits with 0, and they go on with the next |
 | A paused part of an export writes into a later step | Fixed | `paused_part_spoils_later_step` |
+| A gap is untold after a close and a reopen | Open, if the consumer had heard of an earlier gap that was then filled | [refilled_gap_hides_the_next](bugs/refilled_gap_hides_the_next.md) |

@@ -119,7 +119,7 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
       return Fail(Code::kConflict,
                   "it has a writer: stop the model. One that was killed counts until its fill "
                   "timeout is over, unless you run `sluice close`. Then give --keep-open if the "
-                  "model is to go on");
+                  "model is to go on, and start again the consumers that the close has ended");
     }
     Result<Discards> discarded = Discarded({context, name, saved, *now}, *first);
     if (!discarded) return Fail(discarded.error());

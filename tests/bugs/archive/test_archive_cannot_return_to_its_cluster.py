@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, expect, wait_until
+from lab import Lab, expect, open_bug, wait_until
 from lab.archives import archive, opened, start_archive, steps_in
 from lab.cluster import Cluster
 from lab.models import put
@@ -63,3 +63,25 @@ def test_returning_archive_replaces_what_the_two_clusters_differ_in(lab: Lab, re
     archive(old, "--replace").must()
     wanted = {"neither": [0, 1, 2, 203], "old": [0, 1, 202, 203], "new": [0, 203]}[rewound]
     expect([*opened().a.values[:, 0]] == wanted, opened().a.values)
+
+
+@open_bug("returned_archive_keeps_rewound_rows")
+def test_returned_archive_keeps_rewound_rows(lab: Lab, trigger: bool) -> None:
+    """Trigger: the archive has run in another cluster, before the rewind in its own."""
+    old = lab.up("--nodes", 3, name="old")
+    with old.connect().writer("s") as model:
+        put(model, 0, 1, 2)
+    archive(old).must()
+    with old.connect().writer("s") as model:
+        put(model, 3)
+    old.sluice("export", "--to", "saved").must()
+    if trigger:
+        new = lab.up("--nodes", 3, name="new")
+        new.sluice("import", "--from", "saved").must()
+        archive(new).must()
+    archive(old, "--replace").must()
+
+    old.sluice("rewind", "s", 1).must()
+    old.connect().close_stream("s")
+    done = archive(old, "--replace")
+    expect(steps_in() == [0], f"the store has steps {steps_in()}, after {done}")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import KIB, Lab, error_of, expect, noise
+from lab import KIB, Lab, declaration, error_of, expect, filled, noise, open_bug
 from sluice.errors import DataLostError
 
 
@@ -53,3 +53,20 @@ def test_steps_behind_gap_that_come_or_are_rewound_are_not_lost(lab: Lab, how: s
         read.append(step.number)
         step.release()
     expect(read == [0, 1] if how == "rewind" else read == [0, 1, 2, 3], read)
+
+
+@open_bug("refilled_gap_hides_the_next")
+def test_refilled_gap_hides_the_next(lab: Lab, trigger: bool) -> None:
+    """Trigger: the consumer hears of step 2 at a close, and the model then puts that step alone."""
+    export_with_a_gap(lab)
+    second = lab.up(name="second")
+    assert second.sluice("import", "--from", "saved").code == 6
+    second.sluice("close", "s").must()
+    if trigger:
+        assert second.sluice("next", "s", "--consumer", 0).text.strip() == "2"
+        second.sluice("confirm", "s", "--consumer", 0).must()
+    with second.connect().writer("s") as model:
+        model.put(2, filled(KIB), declaration(KIB, consumers={"consumers": 1}))
+
+    told = second.sluice("next", "s", "--consumer", 0)
+    expect((told.code, told.text.strip()) == (6, "3"), told)

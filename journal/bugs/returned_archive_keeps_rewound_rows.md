@@ -1,0 +1,15 @@
+# returned_archive_keeps_rewound_rows
+
+**Open.** The archive says which steps it leaves.
+
+**Found by** a model, testing the archive.
+
+**How it shows.** A move was given up after the archive had run in the new cluster. Back in the old one, a rewind to a step from before the move left
+that step's rows in the store, as an earlier run's. They go only if the model puts those steps again, and the archive has `--replace`.
+
+**Cause.** A log that enters a stream with no import counts all its rows as an earlier run's, even if it
+[returns](archive_cannot_return_to_its_cluster.md).
+
+**Why it stays.** The log would have to remember which of its rows were the former stream's own. That was not built.
+
+**Test.** `test_returned_archive_keeps_rewound_rows`, which is expected to fail.
