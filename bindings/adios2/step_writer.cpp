@@ -189,7 +189,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
-  if (run_.step == 0 && any[1] > 0) LeaveAttributes(attributes);
+  if (run_.step == settings_.first_step.value_or(0) && any[1] > 0) LeaveAttributes(attributes);
   // A program that only makes an empty stream is about to append to it.
   const bool may_append = run_.came_back || !has_sent_;
   if (settings_.stream_end == StreamEnd::kExit ||

@@ -6,9 +6,9 @@
 
 **Cause.** A new loop begins with the steps that are neither released nor kept. The recipe took those for steps that a member had put again.
 
-**Fix.** It notes the steps that it has given, by attempt, and releases none that the caller still has. Calling `keep` on them would be shorter. But a
+**Fix.** It notes the steps that it has given, by attempt, and releases none of them. Calling `keep` on them would be shorter. But a
 reader that repeats a cycle would then wait for the next step, which a member may put only after that cycle's analysis.
 
 **Test.** `test_ensemble_recipe_releases_held_step`.
 
-**Cost.** One more open and unpin for each earlier step that the caller has.
+**Cost.** One more open and unpin for each earlier step that the caller has not released.
