@@ -59,5 +59,7 @@ Of the first 2,000 seeds, two still failed after those fixes. Of 15,000, 38 did.
 | Floors without margins, [crashed streams](bugs/crashed_stream_of_many_ranks_loses_floor.md), and [skipping at once](bugs/step_short_of_records_skips_nothing.md) | 14 of the 38 |
 | [Backlogs fill their windows](bugs/backlog_never_leaves_its_window.md), and margins yield under quotas | 5 of all 15,000 |
 | [Steps that can wait leave the others' largest](bugs/second_step_takes_room_under_shared_quota.md) | 2 of all 15,000 |
+| But [second steps do not](bugs/one_large_step_takes_window_under_shared_quota.md) | 3 of all 15,000 |
 
-Neither is a needless wait or a deadlock. In both, [a returning catalog is counted twice](bugs/returning_catalog_is_counted_twice.md).
+None is a needless wait. In 11748 and 14624, [a returning catalog is counted twice](bugs/returning_catalog_is_counted_twice.md).
+In 14156, [a second step deadlocks under a shared quota](bugs/second_step_takes_room_under_shared_quota.md).

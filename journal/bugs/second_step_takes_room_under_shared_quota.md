@@ -10,11 +10,15 @@ which a reader needed (3656).
 the reserve. Otherwise nothing was kept, though the steps would have fitted without those. A second step that lacked only its margin was dropped from
 its window in the same way.
 
-**Fix.** A step that readers do not need yet leaves the other streams' floors at their largest size, with no margins, whenever all of those fit. In
-the cluster that binds backlogs, since second steps leave the reserve. Under a shared quota it binds second steps too, unless no rank has sealed the
-first, and backlogs leave two steps of each stream if those fit.
+**Fix.** A backlog leaves the other streams' floors at their largest size, with no margins, whenever all of those fit. Under a shared quota it also
+leaves two steps of each stream if those fit. That cured 4282 and 3656.
 
-**Test.** `test_second_step_takes_room_under_shared_quota`, and those seeds in `RoomSearchOfRareSeeds`.
+**Still open** for second steps (14156). They too left that room at first, once a rank had sealed the step before. That
+[deadlocked a commoner program](one_large_step_takes_window_under_shared_quota.md), and was undone. When the second step asks, nothing shows whether
+the other stream's large step will come again, or whether a reader that waits elsewhere needs this one. Holding it only while the first is unfinished
+was not tried: it is another guess, which a model with ranks that take turns would defeat. A quota for each stream avoids both deadlocks.
 
-**Cost.** Backlogs are shorter where the largest steps only just fit. Under such a quota, a second step waits until the first is opened. So one
-process that puts two steps rank by rank needs a quota that holds both, beside the others' largest steps.
+**Test.** 3656 and 4282 are in `RoomSearchOfRareSeeds`. `test_second_step_takes_room_under_shared_quota` and
+`RoomSearchOfOpenBugs.SecondStepTakesRoomUnderSharedQuota` are expected to fail.
+
+**Cost.** Backlogs are shorter where the largest steps only just fit.

@@ -21,14 +21,6 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
 }
 
-// Some rank has sealed the step before it, so this one is probably not needed to finish that.
-bool RunsAhead(const State& state, const StagedStep& staged) {
-  const Stream& stream = state.streams.at(staged.stream);
-  const auto own = stream.steps.live.find(staged.step);
-  return own != stream.steps.live.begin() &&
-         state.steps.at(std::prev(own)->second).sealed.count > 0;
-}
-
 // Its readers are at most three steps behind.
 bool IsInUsualLag(const Stream& stream, Step step) {
   const auto beyond = std::ranges::next(stream.steps.live.begin(), 4, stream.steps.live.end());
@@ -376,12 +368,11 @@ std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged, std::in
   if (IsDue(state_, staged)) return beside_grants;
   const auto [larger, unknown] = GuessesFor(staged, need, cap.sums, 0, cap.bytes);
   // A cap has no reserve in which a larger step, or a second that lacks its margin, would find
-  // room.
+  // room. Only backlogs leave it: a reader that waits elsewhere may need any step of a window.
   const std::int64_t largest = ForLargestSteps(staged, cap.sums, cap.bytes);
   const bool leaves_usual = cap.sums.usual <= cap.bytes && ExtendsBacklog(state_, staged) &&
                             !IsNeeded(state_, *HolderOf(staged).stream, staged.step);
-  const std::int64_t in_window = std::min({beside_grants, own.kept - KeptFromStep(staged),
-                                           left - (RunsAhead(state_, staged) ? largest : 0)});
+  const std::int64_t in_window = std::min(beside_grants, own.kept - KeptFromStep(staged));
   const std::int64_t for_others =
       std::max({cap.sums.owed - own.owed + larger + unknown, largest,
                 leaves_usual ? cap.sums.usual_empty - own.usual_empty : 0});

@@ -112,7 +112,7 @@ class Grants {
   // What a backlog leaves of so much room, for steps that other streams may yet have.
   [[nodiscard]] Guesses GuessesFor(const StagedStep& staged, std::int64_t need, const Sums& sums,
                                    std::int64_t loans, std::int64_t room) const;
-  // What a step that can wait leaves for the largest steps of the other streams in these sums. It
+  // What a backlog leaves for the largest steps of the other streams in these sums. It
   // is nothing unless so much room holds the floors of all at that size.
   [[nodiscard]] std::int64_t ForLargestSteps(const StagedStep& staged, const Sums& sums,
                                              std::int64_t room) const;

@@ -2,12 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, expect, filled, refusal_of
 
 DAYS = 2
 
 
-@open_bug("one_large_step_takes_window_under_shared_quota")
 def test_one_large_step_takes_window_under_shared_quota(lab: Lab, trigger: bool) -> None:
     """Trigger: the other stream's first step was large, as one with a mesh is."""
     client = lab.up("--nodes", 6, "--memory", "128MiB").connect(timeout=30)
