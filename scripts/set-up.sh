@@ -51,6 +51,13 @@ install_adios2() {
   micromamba create -q -y -p "$PWD/build/deps/adios2" -c conda-forge 'libadios2=2.12.*=mpi_openmpi*' openmpi
 }
 
+# The same release, for a model in Python. Its Python must not be found by the plugin's build.
+install_adios2_python() {
+  if [[ -x build/deps/adios2-python/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/adios2-python" -c conda-forge \
+    'adios2=2.12.*=mpi_openmpi*' mpi4py openmpi
+}
+
 # Debian 12 has Zarr 2. Without this, archives are read only by that.
 install_zarr3() {
   if [[ -x build/deps/zarr3/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
@@ -74,6 +81,7 @@ install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
 if [[ $1 == test || $1 == lint ]]; then
   install_adios2
+  install_adios2_python
   install_zarr3
   install_gfortran
   install_torch

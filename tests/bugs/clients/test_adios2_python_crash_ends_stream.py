@@ -2,17 +2,13 @@
 
 Promise: with `EndOfStream=Exit`, readers are told that the writer died if the program fails
 (docs/adios2.md). The model never calls `MPI_Finalize`, but mpi4py does as the interpreter ends.
-
-$SLUICE_ADIOS2_PYTHON names a Python that has mpi4py and ADIOS2, as after
-`micromamba create -p DIR -c conda-forge 'adios2=2.12.1=mpi_openmpi*' mpi4py`.
 """
 
-import os
 from pathlib import Path
 
 import pytest
 
-from lab import Lab, expect, run
+from lab import BUILD, Lab, expect, run
 from lab.adios import ENVIRONMENT, adios, throws
 
 MODEL = """
@@ -38,10 +34,11 @@ for hour in range(5):
 
 def test_adios2_python_crash_ends_stream(lab: Lab, trigger: bool) -> None:
     """In the control, mpi4py aborts in place of finalizing."""
-    if not (python := os.environ.get("SLUICE_ADIOS2_PYTHON")):
-        pytest.skip("$SLUICE_ADIOS2_PYTHON is not set")
+    python = BUILD / "deps/adios2-python/bin/python"
+    if not python.exists():
+        pytest.skip("scripts/set-up.sh has installed no ADIOS2 for Python")
     lab.up()
-    mpiexec = Path(python).with_name("mpiexec")
+    mpiexec = python.with_name("mpiexec")
     env = ENVIRONMENT | {"TMPDIR": str(lab.folder)}
     assert run(mpiexec, "-n", 1, python, "-I", "-c", MODEL, trigger, env=env).code == 1
 
