@@ -12,7 +12,6 @@ handler](adios2_finalize_in_failing_exit_ends_stream.md) had seen the code.
 same job could be waiting for that end. None can if all ranks write and `EndOfStream` is `Exit`. Any other stream is still under [the limit for a
 failure after `MPI_Finalize`](../when-an-adios2-stream-ends.md#a-failure-after-mpi_finalize).
 
-**Test.** `test_stream_of_ending_python_awaits_exit_code`, with a stand-in. `test_adios2_python_crash_ends_stream` passed with mpi4py itself, and is
-skipped without `$SLUICE_ADIOS2_PYTHON`.
+**Test.** `test_stream_of_ending_python_awaits_exit_code`, with a stand-in. `test_adios2_python_crash_ends_stream` uses mpi4py itself.
 
 **Cost.** None.
