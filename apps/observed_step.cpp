@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <filesystem>
 
 #include "base/text.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::cli {
 namespace {
@@ -17,10 +19,12 @@ std::string Variable(const char* name) {
 Status CheckIsWorkersStep(const Connection& connection, const std::string& stream,
                           const OpenStep& step) {
   const std::string attempt = Variable("SLUICE_STEP_ATTEMPT");
+  std::error_code absent;
   if (attempt.empty() || attempt == std::to_string(step.attempt()) ||
       Variable("SLUICE_STEP") != std::to_string(step.step()) ||
       Variable("SLUICE_STREAM") != stream ||
-      Variable("SLUICE_CLUSTER") != connection.cluster_file()) {
+      !std::filesystem::equivalent(wire::ClusterFileIn(Variable("SLUICE_CLUSTER")),
+                                   wire::ClusterFileIn(connection.cluster_file()), absent)) {
     return {};
   }
   return Fail(Code::kRewound,

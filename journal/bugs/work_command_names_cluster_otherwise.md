@@ -1,9 +1,14 @@
 # work_command_names_cluster_otherwise
 
-**Open.** **Found by** a model, testing the fix of [work_command_reads_next_attempts_step](work_command_reads_next_attempts_step.md).
+**Found by** a model, testing the check of a worker's attempt.
 
-**How it shows.** The command of `sluice work` gives `--cluster` a relative path, where the worker has an absolute one. After a rewind its `sluice get --observe` succeeds, and saves the new attempt's bytes under the old attempt's name. The worker still exits with 5.
+**How it showed.** Under `sluice work`, a command gave `get --observe` another spelling of the cluster's path. After a rewind it read the next
+attempt's bytes, and exited with 0.
 
-**Cause.** `CheckIsWorkersStep` compares the two paths as text, and checks nothing if they differ.
+**Cause.** The check applies only to the worker's own cluster, and compared the two paths as text.
 
-**Test.** `test_work_command_names_cluster_otherwise`, which is expected to fail.
+**Fix.** It asks whether they lead to the same file.
+
+**Test.** `test_work_command_names_cluster_otherwise`.
+
+**Cost.** None. A copy of the cluster file still counts as another cluster.

@@ -13,7 +13,7 @@ nothing if they differ.
 import os
 from pathlib import Path
 
-from lab import PATIENCE, SLUICE, Lab, eventually, expect, open_bug
+from lab import PATIENCE, SLUICE, Lab, eventually, expect
 
 COMMAND = """
 touch began
@@ -22,7 +22,6 @@ until [ -e go ]; do sleep 0.05; done
 """
 
 
-@open_bug("work_command_names_cluster_otherwise")
 def test_work_command_names_cluster_otherwise(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     cluster.put(0, b"old")
