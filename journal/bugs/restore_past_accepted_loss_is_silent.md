@@ -1,11 +1,15 @@
 # restore_past_accepted_loss_is_silent
 
-**Open.** **Found by** a model, testing the fix of [old_flash_joins_after_reboot](old_flash_joins_after_reboot.md).
+**Found by** a model, testing a fix of [old_flash_joins_after_reboot](old_flash_joins_after_reboot.md), which caused it.
 
-**How it shows.** Two of three state folders are lost, and the loss is accepted. Later steps become durable. The state folders are then put back from a backup of before the loss. The cluster lacks those steps' stream and calls itself protected. `may_lack_streams` is false, though the steps' files still take up its flash. Before that fix it was true.
+**How it showed.** State folders were restored from before an accepted loss, beside later flash. A durable stream was gone with no report, and
+`forget` did not free its files.
 
-**Cause.** An accepted loss begins a new founding, which the restored ledger has never heard of. So `AttestWhatWasFound` takes the files for a last job's.
+**Cause.** An accepted loss begins a new founding. The restored ledger did not know that one, so the nodes took its files for an earlier job's. I had
+seen this case, and wrongly passed it over as too rare.
 
-If all three folders were lost, nobody is told either, and the restored nodes count no flash as used. That was so before the fix too.
+**Fix.** That fix is undone.
 
-**Test.** `test_restore_past_accepted_loss_is_silent`, which is expected to fail.
+**Test.** `test_restore_past_accepted_loss_is_silent`.
+
+**Cost.** The other bug is open again.

@@ -497,7 +497,6 @@ class NodeProcess {
     config.past = Notes().Recall(record_, options_.run);
     config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
-    config.flash_founding = DataFolder{record_.flash_folder}.Founding();
     config.flash_has_leftovers = DataFolder{record_.flash_folder}.MayHaveLeftovers();
     config.state_dir = folder_.path();
     config.cards = OfferedCards();

@@ -117,7 +117,7 @@ class StagingNode final : public Node {
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
     if (!config.can_note_folder) disk_copy_.NoteNothingOutside();
-    keeper_.NoteOriginOfFlash(config.flash_founding, config.flash_has_leftovers);
+    if (config.flash_has_leftovers) keeper_.AttestNothingFound();
     folder_in_memory_ = config.folder_in_memory;
     flash_shares_disk_ = config.flash_shares_disk;
     if (config.disk_is_absent && !store_->Generations().empty()) {

@@ -38,7 +38,6 @@ struct NodeConfig {
   std::vector<std::string> addresses{};
   // False if nothing could tell a later start that its state folder has replaced another.
   bool can_note_folder = true;
-  FoundingId flash_founding = 0;     // That its flash folder last served, if it says.
   bool flash_has_leftovers = false;  // It may, of an earlier job's founding.
   Address control;                   // as others reach them
   Address data;

@@ -141,7 +141,6 @@ void Keeper::AttestWhatWasFound() {
   const bool just_salvaged =
       state_.era_began_at != 0 && !steps_.HeardOf(Generation{state_.era_began_at + 1});
   if (!just_salvaged || steps_.HeardOf(found) || !state_.other_foundings.empty()) return;
-  if (found_of_ != 0 && !state_.IsOrSucceeds(found_of_)) return;
   proposer_.Propose(core::Attest{core::LandmarkOf(state_), /*by_node=*/true, found});
 }
 

@@ -28,11 +28,8 @@ class Keeper {
   // After a snapshot, when anything may have changed.
   void RecheckAll();
   // Whether the ledger's copy finds no room on a disk that it shares with flash.
-  // The generations of another founding's fragments say nothing of this ledger.
-  void NoteOriginOfFlash(FoundingId founding, bool has_leftovers) {
-    found_of_ = founding;
-    if (has_leftovers) newest_found_ = {};
-  }
+  // The fragments that it began with may be of another founding, whose generations mean nothing.
+  void AttestNothingFound() { newest_found_ = {}; }
   void NoteFlashCrowdsLedger(bool crowds) { crowds_ledger_ = crowds; }
   // Looks at everything that may be out of step. What takes over a moment is left to later turns.
   void Audit() { TakeTurn(Auditor::Turn::kRegular); }
@@ -85,7 +82,6 @@ class Keeper {
 
   bool crowds_ledger_ = false;
   Generation newest_found_{};  // At the start, until that has been compared with the ledger.
-  FoundingId found_of_ = 0;
   bool audited_ = false;
   bool verifying_ = false;
   bool gathering_ = false;      // The store is part of the way through GatherFreePages.

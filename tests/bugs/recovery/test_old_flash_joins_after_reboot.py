@@ -14,7 +14,7 @@ Cause: `NodeProcess::NoteFounding` in src/launch/node_process.cpp marks the file
 
 import shutil
 
-from lab import THREE, Lab, expect
+from lab import THREE, Lab, expect, open_bug
 from lab.flash import FLASH, put_backlog
 from lab.nodes import Nodes
 
@@ -27,6 +27,7 @@ def reboot(cluster: Nodes, *nodes: int) -> None:
     cluster.await_protected(len(nodes))
 
 
+@open_bug("old_flash_joins_after_reboot")
 def test_old_flash_joins_after_reboot(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     device = lab.folder / "flash-3"

@@ -11,11 +11,10 @@ Cause: an accepted loss begins a new founding, which the restored ledger has nev
 `AttestWhatWasFound` in src/node/upkeep/keeper.cpp takes the later steps' files for a last job's.
 """
 
-from lab import THREE, Lab, expect, open_bug, shell
+from lab import THREE, Lab, expect, shell
 from lab.flash import put_backlog, start_with_devices
 
 
-@open_bug("restore_past_accepted_loss_is_silent")
 def test_restore_past_accepted_loss_is_silent(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, 3)
     states = [cluster.state_folder(node).name for node in THREE]
