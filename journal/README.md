@@ -114,7 +114,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The producer's copy](lending.md) | Producers lend their pages, and nodes check what arrives |
 | [Memory traffic](memory-traffic.md) | Warm buffers, non-temporal stores and corked replies |
 | [Packets](packets.md) | Small reads for one node leave together |
-| [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Nothing on `bulk`, and about 5% on `tiny` and Tidewater |
+| [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
 
 ## Memory and flash
 

@@ -1,5 +1,10 @@
 # What the fixes of 0.5.0 cost
 
+**At aabbf3b2, the last commit measured, `tidewater-one-machine` is 15% slower than in 0.4.0 (18% in a noisier series), and its first step
+stalls 4.2 s instead of 1.2.** The median rates of `bulk` and `tiny`, and the stall with real fields, differ by less than the spread of 0.4.0's own runs.
+
+## After the first fixes
+
 Release 0.4.0 (012d7dd5) and e103ec45 ran in turn on a quiet machine of 32 AMD EPYC cores, after one round to warm up:
 `sluice bench bench/workloads/NAME.json --json`. Every run verified.
 
@@ -98,3 +103,74 @@ in b7021be5's runs. So this series points to the commit, but does not size its c
 | | b7021be5 | 4.28 | 7.29, 7.46, 5.68 | 7.29 | 5.68 to 7.46 |
 | The machine's CPU time, s | 31a2971c | 498 | 356, 338, 346 | 346 | 338 to 356 |
 | | b7021be5 | 421 | 459, 477, 433 | 459 | 433 to 477 |
+
+## The final cost
+
+**At aabbf3b2, `tidewater-one-machine` is 15% slower than in 0.4.0, and its first step stalls 3.5 times as long.** So the loss found at 72f290bb remains.
+It was slower in all five pairs. The rate leaves out the first step, so the two costs add.
+The median rates of `bulk` and `tiny`, and the stall with real fields, differ by less than the spread of 0.4.0's own runs.
+`tiny` was slower in all five pairs, though, by 0.2 to 7%, so a loss of a few percent is possible.
+
+The method is that of the last section. Release builds (`make`) of 0.4.0 (012d7dd5) and aabbf3b2 ran in turn, 0.4.0 first, on a virtual machine of 32 AMD EPYC cores
+that ran nothing else. Each ran five times, after one round to warm up, which the medians and ranges leave out. Every run verified.
+A run was `sluice bench bench/workloads/NAME.json --json` for each workload, and then the trial of real fields and noise.
+The host was less quiet than for 72f290bb, as the last rows show. They and the CPU time cover a whole run.
+
+| Measure | Build | Warm-up | Each run | Median | Range |
+|---|---|---|---|---|---|
+| `bulk`, GB/s | 0.4.0 | 9.78 | 9.29, 9.50, 9.33, 9.49, 9.30 | 9.33 | 9.29 to 9.50 |
+| | aabbf3b2 | 9.34 | 9.91, 9.35, 9.02, 9.78, 9.37 | 9.37 | 9.02 to 9.91 |
+| `bulk`, median stall, ms | 0.4.0 | 86 | 91, 89, 93, 93, 93 | 93 | 89 to 93 |
+| | aabbf3b2 | 89 | 83, 93, 93, 92, 89 | 92 | 83 to 93 |
+| `bulk`, worst stall, ms | 0.4.0 | 95 | 104, 120, 107, 107, 111 | 107 | 104 to 120 |
+| | aabbf3b2 | 110 | 102, 112, 123, 113, 118 | 113 | 102 to 123 |
+| `tiny`, GB/s | 0.4.0 | 0.186 | 0.203, 0.200, 0.199, 0.222, 0.203 | 0.203 | 0.199 to 0.222 |
+| | aabbf3b2 | 0.187 | 0.197, 0.186, 0.198, 0.221, 0.196 | 0.197 | 0.186 to 0.221 |
+| `tiny`, median stall, ms | 0.4.0 | 4.6 | 4.3, 4.3, 4.3, 4.0, 4.2 | 4.3 | 4.0 to 4.3 |
+| | aabbf3b2 | 4.7 | 4.3, 4.7, 4.4, 4.0, 4.4 | 4.4 | 4.0 to 4.7 |
+| `tiny`, worst stall, ms | 0.4.0 | 8.2 | 8.0, 7.6, 7.2, 5.8, 9.6 | 7.6 | 5.8 to 9.6 |
+| | aabbf3b2 | 7.0 | 8.4, 7.1, 7.5, 7.3, 6.5 | 7.3 | 6.5 to 8.4 |
+| Tidewater, GB/s | 0.4.0 | 3.36 | 3.44, 3.25, 3.04, 3.30, 3.32 | 3.30 | 3.04 to 3.44 |
+| | aabbf3b2 | 2.77 | 3.00, 2.58, 2.82, 3.15, 2.81 | 2.82 | 2.58 to 3.15 |
+| Tidewater, median stall, ms | 0.4.0 | 518 | 510, 494, 584, 557, 564 | 557 | 494 to 584 |
+| | aabbf3b2 | 630 | 610, 722, 625, 562, 692 | 625 | 562 to 722 |
+| Tidewater, worst stall, ms | 0.4.0 | 618 | 575, 684, 637, 696, 641 | 641 | 575 to 696 |
+| | aabbf3b2 | 722 | 687, 945, 828, 706, 752 | 752 | 687 to 945 |
+| Tidewater, first step's stall, s | 0.4.0 | 1.42 | 1.23, 1.20, 1.21, 1.15, 1.14 | 1.20 | 1.14 to 1.23 |
+| | aabbf3b2 | 5.25 | 4.08, 4.74, 4.18, 4.09, 4.80 | 4.18 | 4.08 to 4.80 |
+| Real fields, stall, s | 0.4.0 | 0.241 | 0.240, 0.240, 0.238, 0.237, 0.242 | 0.240 | 0.237 to 0.242 |
+| | aabbf3b2 | 0.240 | 0.238, 0.247, 0.238, 0.241, 0.237 | 0.238 | 0.237 to 0.247 |
+| Noise, stall, s | 0.4.0 | 0.569 | 0.569, 0.572, 0.569, 0.568, 0.569 | 0.569 | 0.568 to 0.572 |
+| | aabbf3b2 | 0.569 | 0.568, 0.571, 0.571, 0.569, 0.569 | 0.569 | 0.568 to 0.571 |
+| The machine's CPU time, s | 0.4.0 | 583 | 494, 513, 522, 496, 498 | 498 | 494 to 522 |
+| | aabbf3b2 | 609 | 570, 646, 597, 541, 591 | 591 | 541 to 646 |
+| Its cores' wait for their host, s | 0.4.0 | 11.4 | 5.3, 1.2, 1.3, 2.5, 4.1 | 2.5 | 1.2 to 5.3 |
+| | aabbf3b2 | 29.2 | 5.0, 7.4, 1.5, 0.6, 23.2 | 5.0 | 0.6 to 23.2 |
+
+With the order reversed, `tiny` and `tidewater-one-machine` ran again on a fresh machine of the same kind. Every run verified.
+**That machine was not quiet**, so prefer the figures above. Tidewater was 18% slower at the median, and slower in four pairs of five:
+in the other, 0.4.0's cores waited 151 s for their host. Its first step stalled longer in every pair, 2.7 times as long at the median.
+`tiny` varied too much to settle anything.
+
+| Measure | Build | Warm-up | Each run | Median | Range |
+|---|---|---|---|---|---|
+| `tiny`, GB/s | 0.4.0 | 0.185 | 0.210, 0.177, 0.146, 0.152, 0.160 | 0.160 | 0.146 to 0.210 |
+| | aabbf3b2 | 0.202 | 0.057, 0.200, 0.222, 0.208, 0.143 | 0.200 | 0.057 to 0.222 |
+| `tiny`, median stall, ms | 0.4.0 | 4.6 | 4.1, 4.8, 5.9, 5.7, 5.5 | 5.5 | 4.1 to 5.9 |
+| | aabbf3b2 | 4.2 | 16.3, 4.4, 4.0, 4.2, 6.0 | 4.4 | 4.0 to 16.3 |
+| `tiny`, worst stall, ms | 0.4.0 | 12.2 | 7.1, 16.1, 8.8, 9.8, 8.8 | 8.8 | 7.1 to 16.1 |
+| | aabbf3b2 | 10.1 | 26.8, 7.9, 6.7, 7.2, 14.3 | 7.9 | 6.7 to 26.8 |
+| Tidewater, GB/s | 0.4.0 | 1.69 | 2.43, 3.61, 3.68, 3.10, 3.67 | 3.61 | 2.43 to 3.68 |
+| | aabbf3b2 | 2.95 | 2.94, 2.97, 2.58, 2.88, 3.14 | 2.94 | 2.58 to 3.14 |
+| Tidewater, median stall, ms | 0.4.0 | 1100 | 746, 512, 487, 541, 485 | 512 | 485 to 746 |
+| | aabbf3b2 | 620 | 640, 644, 694, 616, 553 | 640 | 553 to 694 |
+| Tidewater, worst stall, ms | 0.4.0 | 1459 | 1041, 550, 617, 772, 587 | 617 | 550 to 1041 |
+| | aabbf3b2 | 688 | 699, 716, 824, 873, 732 | 732 | 699 to 873 |
+| Tidewater, first step's stall, s | 0.4.0 | 1.89 | 2.24, 1.17, 1.47, 1.45, 1.41 | 1.45 | 1.17 to 2.24 |
+| | aabbf3b2 | 4.18 | 4.04, 4.20, 3.95, 3.98, 3.92 | 3.98 | 3.92 to 4.20 |
+| The machine's CPU time, s | 0.4.0 | 385 | 408, 314, 327, 370, 330 | 330 | 314 to 408 |
+| | aabbf3b2 | 536 | 428, 402, 415, 402, 386 | 402 | 386 to 428 |
+| Its cores' wait for their host, s | 0.4.0 | 220.1 | 151.0, 2.5, 11.1, 28.6, 13.4 | 13.4 | 2.5 to 151.0 |
+| | aabbf3b2 | 8.8 | 66.6, 7.6, 16.8, 8.1, 6.6 | 8.1 | 6.6 to 66.6 |
+
+Neither series tests which commit causes the loss.
