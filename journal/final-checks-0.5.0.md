@@ -39,6 +39,6 @@ left allocated. [A script](trials/peak_memory.py) watched the nodes' resident me
 
 ## What the last fixes taught
 
-Of the 17 bugs that testers found in the last fixes, seven were caused by those fixes. Groups that grow accounted for the most. A reader does
+Of the 17 bugs that testers found in the last fixes, eight were caused by those fixes. Groups that grow accounted for the most. A reader does
 not say which job it is of, so each rule for telling the old job from the new one moved the error to another history. A field for that in the
-readers' calls would end the family, and was not built.
+readers' calls might end the family, and was not built.

@@ -14,7 +14,7 @@ stopped: list[bool] = []
 signal.signal(signal.SIGTERM, lambda *_: stopped.append(True))
 values = np.random.default_rng(0).integers(0, 256, 512 << 10, "uint8")
 declaration = sluice.Declaration([sluice.Array("a", "uint8", values.shape)], consumers={"g": 1})
-client, stalls = sluice.connect("/dev/shm/work/conf/cluster.json"), list[float]()
+client, stalls = sluice.connect(), list[float]()
 reader = client.reader("small", "g", 0)
 with client.writer("small") as writer:
     while not stopped:
