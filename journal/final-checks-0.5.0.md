@@ -15,9 +15,14 @@ Three runs failed through faults of the harness, so two live copies of a model w
 |---|---|---|
 | 3b6f5273 | 20,000 from 40,000,001 | 40006587 |
 | 23cdf19e | 15,000 from 41,000,001 | None |
-| aabbf3b2 | 40,000 from 42,000,001 | 42010172, 42022802 |
+| aabbf3b2 | 100,000 from 42,000,001 | 42010172, 42022802, 42061693, 42062111, 42072435, 42079604 |
 
-None lost a step, gave a wrong byte or stalled. The stalls of [the last soak](soak-after-the-rules-for-room.md) did not recur, and stay untraced.
+None lost a step or gave a wrong byte. Two [deadlocked on a full ledger](bugs/full_ledger_shuts_out_late_rank.md), and in one
+[a repair was stuck](bugs/repair_leaves_last_bytes_unused.md). The stalls of [the last soak](soak-after-the-rules-for-room.md) may have had those causes.
+
+Seed 42061693 reports that a step lacks an acknowledged put. The step had all of its bytes, and lacked only the seal. It had lost more than its
+parity covers, so a new run's repeat of its first put gave `data_lost`, which the simulator counts as acknowledged. By reading, the seal then
+rightly waits for that repeat. The check is unchanged.
 
 In 40006587 and 42022802, `--accept-loss` refused because more was at stake than when it began. The simulator's operator consents before the status
 has offered that loss, and then takes the refusal for an error. The refusal is right, and the check is unchanged.

@@ -27,3 +27,13 @@ add_test(NAME simulator COMMAND sluice_sim --count ${seeds} --jobs 8)
 math(EXPR seeds "${seeds} / 10")
 add_test(NAME simulator.small_steps COMMAND sluice_sim --small-steps --count ${seeds} --jobs 2)
 set_tests_properties(simulator simulator.small_steps PROPERTIES TIMEOUT 900 LABELS simulated)
+
+# Expected to fail: each has a page in journal/bugs. Another change may shift a seed's history, so
+# each may also pass.
+function(open_bug_seed name seed failure)
+  add_test(NAME simulator.${name} COMMAND sluice_sim --seed ${seed})
+  set_tests_properties(simulator.${name} PROPERTIES
+    TIMEOUT 900 LABELS simulated SKIP_REGULAR_EXPRESSION "FAILED: ${failure}")
+endfunction()
+open_bug_seed(full_ledger_shuts_out_late_rank 42079604 "no progress")
+open_bug_seed(repair_leaves_last_bytes_unused 42062111 "repair of")
