@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormat = 5;
+constexpr int kFormat = 6;
 
 }  // namespace
 

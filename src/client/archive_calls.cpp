@@ -23,10 +23,15 @@ Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout 
 
 Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
   tries.Concern(request.stream, request.only);
-  request.record_format = wire::kRecordFormat;
   auto asked = Insist<wire::StreamImage>(tries, std::move(request));
   Result<wire::StreamImage> image = co_await asked;
   if (!image) co_return image;
+  if (image->record_format != wire::kRecordFormat) {
+    co_return Fail(Code::kDenied,
+                   "the nodes have ledger {}, and this program of Sluice {} reads ledger {}: run "
+                   "the `sluice` of the nodes' release",
+                   image->record_format, Version(), wire::kRecordFormat);
+  }
   for (wire::StepImage& step : image->steps) {
     step.fingerprint = FingerprintOf(step.fingerprint, step.put_in, step.generation);
   }

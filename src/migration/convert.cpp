@@ -30,10 +30,6 @@ core::State Convert(const old::core::State& was) {
   return state;
 }
 
-old::core::Stream ConvertBack(const core::Stream& stream) {
-  return AnyValue<Way::kBack>(stream).As<old::core::Stream>();
-}
-
 void CopyNodes(const old::core::State& was, core::State& state) {
   OldValue(was.nodes).Fill(state.nodes);
 }

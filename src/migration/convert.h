@@ -7,8 +7,6 @@ namespace sluice::migration {
 
 [[nodiscard]] core::Stream Convert(const old::core::Stream& was);
 [[nodiscard]] core::State Convert(const old::core::State& was);
-// Without what the sealed ledger has no field for.
-[[nodiscard]] old::core::Stream ConvertBack(const core::Stream& stream);
 
 // These change only the Overview in `state`, and apply no rule.
 void CopyNodes(const old::core::State& was, core::State& state);

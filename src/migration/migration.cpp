@@ -3,16 +3,14 @@
 #include <algorithm>
 
 #include "core/streams/portable.h"
-#include "ledger4/core/ledger.h"
-#include "ledger4/core/streams/portable.h"
-#include "ledger4/migration/migration.h"
-#include "ledger4/migration/returned_disk.h"
+#include "ledger5/core/ledger.h"
+#include "ledger5/migration/migration.h"
 #include "migration/convert.h"
 
 namespace sluice::migration {
 namespace {
 
-constexpr std::byte kSealedFormat{4};
+constexpr std::byte kSealedFormat{5};
 
 tl::unexpected<Error> FailAs(const old::Error& error) {
   return Fail(Error{static_cast<Code>(error.code), error.message});
@@ -85,22 +83,9 @@ Result<std::unique_ptr<core::EarlierLedger>> Open(ByteView snapshot) {
 
 Result<core::Stream> OpenRecord(std::byte format, ByteView record) {
   if (format > kSealedFormat) return core::OpenRecord(record);
-  const old::Result<old::core::Stream> was = format == kSealedFormat
-                                                 ? old::core::OpenRecord(record)
-                                                 : old::migration::OpenEarlierRecord(record);
+  const old::Result<old::core::Stream> was = old::migration::OpenRecord(format, record);
   if (!was) return FailAs(was.error());
   return core::OpenRecord(Encode(Convert(*was)));
-}
-
-Bytes PortableRecord(std::byte format, const core::Stream& stream) {
-  Bytes record = core::PortableRecord(stream);
-  const auto is_requested = [](const core::PastRewind& rewind) {
-    return rewind.kind == core::RewindKind::kRequested;
-  };
-  // An earlier archive must refuse the record of any other rewind, or it would delete rows.
-  if (format > kSealedFormat || !std::ranges::all_of(stream.epochs.rewinds, is_requested))
-    return record;
-  return old::Encode(ConvertBack(Decode<core::Stream>(record).value()));
 }
 
 std::vector<Bytes> EntriesOfReturnedDisk(ByteView kept, ByteView copy, NodeId node,

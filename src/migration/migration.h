@@ -11,9 +11,6 @@ namespace sluice::migration {
 // As core::OpenRecord, for a stream's record in an export that a ledger of `format` wrote.
 [[nodiscard]] Result<core::Stream> OpenRecord(std::byte format, ByteView record);
 
-// As core::PortableRecord, for a program that decodes the records of `format`.
-[[nodiscard]] Bytes PortableRecord(std::byte format, const core::Stream& stream);
-
 // What a disk that release 0.3.0 went on without has to say to that release's ledger. See
 // core/recovery/withheld_steps.h.
 //

@@ -5,11 +5,11 @@
 #include <initializer_list>
 
 #include "core/records/state.h"
-#include "ledger4/core/records/state.h"
+#include "ledger5/core/records/state.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger4;
+namespace old = sluice_ledger5;
 
 // For each stream's record: one in use, a dormant one, or the portable one of an export.
 using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
@@ -19,19 +19,7 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
-// They count as under way, and as having had any size that their quotas could have passed.
-void NoteSizesOfRunningStreams(const old::core::State& was, core::State& state);
-
-// At the lowest step of each stream that shows no trace of an import or a loss.
-void NoteWhereWritersBegan(const old::core::State& was, core::State& state);
-
-// Nothing says that no writer went on after them.
-inline void TakeRewindsForFollowed(const old::core::Stream& /*was*/, core::Stream& stream) {
-  for (core::PastRewind& rewind : stream.epochs.rewinds) rewind.was_followed = true;
-}
-
-inline const std::initializer_list<StreamRule> kStreamRules{TakeRewindsForFollowed};
-inline const std::initializer_list<StateRule> kStateRules{NoteSizesOfRunningStreams,
-                                                          NoteWhereWritersBegan};
+inline const std::initializer_list<StreamRule> kStreamRules{};
+inline const std::initializer_list<StateRule> kStateRules{};
 
 }  // namespace sluice::migration

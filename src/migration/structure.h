@@ -1,8 +1,7 @@
 // Converts a value of the sealed ledger's types to one of today's, by what the two have in common.
 //
 // Fields go by their numbers, and those of a plain struct count from 1. One that the old value
-// lacks keeps its default. One that the new value lacks is dropped, if that has Tags. On the way
-// back, any is.
+// lacks keeps its default. One that the new value lacks is dropped, if that has Tags.
 #pragma once
 
 #include <functional>
@@ -10,25 +9,22 @@
 #include <boost/core/demangle.hpp>
 
 #include "base/codec.h"
-#include "ledger4/base/codec.h"
+#include "ledger5/base/codec.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger4;
-
-enum class Way : std::uint8_t { kForth, kBack };
+namespace old = sluice_ledger5;
 
 // A value without its type, so that the code is compiled for each type and not for each pair.
-template <Way kWay>
-class AnyValue {
+class OldValue {
  public:
   enum class Shape : std::uint8_t { kNumber, kBytes, kList, kOptional, kVariant, kRecord };
   // The number is a field's, or a variant's kind.
-  using Visit = std::function<void(unsigned number, const AnyValue& part)>;
+  using Visit = std::function<void(unsigned number, const OldValue& part)>;
 
   // It refers to `value`.
   template <class T>
-  explicit AnyValue(const T& value) : type_(&typeid(T)) {
+  explicit OldValue(const T& value) : type_(&typeid(T)) {
     if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
       number_ = static_cast<std::uint64_t>(value);
     } else if constexpr (codec::kIs<T, std::chrono::duration>) {
@@ -37,7 +33,7 @@ class AnyValue {
       shape_ = Shape::kBytes;
       bytes_ = std::as_bytes(std::span(value));
     } else if constexpr (codec::kIs<T, std::shared_ptr>) {
-      *this = AnyValue(*value);
+      *this = OldValue(*value);
     } else {
       shape_ = ShapeOfWhole<T>();
       parts_ = [&value](const Visit& visit) { VisitParts(value, visit); };
@@ -76,8 +72,8 @@ class AnyValue {
   // Fills those of a record's fields whose address is `wanted`.
   template <class T>
   void FillFields(T& record, const auto& wanted) const {
-    parts_([&](unsigned number, const AnyValue& part) {
-      bool known = kWay == Way::kBack || codec::Tagged<T>;
+    parts_([&](unsigned number, const OldValue& part) {
+      bool known = codec::Tagged<T>;
       VisitFields(record, [&](unsigned its_number, auto& field) {
         if (its_number != number) return;
         known = true;
@@ -124,7 +120,7 @@ class AnyValue {
 
   template <class T>
   static void VisitParts(const T& whole, const Visit& visit) {
-    const auto part = [&](unsigned number, const auto& value) { visit(number, AnyValue(value)); };
+    const auto part = [&](unsigned number, const auto& value) { visit(number, OldValue(value)); };
     if constexpr (codec::Collection<T>) {
       for (const typename T::value_type& item : whole) part(0, item);
     } else if constexpr (codec::kIs<T, std::optional>) {
@@ -140,7 +136,7 @@ class AnyValue {
   void FillParts(T& whole) const {
     if constexpr (codec::Collection<T>) {
       whole.clear();
-      parts_([&](unsigned /*number*/, const AnyValue& item) {
+      parts_([&](unsigned /*number*/, const OldValue& item) {
         if constexpr (requires { typename T::mapped_type; }) {
           whole.insert(
               item.template As<std::pair<typename T::key_type, typename T::mapped_type>>());
@@ -152,9 +148,9 @@ class AnyValue {
       if constexpr (requires { whole.shrink_to_fit(); }) whole.shrink_to_fit();
     } else if constexpr (codec::kIs<T, std::optional>) {
       whole.reset();
-      parts_([&](unsigned /*number*/, const AnyValue& held) { held.Fill(whole.emplace()); });
+      parts_([&](unsigned /*number*/, const OldValue& held) { held.Fill(whole.emplace()); });
     } else if constexpr (codec::kIs<T, std::variant>) {
-      parts_([&](unsigned kind, const AnyValue& held) {
+      parts_([&](unsigned kind, const OldValue& held) {
         Expect<T>(kind < std::variant_size_v<T>);
         boost::mp11::mp_with_index<std::variant_size_v<T>>(
             kind, [&](auto index) { held.Fill(whole.template emplace<index>()); });
@@ -179,7 +175,5 @@ class AnyValue {
   ByteView bytes_;
   std::function<void(const Visit&)> parts_;
 };
-
-using OldValue = AnyValue<Way::kForth>;
 
 }  // namespace sluice::migration

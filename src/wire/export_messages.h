@@ -13,7 +13,7 @@
 namespace sluice::wire {
 
 // The ledger's format in which this release decodes a stream's record.
-inline constexpr std::byte kRecordFormat{5};
+inline constexpr std::byte kRecordFormat{6};
 
 // Answered at once by a StreamImage, which has all that was committed before.
 struct ReadStream {
@@ -21,7 +21,6 @@ struct ReadStream {
   std::optional<Step> only{};  // Asks for that step alone, without releases or the record.
   core::Landmark seen{};
   std::optional<std::uint8_t> dormant_page{};  // With no stream: asks for that page alone.
-  std::byte record_format{4};                  // Its sender's kRecordFormat.
 };
 
 struct StepImage {
@@ -79,6 +78,7 @@ struct StreamImage {
   std::optional<Step> lost_to_observers{};
   std::map<std::string, std::uint64_t> quotas_sized_for{};  // With the lists. See core::SetQuota.
   std::optional<Bytes> parting_note{};                      // See core::Mark.
+  std::byte record_format = kRecordFormat;
 };
 
 }  // namespace sluice::wire

@@ -5,7 +5,7 @@
 
 namespace sluice::wire {
 
-Versions SpokenVersions() { return {.clients = {4, 4}, .peers = 5}; }
+Versions SpokenVersions() { return {.clients = {5, 5}, .peers = 6}; }
 
 }  // namespace sluice::wire
 

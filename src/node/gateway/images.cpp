@@ -11,7 +11,7 @@
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/origin.h"
-#include "migration/migration.h"
+#include "core/streams/portable.h"
 
 namespace sluice::node {
 namespace {
@@ -74,7 +74,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     }
     return image;
   }
-  if (!stream.Unknown()) image.record = migration::PortableRecord(request.record_format, stream);
+  if (!stream.Unknown()) image.record = core::PortableRecord(stream);
   image.owed_end = stream.beginning.owed_end;
   for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();
