@@ -9,7 +9,7 @@ from following import opened, reducing
 from numpy.typing import NDArray
 
 import sluice
-from lab import Cluster, Lab, LocalCluster, release, run
+from lab import Cluster, Lab, program_of
 
 # What is put of each array, from its start. None leaves it out of the step.
 Put = dict[str, NDArray[Any] | None]
@@ -83,12 +83,10 @@ def test_large_integers_stay_exact_beside_missing_ones(lab: Lab, history: str) -
 def test_a_folder_of_0_4_0_keeps_its_rows_as_it_gains_a_mark(
     lab: Lab, options: list[object]
 ) -> None:
-    old = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "old"))
-    run(old, "up", "--dir", cluster.folder, "--memory", "64MiB").must()
+    cluster = lab.up(name="old", program=program_of("0.4.0"))
     ends, late = np.array([-32768, 5, 32767], "int16"), np.arange(3)
-    put(cluster, 0, [{"n": ends}, {"n": ends}, {"n": ends, "late": late}])
-    run(old, "archive", "s", "--to", "out", "--cluster", cluster.folder, *options).must()
+    cluster.call(lambda old: put(old, 0, [{"n": ends}, {"n": ends}, {"n": ends, "late": late}]))
+    cluster.sluice("archive", "s", "--to", "out", *options).must()
     before = opened().load().isel(step=slice(-1))
     cluster = lab.up()
     put(cluster, 3, [{"n": ends[:2], "late": late}])

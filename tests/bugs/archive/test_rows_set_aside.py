@@ -1,11 +1,12 @@
 """Only `prune` destroys a saved row."""
 
+import signal
 from pathlib import Path
 from typing import Any
 
 from following import SHAPES, Archiver, Model, opened, reducing
 
-from lab import Lab, LocalCluster, release, run
+from lab import Cluster, Lab, program_of
 from lab.adios import adios
 
 
@@ -81,26 +82,30 @@ def test_adios2_model_goes_on_after_a_launch_without_first_step(lab: Lab) -> Non
 
 def test_folder_of_release_0_4_goes_on_inside_its_period(lab: Lab) -> None:
     """That release noted no rewind of which it was not told, such as the first one here."""
-    program = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    run(program, "up", "--dir", cluster.folder, "--nodes", 3, "--memory", "64MiB").must()
-    model = Model(cluster)
-    command = [program, "archive", "s", "--to", "out", *reducing(4)]
-    model.restart(0)
-    old = lab.spawn(*command)
-    model.put(*range(7))
-    model.await_release()
-    old.kill()
-    old.wait()
-    cluster.kill()
-    cluster.up()
+    cluster = lab.up("--nodes", 3, program=program_of("0.4.0"))
+    command = [cluster.program, "archive", "s", "--to", "out", *reducing(4)]
 
-    model.client = cluster.connect()
+    def begin(earlier: Cluster) -> tuple[int, dict[int, int]]:
+        model = Model(earlier)
+        model.restart(0)
+        old = lab.spawn(*command)
+        model.put(*range(7))
+        model.await_release()
+        old.kill()
+        old.wait()
+        model.writer.detach()
+        return model.attempt, model.history
+
+    begun = cluster.call(begin)
+    cluster.upgrade(signal.SIGKILL)
+
+    model = Model(cluster)
+    model.attempt, model.history = begun
     model.restart(6)
     model.put(*range(6, 10))
     model.writer.close()
     Archiver(lab, *reducing(4)).finish()
-    refused = run(*command)
+    refused = lab.up(name="earlier", program=program_of("0.4.0")).sluice(*command[1:])
     assert refused.code != 0
     assert "later release" in refused.err
     model.check_periods(model.periods(4))

@@ -1,27 +1,32 @@
 """An archive knows where a job began, though the nodes ran release 0.4.0 then."""
 
-import signal
-
 import pytest
 
-from lab import PATIENCE, Lab, LocalCluster, expect, release, run
+from lab import Cluster, Lab, LocalCluster, expect, program_of
 from lab.archives import archive, opened, steps_in
 from lab.models import put
 
 
-def earlier(*words: object) -> None:
-    run(release("0.4.0") / "bin/sluice", *words).must()
+def put_and_close(cluster: Cluster, steps: range) -> None:
+    with cluster.connect() as client, client.writer("s") as writer:
+        put(writer, *steps)
+
+
+def put_and_read_two(cluster: Cluster) -> None:
+    with cluster.connect() as client:
+        with client.writer("s") as writer:
+            put(writer, *range(4, 8), plus=100, consumers={"analysis": 1})
+        analysis = client.reader("s", "analysis")
+        for _ in range(2):
+            analysis.next().release()
 
 
 def up_earlier(lab: Lab, name: str) -> LocalCluster:
-    cluster = lab.use(LocalCluster(lab.folder / name))
-    earlier("up", "--dir", cluster.folder, "--nodes=3", "--memory=64MiB", "--wait", PATIENCE)
-    return cluster
+    return lab.up("--nodes=3", name=name, program=program_of("0.4.0"))
 
 
 def upgrade(cluster: LocalCluster) -> None:
-    cluster.kill(how=signal.SIGTERM)
-    cluster.up()
+    cluster.upgrade()
     cluster.await_protected()
 
 
@@ -34,12 +39,7 @@ def test_upgrade_mixes_two_jobs_in_one_mean(lab: Lab, trigger: bool) -> None:
     second = up_earlier(lab, "second")
     if not trigger:
         upgrade(second)
-    with second.connect() as client:
-        with client.writer("s") as writer:
-            put(writer, *range(4, 8), plus=100, consumers={"analysis": 1})
-        analysis = client.reader("s", "analysis")
-        for _ in range(2):
-            analysis.next().release()
+    second.call(put_and_read_two)
     if trigger:
         upgrade(second)
     archive(second, "--mean", 4, "--replace").must()
@@ -55,19 +55,17 @@ def test_upgrade_replaces_no_rows_of_the_same_job(
     lab: Lab, second_begins: int, imports: bool
 ) -> None:
     first = up_earlier(lab, "first")
-    with first.connect() as client, client.writer("s") as writer:
-        put(writer, *range(4))
-    earlier("archive", "s", "--to", "out")
-    earlier("export", "--to", "saved")
+    first.call(lambda old: put_and_close(old, range(4)))
+    first.sluice("archive", "s", "--to", "out").must()
+    first.sluice("export", "--to", "saved").must()
     first.kill()
 
     second = up_earlier(lab, "second")
     if imports:
-        earlier("import", "--from", "saved")
-        earlier("rewind", "s", second_begins)
-    with second.connect() as client, client.writer("s") as writer:
-        put(writer, *range(second_begins, 6))
-    earlier("archive", "s", "--to", "out", "--replace")
+        second.sluice("import", "--from", "saved").must()
+        second.sluice("rewind", "s", second_begins).must()
+    second.call(lambda old: put_and_close(old, range(second_begins, 6)))
+    second.sluice("archive", "s", "--to", "out", "--replace").must()
     upgrade(second)
     with second.connect().writer("s") as writer:
         put(writer, 6)

@@ -3,16 +3,14 @@
 import json
 import signal
 
-from lab import Lab, LocalCluster, expect, noise, release, run
+from lab import Lab, expect, noise, program_of, run
 
 
 def test_refused_release_0_4_rewrites_records(lab: Lab, trigger: bool) -> None:
-    old = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    run(old, "up", "--dir", cluster.folder, "--memory", "64MiB").must()
+    old = program_of("0.4.0")
+    cluster = lab.up(program=old)
     cluster.put(0, noise(4096))
-    cluster.kill(how=signal.SIGTERM)
-    cluster.up()  # The upgrade.
+    cluster.upgrade()
     cluster.kill(how=signal.SIGTERM)
 
     records = {

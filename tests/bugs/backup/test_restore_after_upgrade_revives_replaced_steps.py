@@ -1,25 +1,18 @@
 """A restore serves no step that a writer replaced while the nodes still ran release 0.4.0."""
 
-import signal
-
-from lab import MIB, PATIENCE, Lab, LocalCluster, expect, noise, release, run
+from lab import MIB, Lab, LocalCluster, expect, noise, program_of
 
 
 def upgrade(cluster: LocalCluster) -> None:
-    cluster.kill(how=signal.SIGTERM)
-    cluster.up()
+    cluster.upgrade()
     cluster.await_protected()
 
 
 def test_restore_after_upgrade_revives_replaced_steps(lab: Lab, trigger: bool) -> None:
-    old = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    run(
-        old, "up", "--dir", cluster.folder, "--nodes=5", "--memory=64MiB", "--wait", PATIENCE
-    ).must()
+    cluster = lab.up("--nodes=5", program=program_of("0.4.0"))
     for step in range(4):
         cluster.put(step, noise(MIB, step))
-    run(old, "export", "--cluster", cluster.folder, "--to", "saved").must()
+    cluster.sluice("export", "--to", "saved").must()
     if not trigger:
         upgrade(cluster)
     cluster.sluice("rewind", "s", 2).must()

@@ -4,30 +4,25 @@ Trigger: the nodes still ran release 0.4.0 when they salvaged the ledger.
 Cause: that release kept no list of the steps that a salvage dropped.
 """
 
-import signal
-
-from lab import PATIENCE, Lab, LocalCluster, expect, open_bug, release, run
+from lab import SLUICE, Lab, LocalCluster, expect, open_bug, program_of
 from lab.commands import Outcome
 from lab.scripted import put_steps
 
 
 def restore_older_backup(lab: Lab, *, salvaged_by_0_4: bool) -> tuple[LocalCluster, Outcome]:
-    old = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    up = old, "up", "--dir", cluster.folder, "--wait", PATIENCE
-    run(*up, "--nodes=3", "--memory=64MiB").must()
+    cluster = lab.up("--nodes=3", program=program_of("0.4.0"))
     put_steps(cluster, range(2))
-    run(old, "export", "--cluster", cluster.folder, "--to", "saved").must()
+    cluster.sluice("export", "--to", "saved").must()
     put_steps(cluster, range(2, 4))
     cluster.sluice("subscribe", "other", "any").must()  # It returns once the ledger is on disk.
     if salvaged_by_0_4:
-        cluster.power_off()
-        run(*up).must()
-        cluster.await_status(lambda now: now["streams"][-1]["lost_from"] is not None)
-        cluster.kill(how=signal.SIGTERM)
-        cluster.up()
-    else:
         cluster.reboot()
+        cluster.await_status(lambda now: now["streams"][-1]["lost_from"] is not None)
+        cluster.upgrade()
+    else:
+        cluster.power_off()
+        cluster.program = SLUICE
+        cluster.up()
     cluster.await_protected()
     restored = cluster.sluice("import", "--from", "saved", "--restore")
     assert cluster.steps() == [0, 1]

@@ -6,7 +6,7 @@ from lab.commands import BUILD, ROOT, SLUICE, Outcome, run, shell
 from lab.lab import Lab
 from lab.local_cluster import LocalCluster
 from lab.nodes import THREE, Nodes
-from lab.releases import release
+from lab.releases import program_of, release
 from lab.steps import KIB, MIB, declaration, error_of, filled, noise, refusal_of
 from lab.verdicts import expect, open_bug
 from lab.waiting import PATIENCE, await_exit, eventually, wait_until
@@ -34,6 +34,7 @@ __all__ = [
     "filled",
     "noise",
     "open_bug",
+    "program_of",
     "refusal_of",
     "release",
     "run",

@@ -4,19 +4,22 @@ import json
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 from lab.commands import SLUICE, Outcome, run
+from lab.releases import call_beside
 from lab.waiting import PATIENCE, eventually
 from sluice import Client, connect
 
 Status: TypeAlias = dict[str, Any]  # What `sluice status --json` prints.
+T = TypeVar("T")
 ELECTION_SECONDS = 5
 
 
 class Cluster:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, program: Path = SLUICE) -> None:
         self.folder = folder
+        self.program = program  # For commands, and for the nodes that start from now on.
         self.file = folder / "cluster.json"
 
     def sluice(
@@ -27,10 +30,15 @@ class Cluster:
         quiet: bool = False,
     ) -> Outcome:
         named = {"SLUICE_CLUSTER": str(self.file), **(env or {})}
-        return run(SLUICE, *words, stdin=stdin, env=named, quiet=quiet)
+        return run(self.program, *words, stdin=stdin, env=named, quiet=quiet)
 
     def connect(self, **options: Any) -> Client:
         return connect(self.file, **options)
+
+    def call(self, function: Callable[["Cluster"], T]) -> T:
+        """Calls `function` where `connect` is of the cluster's release."""
+        folder = self.folder
+        return call_beside(self.program, lambda: function(Cluster(folder)))
 
     def try_status(self, wait: float = 4) -> Status | None:
         answer = self.sluice("status", "--json", "--wait", wait, quiet=True)

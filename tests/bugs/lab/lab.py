@@ -31,9 +31,9 @@ class Lab:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
-    def up(self, *options: object, name: str = "cluster") -> LocalCluster:
+    def up(self, *options: object, name: str = "cluster", program: Path = SLUICE) -> LocalCluster:
         """Runs `sluice up`, by default with nodes of 64 MiB."""
-        cluster = self.use(LocalCluster(self.folder / name))
+        cluster = self.use(LocalCluster(self.folder / name, program))
         cluster.up(*options, *([] if "--memory" in options else ["--memory", "64MiB"]))
         return cluster
 

@@ -6,6 +6,7 @@ import signal
 from typing import Any
 
 from lab.cluster import Cluster, Status
+from lab.commands import SLUICE
 from lab.waiting import PATIENCE, await_exit
 
 
@@ -30,6 +31,12 @@ class LocalCluster(Cluster):
             os.kill(node["pid"], how)
         await_exit(node["pid"] for node in nodes)
         return nodes
+
+    def upgrade(self, how: signal.Signals = signal.SIGTERM) -> None:
+        """Ends all nodes, and starts this build's in their place."""
+        self.kill(how=how)
+        self.program = SLUICE
+        self.up()
 
     def power_off(self, *ids: int) -> None:
         """Their hosts lose their memory, and keep their disks."""

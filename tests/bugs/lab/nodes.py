@@ -29,8 +29,7 @@ class Nodes(Cluster):
         network: Network | None,
         program: Path = SLUICE,
     ) -> None:
-        super().__init__(folder)
-        self.program = program  # Of the nodes that start from now on.
+        super().__init__(folder, program)
         self.founders = founders
         self.awaits_notes = True
         self.processes: dict[int, subprocess.Popen[bytes]] = {}

@@ -1,7 +1,7 @@
 """An ADIOS2 model's archive from 0.4.0 goes on, though the plugin now declares its units."""
 
 import sluice
-from lab import Lab, expect, release, run
+from lab import Cluster, Lab, expect, program_of
 from lab.adios import adios
 from lab.archives import opened
 
@@ -14,11 +14,15 @@ def test_adios2_archive_of_0_4_cannot_go_on(lab: Lab) -> None:
     # The plugin of 0.4.0 put the same arrays, without their attributes.
     step = cluster.connect().observer("s").open(1)
     bare = [sluice.Array(a.name, a.dtype, a.shape, fill=a.fill) for a in step.declaration.arrays]
-    old = release("0.4.0") / "bin/sluice"
-    run(old, "up", "--dir", "old", "--memory", "64MiB").must()
-    with sluice.connect("old").writer("s") as writer:
-        writer.put(0, step.read(), sluice.Declaration(bare, consumers={"archive": 1}))
-    run(old, "archive", "s", "--to", "out", "--cluster", "old").must()
+    values = step.read()
+
+    def put(old: Cluster) -> None:
+        with old.connect().writer("s") as writer:
+            writer.put(0, values, sluice.Declaration(bare, consumers={"archive": 1}))
+
+    before = lab.up(name="old", program=program_of("0.4.0"))
+    before.call(put)
+    before.sluice("archive", "s", "--to", "out").must()
 
     went_on = cluster.sluice("archive", "s", "--to", "out")
     expect(went_on.code == 0, went_on)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Cluster, Lab, LocalCluster, release, run
+from lab import Cluster, Lab, program_of
 from lab.archives import archive, opened
 
 ARRAYS = [
@@ -33,14 +33,11 @@ def put(cluster: Cluster, step: int) -> None:
 
 @pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
 def test_folders_of_0_4_0_keep_their_meaning(lab: Lab) -> None:
-    old = release("0.4.0") / "bin/sluice"
-    before = lab.use(LocalCluster(lab.folder / "old"))
-    run(old, "up", "--dir", before.folder, "--memory", "64MiB").must()
-    put(before, 0)
-    run(old, "export", "--to", "saved", "--cluster", before.folder).must()
+    before = lab.up(name="old", program=program_of("0.4.0"))
+    before.call(lambda old: put(old, 0))
+    before.sluice("export", "--to", "saved").must()
     for name, options in FOLDERS.items():
-        words = ["--to", name, "--group", name, "--cluster", before.folder, *options]
-        run(old, "archive", "s", *words).must()
+        before.sluice("archive", "s", "--to", name, "--group", name, *options).must()
 
     cluster = lab.up()
     cluster.sluice("import", "--from", "saved").must()

@@ -1,9 +1,11 @@
 """A valid range that every value keeps to does not stop an archive of maxima."""
 
+from functools import partial
+
 import numpy as np
 
 import sluice
-from lab import SLUICE, Lab, expect, release, run
+from lab import SLUICE, Cluster, Lab, expect, program_of
 from lab.archives import archive
 from lab.models import put_stream
 
@@ -12,12 +14,16 @@ def test_valid_range_stops_old_folder_of_bytes(lab: Lab, trigger: bool) -> None:
     attrs = {"valid_range": np.array([0, 255], "uint8")} if trigger else {}
     image = sluice.Array("image", "uint8", 256, attrs=attrs)
     layout = sluice.Declaration([image], consumers={"archive": 1})
-    for job, program in enumerate([release("0.4.0") / "bin/sluice", SLUICE]):
-        run(program, "up", "--dir", f"job{job}", "--nodes", 3, "--memory", "64MiB").must()
-        with sluice.connect(f"job{job}").writer("s") as model:
+
+    def put(cluster: Cluster, job: int) -> None:
+        with cluster.connect().writer("s") as model:
             for step in (2 * job, 2 * job + 1):
                 model.put(step, {"image": np.arange(256, dtype="uint8")}, layout)
-        done = run(program, "archive", "s", "--to", "out", "--max", 2, "--cluster", f"job{job}")
+
+    for job, program in enumerate([program_of("0.4.0"), SLUICE]):
+        cluster = lab.up("--nodes", 3, name=f"job{job}", program=program)
+        cluster.call(partial(put, job=job))
+        done = cluster.sluice("archive", "s", "--to", "out", "--max", 2)
         assert job > 0 or done.code == 0, done
         expect(done.code == 0, done)
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import BUILD, Cluster, Lab, LocalCluster, expect, release, run
+from lab import BUILD, Cluster, Lab, expect, program_of, run
 from lab.archives import archive, opened
 
 # Both have a current xarray.
@@ -65,12 +65,10 @@ def test_scaled_halves_of_0_4_0_go_on(lab: Lab) -> None:
         sluice.Array(name, "float16", 2, dims="x", attrs={"add_offset": 8.0}) for name in "ax"
     ]
     values = {"a": np.array([1], "float16"), "x": np.array([2, 3], "float16")}
-    old = release("0.4.0") / "bin/sluice"
-    before = lab.use(LocalCluster(lab.folder / "old"))
-    run(old, "up", "--dir", before.folder, "--memory", "64MiB").must()
-    put(before, 0, values, *arrays)
-    run(old, "export", "--to", "saved", "--cluster", before.folder).must()
-    run(old, "archive", "s", "--to", "out", "--group", "archive", "--cluster", before.folder).must()
+    before = lab.up(name="old", program=program_of("0.4.0"))
+    before.call(lambda old: put(old, 0, values, *arrays))
+    before.sluice("export", "--to", "saved").must()
+    before.sluice("archive", "s", "--to", "out", "--group", "archive").must()
 
     cluster = lab.up()
     cluster.sluice("import", "--from", "saved").must()

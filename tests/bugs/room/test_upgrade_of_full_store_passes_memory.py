@@ -21,15 +21,13 @@ def test_upgrade_of_full_store_passes_memory(lab: Lab, trigger: bool) -> None:
     first = release("0.4.0") / "bin/sluice" if trigger else SLUICE
     cluster = lab.nodes(NODES, "--memory", MEMORY, program=first)
     cluster.start_all()
-    client = cluster.connect()
-    writer = client.writer("s")
-    fall_behind(writer, boxes=1_000_000, steps=100)
+    cluster.call(lambda old: fall_behind(old.connect().writer("s"), boxes=1_000_000, steps=100))
     cluster.stop()
     cluster.program = SLUICE
     cluster.start_all()
     at_start = [peak_of(cluster, node) // MIB for node in range(NODES)]
 
-    reader = client.reader("s", "g")
+    reader = cluster.connect().reader("s", "g")
     for _ in range(2):
         with reader.next() as step:
             assert step["a"][0] == 1

@@ -27,7 +27,8 @@ from lab import Cluster, Lab, filled, run
 from lab.archives import opened
 from sluice import errors
 
-BUSY = ["0.4.0-busy-stopped", "0.4.0-busy-killed"]
+RELEASES = ["0.4.0", "0.5.0"]
+BUSY = [f"{release}-busy-{end}" for release in RELEASES for end in ("stopped", "killed")]
 
 
 def read_packed_and_backlog(client: sluice.Client) -> None:
@@ -126,8 +127,9 @@ def test_a_busy_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str) -> 
     assert np.array_equal(cluster.connect().reader("packed", "g").open(3)["sst"][:], field(3))
 
 
-def test_the_export_of_a_busy_store_is_imported(lab: Lab) -> None:
-    unpack(lab, BUSY[0])
+@pytest.mark.parametrize("release", RELEASES)
+def test_the_export_of_a_busy_store_is_imported(lab: Lab, release: str) -> None:
+    unpack(lab, f"{release}-busy-stopped")
     cluster = lab.up("--memory", "128MiB", name="next")
     cluster.sluice("import", "--from", EXPORT).must()
     finish_and_read_all(cluster)

@@ -12,12 +12,13 @@ import sluice
 from lab import Lab, LocalCluster, declaration, error_of, expect, filled, run
 from sluice import errors
 
-SINCE_0_2 = ["0.2.0", "0.3.0", "0.4.0"]
+SINCE_0_2 = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 MADE_SINCE_0_2 = [f"{release}-{end}" for release in SINCE_0_2 for end in ("stopped", "killed")]
 UPGRADED = [f"{release}-upgraded" for release in SINCE_0_2]
 USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_SINCE_0_2, *UPGRADED]
 EVICTED = range(3, 8)  # Of "ocean", in all of those.
-WIDE_STEPS = {"0.1.0-full": 9, "0.2.0-full": 9, "0.3.0-full": 9, "0.4.0-full": 8}  # That each took.
+# How many each took.
+WIDE_STEPS = {"0.1.0-full": 9, "0.2.0-full": 9, "0.3.0-full": 9, "0.4.0-full": 8, "0.5.0-full": 8}
 
 
 def read(reader: sluice.Reader, steps: range) -> None:
@@ -137,21 +138,19 @@ def test_an_earlier_export_is_imported(lab: Lab, release: str) -> None:
             client.reader("rewound", "g").next()
 
 
-@pytest.mark.parametrize(
-    "store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped", "0.4.0-stopped"]
-)
+@pytest.mark.parametrize("store", [f"{release}-stopped" for release in ["0.1.0", *SINCE_0_2]])
 def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     """Earlier releases refuse a log, a copy or an export whose version is above their own."""
     cluster = unpack(lab, store)
     start(cluster)
     put(cluster.connect(), "new", 0)
     folders = [cluster.folder / f"node-{node}" for node in range(4)]
-    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 3 for f in folders))
+    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 4 for f in folders))
     cluster.sluice("export", "--to", "saved", "new").must()
-    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 5
+    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 6
     nodes = cluster.kill(how=signal.SIGTERM)
     logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
-    assert [version(log) for log in logs] == [4] * 4
+    assert [version(log) for log in logs] == [5] * 4
 
 
 @pytest.mark.parametrize("rebooted", ["012", "0123"])

@@ -13,7 +13,7 @@ def test_upgrade_passes_node_memory(lab: Lab, trigger: bool) -> None:
     old = release("0.4.0") / "bin/sluice"
     cluster = Nodes(lab.folder / "cluster", 3, ("--memory", "256MiB"), (), None, old)
     cluster.start_all()
-    put_many_boxes(cluster.connect(), "boxes", steps=2, ranks=30)
+    cluster.call(lambda old: put_many_boxes(old.connect(), "boxes", steps=2, ranks=30))
     cluster.stop()
     if trigger:
         cluster.program = SLUICE
