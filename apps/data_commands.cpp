@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <csignal>
 #include <deque>
-#include <fstream>
 #include <optional>
 #include <set>
 
@@ -288,10 +287,7 @@ class Get {
  private:
   [[nodiscard]] Status ReadPoints() {
     if (!points_file_) return {};
-    std::ifstream file(*points_file_ == "-" ? "/dev/stdin" : *points_file_);
-    for (std::string line; std::getline(file, line);) points_ += line + "\n";
-    if (file.eof() && !file.bad()) return {};
-    return Fail(Code::kInvalidArgument, "cannot read --points {}", Quoted(*points_file_));
+    return ReadPointsFile(*points_file_).map([&](std::string text) { points_ = std::move(text); });
   }
 
   [[nodiscard]] Status Write(const OpenStep& step) {

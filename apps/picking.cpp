@@ -4,17 +4,17 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <iterator>
 #include <optional>
 #include <span>
-#include <sstream>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/tokenizer.hpp>
 
 #include "base/text.h"
 #include "geometry/box.h"
+#include "wire/settings_file.h"
 
 namespace sluice::cli {
 namespace {
@@ -97,14 +97,23 @@ Result<Picked> PickSlices(std::span<const std::uint64_t> shape, const std::strin
   return picked;
 }
 
+std::vector<std::string> CellsPartedBy(const std::string& line, const char* separators) {
+  using Csv = boost::escaped_list_separator<char>;
+  std::vector<std::string> cells;
+  for (const std::string& cell : boost::tokenizer<Csv>(line, Csv("", separators, "\""))) {
+    cells.push_back(boost::trim_copy(cell));
+  }
+  return cells;
+}
+
 // Beside semicolons, a comma is a decimal sign. With neither, spaces part the cells.
-std::vector<std::string> CellsOf(std::string line) {
-  const bool is_one_cell = line.starts_with('"') && line.find('"', 1) == line.size() - 1;
-  std::ranges::replace(line, '"', ' ');
-  if (is_one_cell || line.find(';') != std::string::npos) return FieldsOf(line, ';');
-  if (line.find(',') != std::string::npos) return FieldsOf(line, ',');
-  std::istringstream words(line);
-  return {std::istream_iterator<std::string>(words), {}};
+std::vector<std::string> CellsOf(const std::string& line) {
+  for (const char* separator : {";", ","}) {
+    if (auto cells = CellsPartedBy(line, separator); cells.size() > 1) return cells;
+  }
+  std::vector<std::string> words = CellsPartedBy(line, " \t");
+  std::erase(words, "");
+  return words;
 }
 
 // Such as #NV, #N/D or ###, in any language.
@@ -159,6 +168,10 @@ Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, P
   for (std::size_t axis = 0; axis < indices.size(); ++axis) {
     const auto length = static_cast<std::int64_t>(shape.last(indices.size())[axis]);
     const Result<std::int64_t> index = IndexIn(indices[axis], length);
+    if (!index && indices[axis].find(',') != std::string::npos) {
+      return Fail(Code::kInvalidArgument, "{} is no index: write it without its comma",
+                  Quoted(indices[axis]));
+    }
     if (!index) return Fail(index.error());
     if (row.find(',') == std::string::npos && MayGroupThousands(indices[axis], length)) {
       return Fail(Code::kInvalidArgument,
@@ -206,6 +219,14 @@ Result<Picked> PickPoints(std::span<const std::uint64_t> shape, const std::strin
 }
 
 }  // namespace
+
+Result<std::string> ReadPointsFile(const std::string& path) {
+  constexpr std::uint64_t kMostBytes = 1024 * kMiB;
+  return wire::ReadText(path == "-" ? "/dev/stdin" : path, wire::Trust::kAnyone, kMostBytes)
+      .map_error([](const Error& error) {
+        return Error{Code::kInvalidArgument, "cannot read --points: " + error.message};
+      });
+}
 
 Result<Picked> Pick(const ArraySpec& array, const std::string& slices) {
   return PickSlices(array.shape, slices).map_error(std::bind_front(NamingShape, std::cref(array)));

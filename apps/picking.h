@@ -17,6 +17,9 @@ struct Picked {
   std::vector<std::int64_t> points{};
 };
 
+// "-" is standard input.
+[[nodiscard]] Result<std::string> ReadPointsFile(const std::string& path);
+
 // `slices` is as in NumPy, such as "0,::8,-10:". Axes that it leaves out at the end are whole.
 [[nodiscard]] Result<Picked> Pick(const ArraySpec& array, const std::string& slices);
 // Each line of `points` has indices along the array's last axes, and `slices` is for the others.

@@ -73,7 +73,8 @@ Error FileError(std::string_view verb, const std::filesystem::path& path, int ca
                                      std::generic_category().message(cause))};
 }
 
-Result<std::string> ReadText(const std::filesystem::path& path, Trust trust) {
+Result<std::string> ReadText(const std::filesystem::path& path, Trust trust,
+                             std::uint64_t most_bytes) {
   const File file = OpenAfresh(path);
   if (!file && (errno == ENOENT || errno == ESTALE)) {
     return Fail(Code::kUnavailable, "{} does not exist", Quoted(path.native()));
@@ -88,9 +89,9 @@ Result<std::string> ReadText(const std::filesystem::path& path, Trust trust) {
   while (std::feof(file.get()) == 0) {
     text.append(chunk.data(), std::fread(chunk.data(), 1, chunk.size(), file.get()));
     if (std::ferror(file.get()) != 0) return Fail(FileError("read", path, errno));
-    if (text.size() > kMaxSettingsBytes) {
+    if (text.size() > most_bytes) {
       return Fail(Code::kTooLarge, "{} is longer than the limit of {}", Quoted(path.native()),
-                  FormatSize(kMaxSettingsBytes));
+                  FormatSize(most_bytes));
     }
   }
   if (text.find('\0') != std::string::npos) {

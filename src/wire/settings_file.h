@@ -35,7 +35,8 @@ enum class Rights : std::uint8_t {
 // Without a byte order mark. kUnavailable if the file is not there, and kDenied if it, or a link to
 // it, is not to be believed.
 [[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path,
-                                           Trust trust = Trust::kAnyone);
+                                           Trust trust = Trust::kAnyone,
+                                           std::uint64_t most_bytes = kMaxSettingsBytes);
 // Readers see the old contents or the new, never a part. The new outlast a power cut.
 [[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text,
                                Rights rights = Rights::kOwnerOnly);
