@@ -26,7 +26,6 @@ Striping Striping::For(std::uint64_t bytes, std::uint32_t max_data, const Stripe
 }
 
 bool Striping::Valid() const {
-  constexpr std::uint64_t kMaxPutBytes = std::uint64_t{1} << 42U;  // Fragment numbers fit 32 bits.
   return data >= 1 && data <= kMaxDataFragments && parity <= kMaxParityFragments &&
          fragment_bytes >= kBlockBytes && fragment_bytes <= kMaxFragmentBytes &&
          fragment_bytes % kBlockBytes == 0 && bytes <= kMaxPutBytes;

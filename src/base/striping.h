@@ -20,6 +20,8 @@ namespace sluice {
 inline constexpr std::uint32_t kMaxDataFragments = 16;
 inline constexpr std::uint32_t kMaxParityFragments = 2;
 inline constexpr std::uint32_t kMaxFragmentBytes = kMiB;
+inline constexpr std::uint64_t kMaxPutBytes = std::uint64_t{1}
+                                              << 42U;  // Fragment numbers fit 32 bits.
 
 // A cluster's choice of stripes, fixed when it is founded.
 struct StripePolicy {

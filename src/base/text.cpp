@@ -135,6 +135,11 @@ std::string Escaped(std::string_view text) {
   return out;
 }
 
-std::string Quoted(std::string_view name) { return "'" + Escaped(name) + "'"; }
+std::string Quoted(std::string_view name) {
+  constexpr std::size_t kLongestPath = 4096;
+  constexpr std::size_t kShownOfLonger = 100;
+  if (name.size() <= kLongestPath) return "'" + Escaped(name) + "'";
+  return fmt::format("'{}...' ({} bytes)", Escaped(name.substr(0, kShownOfLonger)), name.size());
+}
 
 }  // namespace sluice

@@ -23,7 +23,7 @@ namespace sluice {
 [[nodiscard]] std::string DescribeAilment(Ailment ailment, Duration wait, Duration usual);
 // With control characters and invalid UTF-8 as \xNN: safe in a log or terminal.
 [[nodiscard]] std::string Escaped(std::string_view text);
-// Escaped, and in single quotes.
+// Escaped, and in single quotes. Of one that is longer than any path, only the start.
 [[nodiscard]] std::string Quoted(std::string_view name);
 
 }  // namespace sluice

@@ -189,6 +189,7 @@ Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consu
 
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,
                              std::optional<Step> first_step, Timeout timeout) const {
+  if (Status named = core::CheckName("stream", stream); !named) return named;
   return Schema::Of(declaration).and_then([&](const std::shared_ptr<const Schema>& schema) {
     const wire::Declare declare{
         .step = step, .declaration = {{schema->digest(), declaration}}, .first_step = first_step};

@@ -141,6 +141,7 @@ Pending<void> StartRelease(const std::shared_ptr<StepHandle>& step, Mode mode, T
 
 Status Administer(Driver& driver, std::string_view stream, wire::StreamCommand::Action action,
                   Timeout timeout) {
+  if (Status named = core::CheckName("stream", stream); !named) return named;
   return driver.Run<void>(timeout, [&](Session& session, Tries& tries) {
     return session.Administer(tries, std::string(stream), std::move(action));
   });

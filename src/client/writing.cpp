@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/text.h"
 #include "client/lists/coverage.h"
 #include "client/put_buffer.h"
 #include "client/session.h"
@@ -51,6 +52,19 @@ Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
   });
 }
 
+// The nodes would say so only once all of the put has been read, to see whether it is a repeat.
+Status CheckBytes(const core::Layout& layout, const Declaration& declaration, Rank rank) {
+  const std::uint64_t bytes = core::BytesOf(layout);
+  if (bytes > kMaxPutBytes) {
+    return Fail(Code::kTooLarge, "a put of {} bytes passes the limit of {}: divide it", bytes,
+                FormatSize(kMaxPutBytes));
+  }
+  const std::uint64_t declared = declaration.expected_bytes.value_or(kMaxPutBytes);
+  if (bytes - core::TableBytesOf(layout) <= declared) return {};
+  return Fail(Code::kInvalidArgument, "rank {} takes it past the {} bytes declared", rank,
+              declared);
+}
+
 // A put with a buffer is checked while earlier ones run, so it shares nothing with them.
 bool UsesPastPut(const PutCall& call) { return !call.buffer && call.copies.empty(); }
 
@@ -81,6 +95,8 @@ Session::Steps<void> CheckContents(BackgroundWork& background, const WriterState
     const Status apart = co_await checking;
     if (!apart) co_return apart;
   }
+  const Status fits = CheckBytes(contents->layout, call.schema->declaration(), writer.participant);
+  if (!fits) co_return fits;
   call.contents = std::make_shared<const PutContents>(*std::move(contents));
   co_return Status();
 }

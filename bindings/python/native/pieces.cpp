@@ -199,6 +199,10 @@ template <class P>
 Borrowed<P> Borrow(py::handle pieces) {
   Borrowed<P> borrowed;
   const auto triples = Own<py::list>(OrSleep([&] { return PySequence_List(pieces.ptr()); }));
+  if (triples.size() > kMaxPieces) {
+    Raise({Code::kTooLarge,
+           fmt::format("{} pieces in one call; the limit is {}", triples.size(), kMaxPieces)});
+  }
   borrowed.pieces.reserve(triples.size());
   for (const py::handle triple : triples) Append(triple, borrowed);
   return borrowed;
