@@ -4,7 +4,8 @@ add_library(sluice_shared SHARED boundary.cpp client.cpp observing.cpp reading.c
             writing.cpp $<TARGET_OBJECTS:sluice_client> $<TARGET_OBJECTS:sluice_base>)
 sluice_unity(sluice_shared)
 add_library(Sluice::sluice ALIAS sluice_shared)
-set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set(exports ${CMAKE_CURRENT_BINARY_DIR}/exports.map)
+configure_file(exports.map.in ${exports} @ONLY)
 set_target_properties(sluice_shared PROPERTIES OUTPUT_NAME sluice EXPORT_NAME sluice
                       VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                       LINK_DEPENDS ${exports})

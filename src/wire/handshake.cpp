@@ -11,6 +11,7 @@
 
 #include "base/growable.h"
 #include "io/ways.h"
+#include "sluice/client.h"
 
 namespace sluice::wire {
 namespace {
@@ -42,6 +43,7 @@ struct Hello {
   Nonce nonce{};
   Protocol protocol{};
   VersionRange versions{};
+  std::string release{};
 };
 struct Challenge {
   Nonce nonce{};
@@ -53,6 +55,7 @@ struct Proof {
 };
 struct Refusal {
   std::string reason;
+  std::string release{};
 };
 using Message = std::variant<Hello, Challenge, Proof, Refusal>;
 
@@ -68,24 +71,29 @@ VersionRange RangeOf(const Versions& spoken, Protocol protocol) {
   return protocol == Protocol::kPeers ? VersionRange{spoken.peers, spoken.peers} : spoken.clients;
 }
 
-std::string Mismatch(Protocol protocol, const VersionRange& caller, const VersionRange& node) {
-  const auto text = [](const VersionRange& range) {
-    return range.oldest == range.newest
-               ? fmt::format("version {}", range.newest)
-               : fmt::format("versions {} to {}", range.oldest, range.newest);
-  };
-  std::string_view advice = "link the program with the library of the nodes' release";
-  if (protocol == Protocol::kPeers) advice = "run the same release on every node";
-  return fmt::format("the caller speaks protocol {} and the node {}; {}", text(caller), text(node),
-                     advice);
-}
-
 // A stranger's words, made fit for a log.
 std::string Printable(std::string text) {
   text.resize(std::min(text.size(), kMaxQuotedBytes));
   std::ranges::replace_if(
       text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
   return text;
+}
+
+std::string ReleaseOfPeer(const std::string& said) {
+  return said.empty() ? "0.5.0 or earlier" : Printable(said);
+}
+
+std::string Mismatch(const Hello& caller, const VersionRange& node) {
+  const auto text = [](const VersionRange& range) {
+    return range.oldest == range.newest
+               ? fmt::format("version {}", range.newest)
+               : fmt::format("versions {} to {}", range.oldest, range.newest);
+  };
+  std::string_view advice = "link the program with the library of the nodes' release";
+  if (caller.protocol == Protocol::kPeers) advice = "run the same release on every node";
+  return fmt::format(
+      "the caller is Sluice {} and the node {}. The caller speaks protocol {} and the node {}; {}",
+      ReleaseOfPeer(caller.release), Version(), text(caller.versions), text(node), advice);
 }
 
 class GuardedChannel final : public io::Channel, private io::Receiver {
@@ -99,7 +107,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   void Call(Protocol protocol) {
     const Hello hello{pending_->credentials.cluster_id, NewNonce(), protocol,
-                      RangeOf(pending_->spoken, protocol)};
+                      RangeOf(pending_->spoken, protocol), std::string(Version())};
     pending_->transcript.hello = codec::EncodeGrowable(Message(hello));
     Say(hello);
   }
@@ -204,7 +212,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
     Transcript& transcript = pending_->transcript;
     transcript.version = std::min(own.newest, hello.versions.newest);
     if (transcript.version < std::max(own.oldest, hello.versions.oldest)) {
-      return Refuse(Mismatch(hello.protocol, hello.versions, own));
+      return Refuse(Mismatch(hello, own));
     }
     transcript.listener = NewNonce();
     pending_->challenged = true;
@@ -226,6 +234,10 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   void On(const Refusal& refusal) {
     pending_->refusal = Printable(refusal.reason);
+    if (refusal.release.empty()) {
+      *pending_->refusal +=
+          fmt::format(" (that is Sluice {}, and this is {})", ReleaseOfPeer(""), Version());
+    }
     Close({});
   }
 
@@ -270,7 +282,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   // The receiver is told later: it would destroy the channel, and the reason with it.
   void Refuse(std::string reason) {
-    Say(Refusal{reason});
+    Say(Refusal{reason, std::string(Version())});
     pending_->refusal = std::move(reason);
     CloseAfter(kRefusalPatience);
   }

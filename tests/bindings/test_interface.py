@@ -16,7 +16,7 @@ PUBLIC_CPP = re.compile(
 
 def exported() -> set[str]:
     names = run("nm", "--dynamic", "--defined-only", "--demangle", "-j", LIBRARY).splitlines()
-    return {re.split(r"[(@]", name)[0] for name in names} - {"SLUICE_0"}
+    return {re.split(r"[(@]", name)[0] for name in names if not name.startswith("SLUICE_")}
 
 
 def test_it_exports_the_c_header_and_public_cpp_and_nothing_else() -> None:

@@ -1,17 +1,11 @@
 """An archive that meets nodes of release 0.4.0 says so, and releases nothing."""
 
-from lab import PATIENCE, SLUICE, Lab, LocalCluster, expect, open_bug, release, run
-from lab.archives import archive
-from lab.models import put
+from lab import SLUICE, Lab, expect, program_of, run
 
 
-@open_bug("archive_hides_that_nodes_are_older")
-def test_archive_hides_that_nodes_are_older(lab: Lab, trigger: bool) -> None:
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    program = release("0.4.0") / "bin/sluice" if trigger else SLUICE
-    run(program, "up", "--dir", cluster.folder, "--memory=64MiB", "--wait", PATIENCE).must()
-    with cluster.connect().writer("s") as model:
-        put(model, 0)
-    done = archive(cluster, "--wait", 3 if trigger else PATIENCE)
-    assert cluster.steps() == ([0] if done.code else [])
-    expect(done.code == 0 or "earlier release" in done.err, done)
+def test_archive_hides_that_nodes_are_older(lab: Lab) -> None:
+    cluster = lab.up(program=program_of("0.4.0"))
+    cluster.put(0, b"kept")
+    done = run(SLUICE, "archive", "s", "--group", "consumers", "--to", "out")
+    assert cluster.steps() == [0]
+    expect(done.code == 1 and "Sluice 0.5.0 or earlier" in done.err, done)

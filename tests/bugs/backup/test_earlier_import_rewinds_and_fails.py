@@ -18,7 +18,7 @@ def test_earlier_import_rewinds_and_fails(lab: Lab, trigger: bool) -> None:
     if trigger:
         refused = run(old, "import", "--cluster", cluster.folder, "--from", "saved", "--restore")
         assert refused.code == 1, refused
-        expect("Rewound" not in refused.text and "0.4.0" in refused.err, refused)
+        expect("Rewound" not in refused.text and "0.5.0 or earlier" in refused.err, refused)
     reader = cluster.connect().reader("s", "consumers")
     expect(isinstance(error_of(reader.next), DataLostError), "the reader was not told of step 0")
     cluster.sluice("import", "--from", "saved", "--restore").must()

@@ -14,9 +14,10 @@ from lab.commands import ROOT, SLUICE
 
 T = TypeVar("T")
 CALLER = (
-    "import pickle, sys\n"
-    "answers, sys.stdout = sys.stdout.buffer, sys.stderr\n"
-    "pickle.dump(pickle.load(sys.stdin.buffer)(), answers)"
+    "import os, pickle, sys\n"
+    "with open(os.dup(1), 'wb') as answer:\n"
+    "    os.dup2(2, 1)\n"
+    "    pickle.dump(pickle.load(sys.stdin.buffer)(), answer)"
 )
 
 

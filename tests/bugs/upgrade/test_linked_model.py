@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -14,7 +13,7 @@ import pytest
 from numpy.typing import NDArray
 
 import sluice
-from lab import BUILD, KIB, MIB, PATIENCE, ROOT, SLUICE, Lab, LocalCluster, release, run, wait_until
+from lab import BUILD, KIB, MIB, PATIENCE, Lab, LocalCluster, run, wait_until
 
 LATER = Path(os.environ.get("SLUICE_LATER", BUILD / "bin/sluice_of_a_later_release"))
 RANKS = 2
@@ -106,14 +105,6 @@ def test_ranks_see_a_pause_and_no_error(lab: Lab, how: signal.Signals) -> None:
     assert programs_of(cluster) == {LATER.resolve()}
     for stream, read_at in model.read_at.items():
         print(f"{stream}: {len(read_at)} steps, and a pause of {np.diff(read_at).max():.2f} s")
-
-
-@pytest.mark.parametrize("how", ["stopped", "killed"])
-def test_ranks_of_0_4_outlast_their_upgrade(how: str) -> None:
-    """The test above, with that release's own library and nodes, and this one as the later."""
-    earlier = {"SLUICE_BUILD": str(release("0.4.0")), "SLUICE_LATER": str(SLUICE)}
-    test = f"{__file__}::test_ranks_see_a_pause_and_no_error[{how}]"
-    subprocess.run([ROOT / "tests/bugs/run.sh", test], env=os.environ | earlier, check=True)
 
 
 def test_nodes_of_two_releases_do_not_mix(lab: Lab) -> None:

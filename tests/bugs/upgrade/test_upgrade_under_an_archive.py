@@ -1,45 +1,49 @@
-"""The nodes are upgraded under a running archive of release 0.4.0, and the model then rewinds."""
-
-import signal
+"""An archive whose nodes are upgraded says why it cannot go on. The new one goes on."""
 
 import numpy as np
+import pytest
 
 from lab import (
-    PATIENCE,
+    Cluster,
     Lab,
-    LocalCluster,
     declaration,
+    eventually,
     expect,
     filled,
-    release,
-    run,
+    program_of,
     wait_until,
 )
 from lab.archives import opened
 
 
-def test_upgrade_stops_running_archive(lab: Lab) -> None:
-    old = release("0.4.0") / "bin/sluice"
-    cluster = lab.use(LocalCluster(lab.folder / "cluster"))
-    run(old, "up", "--dir", cluster.folder, "--memory=64MiB", "--wait", PATIENCE).must()
-    words = ["archive", "s", "--group", "g", "--to", "out"]
-    archive = lab.spawn(old, *words)
-    client = cluster.connect()
-    first = client.writer("s")
+def put_four(cluster: Cluster) -> None:
+    first = cluster.connect().writer("s")
     for step in range(4):
         first.put(step, filled(64, step), declaration(64))
     first.detach()
+
+
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+def test_upgrade_stops_running_archive(lab: Lab, version: str) -> None:
+    cluster = lab.up(program=program_of(version))
+    words = ["archive", "s", "--group", "g", "--to", "out"]
+    said = lab.folder / "archive.log"
+    with said.open("w") as log:
+        archive = lab.spawn(cluster.program, *words, stderr=log)
+    cluster.call(put_four)
     wait_until(lambda: not cluster.steps(), "the archive to release its steps")
 
-    cluster.kill(how=signal.SIGTERM)
-    cluster.up()
+    cluster.upgrade()
+    client = cluster.connect()
     client.rewind("s", 2)
     with client.writer("s") as writer:
         for step in range(2, 5):
             writer.put(step, filled(64, 10 + step), declaration(64))
-    code = archive.wait(PATIENCE)
-    assert cluster.steps() == ([2, 3, 4] if code else [])
+    told = eventually(lambda: "Sluice 0.5.0 or earlier and the node" in said.read_text())
+    expect(told and archive.poll() != 0, said.read_text())
+    archive.kill()  # That of 0.5.0 waits for other nodes.
+    archive.wait()
+    assert cluster.steps() == [2, 3, 4]
 
     cluster.sluice(*words).must()
     assert np.array_equal(opened()["a"], [filled(64, value)["a"] for value in (0, 1, 12, 13, 14)])
-    expect(code == 0, f"the running archive exited with {code}")

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "sim/fakes/world.h"
+#include "sluice/client.h"
 #include "unit/io/recorder.h"
 
 namespace sluice::wire {
@@ -125,6 +126,7 @@ TEST_F(HandshakeTest, AClientWithNoVersionInCommonIsToldBothRanges) {
   caller_.Adopt(Dial(client_, address_, credentials_, Protocol::kClients, {{4, 4}, spoken_.peers}));
   world_.RunFor(1s);
   ExpectDenied(caller_, HasSubstr("version 4 and the node versions 5 to 6; link the program"));
+  ExpectDenied(caller_, HasSubstr(fmt::format("is Sluice {0} and the node {0}.", Version())));
 }
 
 TEST_F(HandshakeTest, NodesNeedTheSameVersion) {
