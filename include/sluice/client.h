@@ -373,6 +373,10 @@ class SLUICE_API Client {
   std::shared_ptr<client::Driver> driver_;
 };
 
+// A name for WriterOptions::run that no other run has. One process draws it, and tells the others.
+// It has 20 characters, which are safe in a shell and in a file's name.
+[[nodiscard]] SLUICE_API std::string DrawRunName();
+
 // The library's version, such as "0.1.0".
 SLUICE_API std::string_view Version();
 

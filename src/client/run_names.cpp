@@ -7,8 +7,10 @@
 #include <cstdlib>
 #include <fstream>
 #include <optional>
+#include <random>
 
 #include "io/launchers.h"
+#include "sluice/client.h"
 
 namespace sluice::client {
 namespace {
@@ -112,3 +114,8 @@ core::RunName RunNameOfProcess(const std::string& given) {
 }
 
 }  // namespace sluice::client
+
+std::string sluice::DrawRunName() {
+  std::random_device random;
+  return fmt::format("run-{:08x}{:08x}", random(), random());
+}
