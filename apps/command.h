@@ -55,6 +55,7 @@ class CommandGroup {
 void AddClusterCommands(const CommandGroup& group);
 void AddNodeCommands(const CommandGroup& group);
 void AddRecoverCommand(const CommandGroup& group);
+void AddRunCommand(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
 void AddStatsCommand(const CommandGroup& group);
 void AddSubscriptionCommands(const CommandGroup& group);

@@ -30,7 +30,8 @@ class HelpFormatter : public CLI::Formatter {
 
 int ReportWrongUsage(const CLI::App& program, const CLI::ParseError& error) {
   const std::vector<CLI::App*> chosen = program.get_subcommands();
-  const std::vector<std::string> unknown = program.remaining(/*recurse=*/true);
+  std::vector<std::string> unknown = program.remaining(/*recurse=*/true);
+  std::erase(unknown, "--");
   // A mistyped name explains more than the missing option or command that follows from it.
   const std::string cause =
       unknown.empty() ? error.what() : fmt::format("did not expect {}", Quoted(unknown.front()));
@@ -63,6 +64,7 @@ int Main(int count, char** arguments) {
   int exit_code = kDone;
   AddClusterCommands({program, "A cluster on one machine", exit_code});
   AddNodeCommands({program, "A cluster on many", exit_code});
+  AddRunCommand({program, "Steps", exit_code});
   AddDataCommands({program, "Steps", exit_code});
   AddStatsCommand({program, "Steps", exit_code});
   const CommandGroup joining{program, "Readers that the model does not name", exit_code};

@@ -65,7 +65,8 @@ void Report(std::vector<Clock::duration> times) {
 
 void RunRank(const Options& options, bool first, Rank rank) {
   const sluice::Client client = Must(sluice::Client::Connect());
-  const sluice::Writer writer = Must(client.OpenWriter(options.StreamOf(first), rank));
+  const sluice::Writer writer =
+      Must(client.OpenWriter(options.StreamOf(first), rank, {.run = options.streams}));
   const sluice::Reader reader = Must(client.OpenReader(options.StreamOf(!first), "model", rank));
   const sluice::Declaration declaration{
       .arrays = {{"field", sluice::DType::kUint64, {options.pairs * options.values()}}},

@@ -56,10 +56,11 @@ class Producer {
   }
 
   Status OpenWriters(const Client& client) {
+    const WriterOptions options{.run = job_.stream};  // All hosts know it, and no other run does.
     std::vector<Result<Writer>> opened = CallForEach(
         job_, ranks_.size(),
-        [&](std::size_t i) { return client.StartOpenWriter(job_.stream, ranks_[i]); },
-        [&](std::size_t i) { return client.OpenWriter(job_.stream, ranks_[i]); });
+        [&](std::size_t i) { return client.StartOpenWriter(job_.stream, ranks_[i], options); },
+        [&](std::size_t i) { return client.OpenWriter(job_.stream, ranks_[i], options); });
     for (std::size_t i = 0; i < ranks_.size(); ++i) {
       if (!opened[i]) return Blame(job_, life_.crew, ranks_[i], opened[i].error());
       writers_.push_back(*std::move(opened[i]));

@@ -54,10 +54,11 @@ def known_cases(maps: Path | None) -> dict[str, Callable[[], Case]]:
 def time_ranks(driver: list[str], case: Case, files: list[Path]) -> float:
     """Steps a second."""
     stream = uuid.uuid4().hex
+    env = os.environ | {"SLUICE_RUN": stream}
     with ExitStack() as running:
         ranks = []
         for file in files:
-            ranks.append(subprocess.Popen([*driver, stream, file], stdout=subprocess.PIPE))
+            ranks.append(subprocess.Popen([*driver, stream, file], stdout=subprocess.PIPE, env=env))
             running.enter_context(ranks[-1])
             running.callback(ranks[-1].kill)
         printed = []

@@ -33,5 +33,5 @@ sluice wait --dir "$run/staging"
 srun "${compute[@]}" --ntasks=$readers --kill-on-bad-exit=1 --mpi=none \
   "${PYTHON:-python3}" -B examples/tidewater/analyse.py "$run" $readers &
 analysis=$!
-srun "${compute[@]}" --ntasks=$writers --kill-on-bad-exit=1 tidewater $readers
+sluice run -- srun "${compute[@]}" --ntasks=$writers --kill-on-bad-exit=1 tidewater $readers
 wait $analysis

@@ -33,9 +33,8 @@ def test_languages_hand_off_to_each_other(producer: str, consumer: list[object])
 
 @pytest.mark.usefixtures("cluster")
 def test_the_mesh_example_prints_what_the_manual_shows() -> None:
-    for language in ("cpp", "c", "fortran"):
-        run(f"mesh_{language}")
-    run(sys.executable, EXAMPLES / "mesh/model.py")
+    ranks = 'mesh_cpp; mesh_c; mesh_fortran; "$PYTHON" "$1"'
+    run("sluice", "run", "--", "sh", "-ec", ranks, "-", EXAMPLES / "mesh/model.py")
     manual = (ROOT / "docs/index-lists.md").read_text()
     (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
     assert run(sys.executable, EXAMPLES / "mesh/sections.py") == shown

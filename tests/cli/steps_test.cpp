@@ -19,7 +19,12 @@ using testing::IsEmpty;
 
 class Steps : public ClusterTest {
  protected:
-  void SetUp() override { Start({.nodes = 4}); }
+  // Each test is one script of puts.
+  void SetUp() override {
+    ::setenv("SLUICE_RUN", "script", 1);
+    Start({.nodes = 4});
+  }
+  ~Steps() override { ::unsetenv("SLUICE_RUN"); }
 
   Outcome Run(const std::string& line, std::string_view input = "") {
     return Sluice(Line(line), input);

@@ -13,7 +13,7 @@ TEST(Usage, PrintsItsVersion) {
 TEST(Usage, ListsAndExplainsEveryCommand) {
   const std::string help = Output(RunSluice({"--help"}));
   for (const std::string& command :
-       Line("up add down node wait init drain remove declare put get "
+       Line("up add down node wait init drain remove run declare put get "
             "release next confirm close abort retire rewind status top bench")) {
     EXPECT_THAT(help, HasSubstr("\n  " + command + " "));
     EXPECT_THAT(Output(RunSluice({command, "--help"})), HasSubstr("Usage: sluice " + command));

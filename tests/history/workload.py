@@ -175,6 +175,8 @@ class Workload:
             path = self._log.folder / f"{name}.jsonl"
             self._log.write("started", process=name, host=host, **options)
             command = [*self._settings.hosts[host], *self._program(stream), json.dumps(options)]
+            if stream.participants > 1:  # A rank is restarted alone, so it keeps its run's name.
+                command = ["env", "SLUICE_RUN=history", *command]
             exit_code = self._run_process(path, command)
             self._log.write("ended", process=name, exit_code=exit_code)
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:

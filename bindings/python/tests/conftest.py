@@ -38,6 +38,12 @@ def one_thread_client(cluster: Path) -> Iterator[sluice.Client]:
 
 
 @pytest.fixture
+def one_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Gives all of a test's writers one name, as `sluice run` would. Others have none."""
+    monkeypatch.setenv("SLUICE_RUN", "the test")
+
+
+@pytest.fixture
 def stream() -> str:
     """A name that no other test uses."""
     return f"ocean-{uuid.uuid4().hex}"

@@ -42,6 +42,12 @@ def trigger(pytestconfig: pytest.Config) -> bool:
     return not pytestconfig.getoption("control")
 
 
+@pytest.fixture
+def one_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Gives all of a test's writers one name, as `sluice run` would. Others have none."""
+    monkeypatch.setenv("SLUICE_RUN", "the test")
+
+
 def _end_what_the_test_started() -> None:
     """In run.sh's namespace there are no other processes."""
     pids = {int(entry.name) for entry in Path("/proc").glob("[0-9]*")} - {1, os.getpid()}
