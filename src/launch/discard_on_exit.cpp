@@ -38,8 +38,7 @@ Result<node::HeldArena> HoldArenaFor(const NodeRecord& record) {
 Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::string& run,
                      NodeId node) {
   CatchInterrupts();
-  // A job's warning of its time limit may reach all its steps.
-  for (const int warning : {SIGUSR1, SIGUSR2}) std::signal(warning, SIG_IGN);
+  IgnoreJobWarnings();
   const NodeFolder folder = NodeFolder::In(std::filesystem::absolute(shared_folder), node);
   NodeRecord record{};  // The last that was read, since the folder may be deleted first.
   std::optional<std::string> run_seen;  // Its own, if that was ever there.

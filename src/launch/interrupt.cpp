@@ -54,6 +54,10 @@ void UncatchInterrupts() { Handle(SIG_DFL); }
 
 bool Interrupted() { return interrupted; }
 
+void IgnoreJobWarnings() {
+  for (const int warning : {SIGUSR1, SIGUSR2, SIGXCPU}) std::signal(warning, SIG_IGN);
+}
+
 Status KeepWaiting(Instant deadline, std::string_view awaited) {
   if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
   if (std::chrono::steady_clock::now() < deadline) return {};

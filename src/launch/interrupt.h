@@ -13,6 +13,9 @@ void CatchInterrupts();
 void UncatchInterrupts();
 [[nodiscard]] bool Interrupted();
 
+// For a process that must outlast a scheduler's warning of a limit, which may reach a whole job.
+void IgnoreJobWarnings();
+
 // An error once Interrupted, or once `deadline` has passed while waiting for `awaited`.
 [[nodiscard]] Status KeepWaiting(Instant deadline, std::string_view awaited);
 

@@ -27,6 +27,14 @@ std::uint64_t Entry(const fs::path& file, std::string_view key) {
   return 0;
 }
 
+// A container is the root of its groups, or a unit of systemd like a service. Any other group may
+// be a batch job's: PBS, Torque and LSF put all of a job's processes into the one that has the
+// limit.
+bool IsContainerOrService(const fs::path& group) {
+  return !group.has_relative_path() || group.extension() == ".service" ||
+         group.extension() == ".scope";
+}
+
 // By the limits in `file` of the group and its ancestors. "max" is no number. A container may see
 // its own group at the mount point, and none by its path.
 void Tighten(MemoryLimit& limit, const fs::path& mount, fs::path group, const char* file,
@@ -35,7 +43,8 @@ void Tighten(MemoryLimit& limit, const fs::path& mount, fs::path group, const ch
     const fs::path folder = mount / group.relative_path();
     std::ifstream text(folder / file);
     if (std::uint64_t bytes = 0; text >> bytes && bytes <= limit.bytes) {
-      limit = {bytes, /*from_cgroup=*/true, is_own, Entry(folder / "memory.stat", private_memory)};
+      limit = {bytes, /*from_cgroup=*/true, is_own && IsContainerOrService(group),
+               Entry(folder / "memory.stat", private_memory)};
     }
     std::error_code unreadable;
     is_own = is_own && !fs::exists(folder, unreadable);

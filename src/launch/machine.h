@@ -13,7 +13,7 @@ namespace sluice::launch {
 struct MemoryLimit {
   std::uint64_t bytes = 0;
   bool from_cgroup = false;  // Otherwise it is all the machine's RAM.
-  bool is_own = false;       // It binds this process's group alone, and not a whole job or machine.
+  bool is_own = false;       // It is this process's container's or service's, and not a job's.
   std::uint64_t taken = 0;   // By programs' private memory, such as a model's. Arenas are not that.
 };
 

@@ -22,6 +22,7 @@
 #include "launch/folder_watch.h"
 #include "launch/founding_notes.h"
 #include "launch/guarded_directory.h"
+#include "launch/interrupt.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -720,7 +721,7 @@ fs::path NodeOptions::FlashPlace(const NodeFolder& folder) const {
 
 Status RunNode(const NodeOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);
-  std::signal(SIGUSR1, SIG_IGN);  // A job's warning of its time limit may reach all its steps.
+  IgnoreJobWarnings();
   node::PrepareProcess();
   std::optional<Tenancy> tenancy;
   node::OpenMemoryFiles memory_files;

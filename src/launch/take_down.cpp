@@ -93,7 +93,7 @@ class Victims {
     const auto rests = [&](pid_t pid) {
       return memories.contains(pid) && IsResting(memories.at(pid));
     };
-    Status spare = EndProcesses(pids, node::kStopAndKeepSignal, rests).and_then([&] {
+    Status spare = EndProcesses(pids, node::StopAndKeepSignal(), rests).and_then([&] {
       return CheckAfterStopping(std::ranges::all_of(pids, rests));
     });
     if (spare) return spare;

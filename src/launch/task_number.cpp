@@ -1,18 +1,37 @@
 #include "launch/task_number.h"
 
+#include <fmt/format.h>
+
 #include <cstdlib>
+#include <fstream>
 #include <initializer_list>
+#include <string>
 #include <string_view>
 #include <utility>
 
-#include "io/launchers.h"
-
 namespace sluice::launch {
+namespace {
+
+// Whether the Slurm task that this process is, or descends from, began with that value. Then no
+// launcher inside the task has set it. False if that task cannot be seen.
+bool CameWithSlurmTask(const char* variable, const char* value) {
+  const char* const task = std::getenv("SLURM_TASK_PID");
+  if (task == nullptr) return false;
+  const std::string own = fmt::format("{}={}", variable, value);
+  std::ifstream environment(fmt::format("/proc/{}/environ", task));
+  for (std::string setting; std::getline(environment, setting, '\0');) {
+    if (setting == own) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 const char* TaskNumberVariable() {
   constexpr const char* kSlurm = "SLURM_PROCID";
   const auto is_inner = [](const char* name) {
-    return std::getenv(name) != nullptr && !io::CameWithSlurmTask(name);
+    const char* const value = std::getenv(name);
+    return value != nullptr && !CameWithSlurmTask(name, value);
   };
   // A launcher with one task has started a script or a shell, whose children inherit its variables.
   for (const auto& [rank, size] :
@@ -24,7 +43,8 @@ const char* TaskNumberVariable() {
   for (const char* name : {"PALS_RANKID", "FLUX_TASK_RANK"}) {
     if (is_inner(name)) return name;
   }
-  for (const char* name : {kSlurm, "PMIX_RANK", "PBS_VNODENUM", "PBS_NODENUM"}) {
+  // Torque's $PBS_VNODENUM counts processors, so it leaps if there is one task on each host.
+  for (const char* name : {kSlurm, "PMIX_RANK", "PBS_NODENUM"}) {
     if (std::getenv(name) != nullptr) return name;
   }
   return kSlurm;

@@ -80,7 +80,7 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
     const int signal = ::sigtimedwait(&signals, nullptr, &pause);
     if (removed) return Daemon::Exit::kRemoved;
     if (options.owner != 0 && ::getppid() != options.owner) return Daemon::Exit::kOrphaned;
-    if (signal == kStopAndKeepSignal) return Daemon::Exit::kStoppedToKeep;
+    if (signal == StopAndKeepSignal()) return Daemon::Exit::kStoppedToKeep;
     if (signal > 0) return Daemon::Exit::kStopped;
     if (options.wants_restart()) return Daemon::Exit::kRestarting;
   }
@@ -177,7 +177,7 @@ sigset_t BlockStopSignals() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
-  sigaddset(&signals, kStopAndKeepSignal);
+  sigaddset(&signals, StopAndKeepSignal());
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }

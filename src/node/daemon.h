@@ -17,7 +17,8 @@
 namespace sluice::node {
 
 // Stops a node as SIGTERM does, for a caller that has yet to look at what its files hold.
-inline constexpr int kStopAndKeepSignal = SIGUSR2;
+// Schedulers send SIGUSR1 and SIGUSR2 to whole jobs, so it is neither of those.
+[[nodiscard]] inline int StopAndKeepSignal() { return SIGRTMIN; }
 
 // Readies the whole process for a node: limits on files, allocator and SIGPIPE. Call it first.
 void PrepareProcess();

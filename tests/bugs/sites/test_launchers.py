@@ -21,7 +21,6 @@ def node_words(cluster: Cluster, *options: object) -> list[object]:
         ("PMI_RANK", "SLURM_PROCID"),
         ("FLUX_TASK_RANK", "SLURM_PROCID"),
         ("PALS_RANKID", "PBS_NODENUM"),
-        ("PBS_VNODENUM", "PBS_NODENUM"),
         ("PBS_NODENUM", "PBS_TASKNUM"),
     ],
 )

@@ -65,6 +65,22 @@ TEST(MemoryLimit, OfAJobIsSharedWithItsModel) {
   EXPECT_EQ(launch::DefaultMemory(FindMemoryLimit(root.path()), 1), 270 * kMiB);
 }
 
+TEST(MemoryLimit, OfAJobMayBeOnItsProcessesOwnGroup) {
+  const auto default_in = [](const std::string& group) {
+    const ScratchFolder root;
+    root.Write("proc/self/cgroup", "0::/" + group + "\n");
+    root.Write("sys/fs/cgroup/" + group + "/memory.max", "1048576000\n");
+    return launch::DefaultMemory(FindMemoryLimit(root.path()), 1);
+  };
+  for (const char* job : {"pbs_jobs.service/jobid/7.head", "pbspro.slice/pbspro-7.head.slice",
+                          "torque/7.head", "lsf/site/job.7.12.1700000000"}) {
+    EXPECT_EQ(default_in(job), 500 * kMiB) << job;
+  }
+  for (const char* own : {"", "system.slice/docker-abc.scope", "system.slice/sluice.service"}) {
+    EXPECT_EQ(default_in(own), 750 * kMiB) << own;
+  }
+}
+
 TEST(Cores, AreMissedOnlyByALargeNodeOnALargeHost) {
   EXPECT_TRUE(launch::IsShortOfCores(200 * kGiB, 2, 128));
   EXPECT_FALSE(launch::IsShortOfCores(200 * kGiB, 16, 128));
