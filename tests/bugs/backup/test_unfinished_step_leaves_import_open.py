@@ -1,8 +1,11 @@
 """A closed stream whose last step is half filled is closed after an import too."""
 
+import pytest
+
 from lab import Lab, expect
 
 
+@pytest.mark.usefixtures("one_run")
 def test_unfinished_step_leaves_import_open(lab: Lab, trigger: bool) -> None:
     first = lab.up(name="first")
     first.put(0, b"whole")

@@ -37,7 +37,7 @@ def test_repeated_put_needs_room_twice(lab: Lab) -> None:
     field = noise(size)
     shape = ["--bytes", size + 4, "--participants", 1, "--consumers", 1]
     cluster.sluice("declare", "s", 0, *shape).must()
-    command = partial(cluster.sluice, "put", "s", 0, "--participant", 0, "--offset")
+    command = partial(cluster.sluice, "put", "s", 0, "--run=script", "--participant=0", "--offset")
     command(0, "--no-seal", "-", stdin=field).must()
     expect(command(0, "--no-seal", "-", stdin=field).code == 0, "the repeat found no room")
     assert command(0, "--no-seal", "-", stdin=noise(size, 1)).code != 0

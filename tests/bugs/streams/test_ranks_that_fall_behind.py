@@ -31,6 +31,7 @@ def test_unread_partial_steps_fill_memory(lab: Lab, consumers: str) -> None:
     expect(error is None, error)
 
 
+@pytest.mark.usefixtures("one_run")
 def test_lagging_script_called_late(lab: Lab) -> None:
     """A missing rank's time starts again with each of its puts of an earlier step."""
     cluster = lab.up()
