@@ -19,6 +19,10 @@
 #include "ledger4/core/catalogs/contents.h"
 #include "ledger4/migration/migration.h"
 #include "ledger4/migration/structure.h"
+#include "ledger5/core/budget/dormancy.h"
+#include "ledger5/core/catalogs/contents.h"
+#include "ledger5/migration/migration.h"
+#include "ledger5/migration/structure.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
 #include "migration/structure.h"
@@ -30,6 +34,7 @@ namespace {
 
 namespace ledger3 = sluice_ledger3;
 namespace ledger4 = sluice_ledger4;
+namespace ledger5 = sluice_ledger5;
 namespace v1 = ledger3::migration::v1;
 namespace v2 = ledger3::migration::v2;
 
@@ -39,9 +44,15 @@ void ExpectSame(const T& is, const auto& was) {
 }
 
 // Only the next ledger knows which of an earlier one's fields are not saved.
-void ExpectSamePlacements(const core::StagedStep& is, const auto& was) {
-  ExpectSame(is.contents.placements,
-             ledger4::migration::OldValue(was.placements).As<ledger4::core::Placements>());
+template <class Was>
+void ExpectSamePlacements(const core::Placements& is, const Was& was) {
+  if constexpr (std::is_same_v<Was, ledger5::core::Placements>) {
+    ExpectSame(is, was);
+  } else if constexpr (std::is_same_v<Was, ledger4::core::Placements>) {
+    ExpectSame(is, ledger5::migration::OldValue(was).As<ledger5::core::Placements>());
+  } else {
+    ExpectSamePlacements(is, ledger4::migration::OldValue(was).As<ledger4::core::Placements>());
+  }
 }
 
 struct Log {
@@ -59,7 +70,8 @@ std::vector<Log> Logs(int version) {
 }
 
 std::vector<std::string> NamesInLogs() {
-  std::vector<std::string> names{"ocean", "ice", "a-stream-with-a-long-name", "shared", "backlog"};
+  std::vector<std::string> names{"ocean", "ice",  "a-stream-with-a-long-name", "shared", "backlog",
+                                 "runs",  "grown"};
   for (int brief = 0; brief < 60; ++brief) names.push_back(fmt::format("brief-{}", brief));
   return names;
 }
@@ -117,7 +129,7 @@ void ExpectSameStage(const core::FlashRecord& flash, const ledger3::core::Buffer
 }
 
 class EarlierLog : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4));
+INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4, 5));
 
 TEST_P(EarlierLog, GivesTheReleasesStateAfterEveryEntry) {
   for (const Log& log : Logs(GetParam())) {
@@ -148,15 +160,16 @@ TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
   }
 }
 
-TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
-  namespace v4 = ledger4::core;
+// The old records' namespace has the functions that are called on them.
+template <class OldLedger>
+void ExpectConvertedWhole(int version, const auto& old_migration) {
   std::size_t steps = 0;
   std::size_t catalogs_away = 0;
   std::size_t subscribers = 0;
   std::size_t quotas = 0;
   std::size_t dormant = 0;
-  for (const Log& log : Logs(4)) {
-    v4::Ledger old;
+  for (const Log& log : Logs(version)) {
+    OldLedger old;
     core::Ledger ledger(migration::Open);
     ASSERT_TRUE(old.Restore(log.snapshot).value() && Must(ledger.Restore(log.snapshot)));
     for (const auto& [entry, checksum] : log.entries) {
@@ -170,7 +183,7 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
     EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
-    EXPECT_FALSE(v4::Ledger(ledger4::migration::Open).Restore(ledger.Snapshot()));
+    EXPECT_FALSE(OldLedger(old_migration).Restore(ledger.Snapshot()));
 
     const core::State& state = ledger.state();
     EXPECT_EQ(core::WrongSums(state), "");
@@ -182,11 +195,11 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes),
                 std::tie(was.stream, was.step, was.epoch, was.contents.written_bytes));
       ExpectSame(is.sealed, was.sealed);
-      ExpectSame(is.contents.placements, was.contents.placements);
+      ExpectSamePlacements(is.contents.placements, was.contents.placements);
       ExpectSame(is.holders.groups, was.holders.groups);
       // A page that is made again must fit those that the release wrote.
       if (is.catalog.present()) {
-        EXPECT_EQ(core::EncodeCatalog(is), v4::EncodeCatalog(was));
+        EXPECT_EQ(core::EncodeCatalog(is), EncodeCatalog(was));
       } else {
         ++catalogs_away;
       }
@@ -195,7 +208,7 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
 
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
-      const auto was = in_use != nullptr ? *in_use : v4::Recall(old.state(), name);
+      const auto was = in_use != nullptr ? *in_use : Recall(old.state(), name);
       const core::Stream* const kept = state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
@@ -217,6 +230,14 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   EXPECT_GT(subscribers, 0);
   EXPECT_GT(quotas, 0);
   EXPECT_GT(dormant, 0);
+}
+
+TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  ExpectConvertedWhole<ledger4::core::Ledger>(4, ledger4::migration::Open);
+}
+
+TEST(Version5Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  ExpectConvertedWhole<ledger5::core::Ledger>(5, ledger5::migration::Open);
 }
 
 TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
@@ -269,14 +290,14 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
           std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes, is.sealed.members),
           std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
       EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
-      ExpectSamePlacements(is, was);
+      ExpectSamePlacements(is.contents.placements, was.placements);
       ExpectSameGroups(is, was);
       ExpectSameStage(is.flash, was);
       const core::StagedStep& after = ledger.state().steps.at(Generation(generation));
       EXPECT_EQ(std::tie(after.stream, after.step, after.epoch, after.contents.written_bytes,
                          after.sealed.members),
                 std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
-      ExpectSamePlacements(after, was);
+      ExpectSamePlacements(after.contents.placements, was.placements);
       ExpectSameGroups(after, was);
       EXPECT_EQ(after.flash.sent(), is.flash.sent());
       on_flash += is.flash.sent() ? 1 : 0;
@@ -333,7 +354,7 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
                          is.sealed.members),
                 std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
                          was.sealed.members));
-      ExpectSamePlacements(is, was);
+      ExpectSamePlacements(is.contents.placements, was.placements);
       ExpectSame(is.holders.groups, was.groups);
     }
     steps += state.steps.size();
