@@ -30,6 +30,23 @@ that guards data won. Those that still fail a user are among the README's known 
 | A node whose device is missing rebuilds on what is there | It waits for a device, or for `--discard`, and the cluster is not protected meanwhile | What it wrote beneath the mount point was [covered by the mount](folders-and-mounts.md) |
 | A dead rank is reported at most about 4.5 s late | Sooner in most jobs, but later in very large ones with many nodes out | Clients [take turns with the voters](renewing-through-voters.md) |
 
+## In 0.5.0
+
+Nobody listed these when they were made. A review of the manual's changes found them afterwards. None loses a step or gives a wrong value: each is a wait, or a refusal.
+
+| 0.4.0 said | Now | Why, and what would restore it |
+|---|---|---|
+| No stream takes another's window | Only its next step and a declared window are safe | An undeclared window is a guess from past steps. Keeping it for a stream's largest step [deadlocked a commoner program](bugs/second_step_takes_room_under_shared_quota.md). That bug is open |
+| A reader declares a window for many open steps | For more than one | 0.4.0 deadlocked at two as well, in a full cluster. [Nobody has declared that need](undeclared-needs.md), and a backlog cannot be dropped |
+| A repeated put succeeds | It may be `unavailable` while more of its nodes are out than the parity covers | 0.4.0 vouched for bytes that might be lost. For nodes that are dead, waiting is the only true answer. For those that recover, [asking them](bugs/repeat_waits_for_repair_of_other_step.md) would restore it, and that bug is open |
+| The last three freed steps are remembered | Not by a dormant stream, nor if they were freed with their catalogs away | 0.4.0 did not remember those either. Their records are what had to leave the ledger. The repeat gets `already_freed`, and nothing is delivered twice |
+| `fill_timeout` covers the gaps between a step's puts | Also those between one rank's | With one clock for a step, other ranks' puts [hid a dead rank without bound](fill-clocks.md), which broke the fifth promise |
+| A rank that hangs is late after `fill_timeout` | After 10 s at the earliest, if it hangs inside a call or just after `backpressure` | A rank that waits for room in another stream is not late, and its client may pause that long between tries |
+| An upgrade in place needs only a pause | It needs every node up | With one of three nodes dead, an upgrade once had no leader for 40 s. That was not traced |
+
+The manual's ensemble reader releases the steps that a rewind brings again. An `Open` that waits behind its own consumer's steps still only waits. Failing it would be a guess, since another thread or process of
+that consumer may be about to release them.
+
 ## Where the manual promises less than was asked for, and stays so
 
 | Limit | Why there is no fix |
