@@ -16,7 +16,7 @@ Only the last was built. The others were judged by the programs that they would 
 | Refuse every later `Append` unless a parameter says what `Close` means | Every appending program, also those whose reader runs afterwards |
 | Take the first `Close` at its word, and learn from the first `Append` | Chosen |
 
-## What was chosen
+## What 0.5.0 chose
 
 A program that never appends sees no change. One that comes back keeps its writers open after each later `Close`, so
 that a kill still reaches readers as a lost writer. They are closed from an attribute of `MPI_COMM_SELF`, which
@@ -27,11 +27,18 @@ whether some group has come to the last step. In that order, no reader can reach
 `Append` throws and names the parameter `EndOfStream`. That can happen only at a run's second output, when a failure is
 still cheap. The reader itself has had a clean end by then, and nothing can take that back.
 
-## Why that first end stays
+## Why that first end stayed
 
 Take two models whose calls are the same up to their first `Close`. One then computes and appends. The other waits for
 its reader to end. The reader's `BeginStep` has seen the same in both, so an answer fails the first and a wait hangs the
-second. BP5 answers `EndOfStream` there too. `test_adios2_first_close_ends_reader` shows that, and that the model is told.
+second. BP5 answers `EndOfStream` there too.
+
+## The writer must say
+
+No answer is right for both models, but a refusal is wrong for neither. Since 0.6.0 a writer's `Open` throws unless
+`EndOfStream` is set, and the learning above is deleted. Its users edit that XML anyway, and the error comes before any step.
+The manual's XML has `Exit`: if that is the wrong choice a reader waits, whereas a wrong `Close` ends it early.
+`Append` after `Close` stays allowed, for those who start a reader anew for each output.
 
 ## A failure after `MPI_Finalize`
 

@@ -18,9 +18,9 @@ add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
 
 add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp foreign_steps.cpp
-                                 held_streams.cpp internals.cpp job.cpp precision.cpp runs.cpp
-                                 settings.cpp stack_search.cpp step_finder.cpp step_reader.cpp
-                                 step_writer.cpp)
+                                 held_streams.cpp internals.cpp late_marks.cpp openers.cpp
+                                 precision.cpp runs.cpp settings.cpp stack_search.cpp
+                                 step_finder.cpp step_reader.cpp step_writer.cpp)
 sluice_unity(sluice_adios2)
 target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core ${CMAKE_DL_LIBS})
 # ADIOS2 unloads its plugins, but this one has threads and streams that last until the program ends.

@@ -89,14 +89,11 @@ void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
 
 void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
                 bool by_whole_job) {
-  // Unless it is said to end at the exit, one of its writers may read it, and end only its own
-  // hold.
-  const bool may_be_awaited = !by_whole_job || settings.stream_end != StreamEnd::kExit;
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
   holder.holds[{settings.cluster_file, stream}].insert_or_assign(
       rank,
-      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience), may_be_awaited});
+      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience), !by_whole_job});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
   Ranks::AtFinalize(EndHoldsAtFinalize);
   std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);

@@ -1,7 +1,11 @@
 #include "precision.h"
 
+#include <cmath>
+
 #include "packing/conversion.h"
 #include "packing/decoding_attributes.h"
+#include "packing/marks.h"
+#include "packing/plain_arithmetic.h"
 
 namespace sluice::adios {
 
@@ -57,6 +61,24 @@ void Declare(const std::string& name, const Attribute& given, ArraySpec& array) 
   }
 }
 
+// What its attributes call missing, if an element can hold that.
+std::optional<FillBytes> MarkForHoles(const ArraySpec& array) {
+  const PlainArithmetic arithmetic;
+  std::optional<FillBytes> first;
+  const auto consider = [&](DType dtype, ByteView mark) {
+    Bytes element = packing::StoredMark(array, dtype, mark);
+    if (MantissaBits(dtype) > 0 && std::isnan(packing::RealOf(dtype, mark))) {
+      if (array.dtype == DType::kFloat32) element = FillValue(std::nanf(""));
+      if (array.dtype == DType::kFloat64) element = FillValue(std::nan(""));
+    }
+    if (!first && !element.empty()) first = std::move(element);
+  };
+  for (const char* name : packing::kMarkAttributes) {
+    packing::ForEachNumber(FindAttribute(array.attributes, name), consider);
+  }
+  return first;
+}
+
 }  // namespace
 
 std::vector<std::string> ExemptionsOf(const Settings& settings) {
@@ -79,6 +101,7 @@ ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Setti
   };
   std::ranges::for_each(packing::kDecodingAttributes, declare);
   for (const char* name : {"valid_range", "valid_min", "valid_max"}) declare(name);
+  array.fill = MarkForHoles(array).value_or(array.fill);
   return array;
 }
 

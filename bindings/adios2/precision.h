@@ -11,7 +11,7 @@ namespace sluice::adios {
 [[nodiscard]] std::vector<std::string> ExemptionsOf(const Settings& settings);
 
 // The array that holds the variable, as yet with no shape. It has the attributes by which readers
-// decode it. The catalog's must be in the order of their names.
+// decode it, and their mark as its fill value. The catalog's must be in the order of their names.
 [[nodiscard]] ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog,
                                  const Settings& settings);
 

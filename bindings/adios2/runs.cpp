@@ -10,7 +10,7 @@
 #include "catalog.h"
 #include "client/archive_calls.h"
 #include "held_streams.h"
-#include "job.h"
+#include "openers.h"
 #include "patience.h"
 
 namespace sluice::adios {
@@ -207,22 +207,26 @@ Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& 
   });
   if (!image) return Fail(image.error());
   const Result<RunMark> mark = Decode<RunMark>(image->mark);
-  const Kinship kinship = mark ? openers.KinshipTo(*mark, first) : Kinship::kOtherJob;
-  if (kinship == Kinship::kSameJob && appends) {
+  const Kinship kinship = mark ? openers.KinshipTo(*mark, first) : Kinship::kOtherRun;
+  if (kinship == Kinship::kSameRun && appends) {
     return Run{.attempt = core::AttemptOf(image->epoch),
                .step = std::max(first, image->end),
                .key = mark->key,
                .came_back = true};
   }
-  if (kinship == Kinship::kSameJob) return BeginAnew(stream, mark->key, openers, settings);
-  if (kinship == Kinship::kOtherJob) return BeginAnew(stream, std::nullopt, openers, settings);
-  // With a key, it discards no step that has come since the look. It must not be that run's.
-  if (image->end <= first) return BeginAnew(stream, Draw(), openers, settings);
+  if (kinship == Kinship::kSameRun) return BeginAnew(stream, mark->key, openers, settings);
+  if (kinship == Kinship::kOtherRun) return BeginAnew(stream, std::nullopt, openers, settings);
+  // Either answer is right if no step is discarded, and none would have been appended to. With a
+  // key, it discards no step that has come since the look. That must not be the marked run's.
+  if (image->end <= first || !appends) {
+    Result<Run> run = BeginAnew(stream, Draw(), openers, settings);
+    if (run || run.error().code != Code::kConflict) return run;
+  }
   return Fail(
       Code::kConflict,
       "the steps of stream {} from {} on may be from other ranks of this job, and FirstStep "
-      "would discard them. If they are, open the stream on all ranks together first. If "
-      "this is a restart, run `sluice rewind` to that step first",
+      "would discard them. Start the program with `sluice run -- COMMAND`, which gives "
+      "each launch its own name",
       Quoted(stream), first);
 }
 
@@ -234,7 +238,7 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
   if (appends && earlier.empty() && !settings.first_step) {
     Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
   }
-  const Openers openers(ranks);
+  const Openers openers(ranks, settings);
   Result<Run> found;
   if (ranks.rank() == 0) {
     if (earlier.empty()) {
@@ -247,7 +251,7 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
     const bool is_held = found && !earlier.empty() && earlier.back().step == found->step &&
                          HoldsStream(stream, settings);
     const bool was_torn = !earlier.empty() && earlier.back().torn;
-    if (found && found->came_back && !was_torn && settings.stream_end != StreamEnd::kClose &&
+    if (found && found->came_back && !was_torn && settings.stream_end == StreamEnd::kExit &&
         !is_held) {
       found =
           WholeImage(stream, settings).map([run = *found](const wire::StreamImage& image) mutable {
@@ -285,16 +289,9 @@ Status CheckNoReaderHasLeft(const std::string& stream, const Run& run, const Ran
   const bool has_unread =
       image->read_to ? image->read_to < image->end : std::ranges::any_of(image->steps, is_unread);
   if (image->end == 0 || has_unread) return {};
-  if (settings.stream_end == StreamEnd::kExit) {
-    return Fail(Code::kConflict,
-                "stream {} ended with the ranks that wrote it last, and a reader has come to that "
-                "end. Keep them from MPI_Finalize until the last output, as by a barrier",
-                Quoted(stream));
-  }
   return Fail(Code::kConflict,
-              "Close has ended stream {}, and a reader has come to that end, so it would miss what "
-              "Append adds. Set the writer's parameter EndOfStream to Exit, or to Close if you "
-              "start the reader anew for each output",
+              "stream {} ended with the ranks that wrote it last, and a reader has come to that "
+              "end. Keep them from MPI_Finalize until the last output, as by a barrier",
               Quoted(stream));
 }
 

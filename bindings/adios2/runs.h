@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/checksum.h"
+#include "late_marks.h"
 #include "ranks.h"
 #include "settings.h"
 #include "sluice/client.h"
@@ -43,6 +44,7 @@ struct Habits {
   std::map<std::string, std::uint64_t> holes;  // When each variable was last put.
   // The variables that were in every step. None, once the program has left out an EndStep.
   std::optional<std::set<std::string>> constant;
+  LateMarks marks;
 };
 [[nodiscard]] Habits& HabitsOfRun(const Run& run);
 

@@ -90,6 +90,8 @@ Settings::Settings(const adios2::Params& parameters) {
       float32 = ItemsOf(value);
     } else if (is("FirstStep")) {
       first_step = NumberOf<Step>(name, value);
+    } else if (is("Run")) {
+      run = value;
     } else if (is("EndOfStream")) {
       stream_end = StreamEndOf(name, value);
     } else if (is("OpenTimeoutSecs")) {

@@ -15,9 +15,8 @@ namespace sluice::adios {
 // How often an engine looks again for what it awaits, for up to `open_timeout`.
 inline constexpr Timeout kPollPeriod{50};
 
-// When a writer's stream ends. Unless it is said, that is at the first Close, or at the program's
-// exit once it has come back with Append.
-enum class StreamEnd : std::uint8_t { kUnsaid, kClose, kExit };
+// When a writer's stream ends. ADIOS2's calls do not show whether an Append will follow a Close.
+enum class StreamEnd : std::uint8_t { kClose, kExit };
 
 struct Settings {
   // Names are in any case. Those of other engines are ignored, unless they ask for other behaviour.
@@ -34,7 +33,8 @@ struct Settings {
   std::map<std::string, std::uint32_t> keep_bits;  // By variable, and under "" for all others.
   std::vector<std::string> float32;  // Arrays of doubles that are stored so. A star is all.
   std::optional<Step> first_step;
-  StreamEnd stream_end = StreamEnd::kUnsaid;
+  std::string run;
+  std::optional<StreamEnd> stream_end;  // A writer must have one.
   Timeout open_timeout = kDefaultTimeout;
   bool extremes = true;
   // Spares a rank a copy of its step, but sends freed or reused memory if the program leans on

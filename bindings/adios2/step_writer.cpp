@@ -16,8 +16,13 @@
 namespace sluice::adios {
 namespace {
 
-// Programs that read as one group would each get only some steps.
-Settings WithGroupForEachReader(Settings settings) {
+Settings CheckedForWriter(Settings settings) {
+  if (!settings.stream_end) {
+    Refuse(
+        "a writer needs the parameter EndOfStream. With Exit, the stream ends when the program "
+        "does, so an Append may follow a Close. With Close, readers end at every Close");
+  }
+  // Programs that read as one group would each get only some steps.
   if (!settings.subscription && settings.reader_programs > settings.groups.size()) {
     Refuse(
         "RendezvousReaderCount is {}, but Group names only {} of those programs; give each reader "
@@ -81,7 +86,7 @@ geometry::Strided PatternOf(const Variable& variable, const auto& block) {
 StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings settings)
     : stream_(std::move(stream)),
       ranks_(ranks),
-      settings_(WithGroupForEachReader(std::move(settings))),
+      settings_(CheckedForWriter(std::move(settings))),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
       writer_(Open(stream_, run_, ranks_, patience_)) {
@@ -105,6 +110,10 @@ void StepWriter::BeginStep() {
 void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const void* data,
                      bool copy) {
   CheckNotTorn();
+  // The block is copied before any declaration is checked.
+  if (box.count.size() > kMaxAxes) {
+    Refuse("variable {} has more than {} axes", Quoted(variable.name), kMaxAxes);
+  }
   const Memory memory = MemoryOf(box.count, larger_memory, SizeOf(DTypeFor(variable.type)));
   Held block{std::move(box), static_cast<const std::byte*>(data) + memory.offset, memory.strides};
   if (copy || (variable.IsLocal() && !larger_memory.count.empty())) Keep(variable, block);
@@ -190,10 +199,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
   if (run_.step == settings_.first_step.value_or(0) && any[1] > 0) LeaveAttributes(attributes);
-  // A program that only makes an empty stream is about to append to it.
-  const bool may_append = run_.came_back || !has_sent_;
-  if (settings_.stream_end == StreamEnd::kExit ||
-      (settings_.stream_end == StreamEnd::kUnsaid && may_append)) {
+  if (settings_.stream_end == StreamEnd::kExit) {
     return HoldStream(stream_, settings_, ranks_.rank(), writer_, run_.by_whole_job);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
@@ -256,6 +262,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   CheckNoneIsLeftOut(header.catalog);
   CheckNoNewHoles(header.catalog, all);
   CheckExemptions(header.catalog);
+  CheckNoLateMarks(header);
 
   Declaration declaration{
       .arrays = {{std::string(kHeaderArray), DType::kUint8, {header_bytes.size()}},
@@ -368,6 +375,14 @@ void StepWriter::CheckExemptions(const Catalog& catalog) {
         Quoted(name), Quoted(rounded->name));
   }
   exemptions_.clear();
+}
+
+// Ranks that take turns each know only their own steps.
+void StepWriter::CheckNoLateMarks(const Header& header) {
+  if (settings_.keep_bits.empty() && settings_.float32.empty()) return;
+  LateMarks& marks = HabitsOfRun(run_).marks;
+  Together(ranks_, [&] { marks.Check(header.catalog, settings_); });
+  marks.Note(header, settings_);
 }
 
 // Ranks mostly have the same, so the others send only what rank 0 lacks. The attributes are in

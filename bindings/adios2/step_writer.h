@@ -62,10 +62,11 @@ class StepWriter {
   void Send(std::vector<Attribute> attributes);
   // Collective.
   void LeaveAttributes(const std::vector<Attribute>& attributes);
-  // These three are collective. `elements` are those that all ranks have put, by variable.
+  // These four are collective. `elements` are those that all ranks have put, by variable.
   void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
   void CheckNoneIsLeftOut(const Catalog& catalog);
   void CheckExemptions(const Catalog& catalog);
+  void CheckNoLateMarks(const Header& header);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
   // Also leaves only the lowest rank to send a variable that several ranks put whole.
   [[nodiscard]] std::vector<Extremes> Survey(const Catalog& catalog);

@@ -1,15 +1,13 @@
 # adios2_first_close_ends_reader
 
-**Open.** **Found by** a model, as what is left of [another bug](adios2_append_ends_running_reader.md).
+**Found by** a model, as what was left of [another bug](adios2_append_ends_running_reader.md).
 
-**How it showed.** A model opens, puts and closes at each output. A reader that keeps up ends cleanly after the first, and the model's next `Append` throws.
+**How it showed.** A model opened, put and closed at each output. A reader that kept up ended cleanly after the first, and the model's next `Append` threw.
 
-**Cause.** The first `Close` is taken at its word.
+**Cause.** The first `Close` was taken at its word. Until it appends, such a model makes the calls of one that has finished, and that waits for its reader to end.
 
-**Why it stays.** Until it appends, the model makes [the calls of one that has finished](../when-an-adios2-stream-ends.md#why-that-first-end-stays), and that waits for its reader to end.
+**Fix.** A writer's `Open` [throws unless `EndOfStream` is set](../when-an-adios2-stream-ends.md#the-writer-must-say).
 
-**What to do.** Set `EndOfStream=Exit`.
+**Test.** `test_adios2_first_close_ends_reader`.
 
-**Test.** `test_adios2_first_close_ends_reader`, which is expected to fail.
-
-**Review.** Another model agrees. Either answer fails one of two right programs that have made the same calls.
+**Cost.** Every writer's XML needs one more line.

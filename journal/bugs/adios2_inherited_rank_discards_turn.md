@@ -12,3 +12,5 @@ outputs. Their variables were as under MPICH's `mpiexec` inside Slurm with PMIx.
 **Test.** `test_adios2_inherited_rank_discards_turn`.
 
 **Cost.** None.
+
+**Since 0.6.0** no launcher's variable or process's age counts. The plugin is [told, or refuses](../adios2-turns.md).

@@ -31,3 +31,5 @@ stand in for other launchers by changing the job's name.
 
 **Cost.** A new command, a field in the rewind, and about 40 bytes in a marked stream's record, which a dormant stream then shares with no other. Such a first `Open` makes two more connections, and every `Open`
 one more collective call. Without a job name, a restart at the same `FirstStep` that opens on other ranks than before needs `sluice rewind` first.
+
+**Since 0.6.0** no launcher's variable or process's age counts. The plugin is [told, or refuses](../adios2-turns.md).

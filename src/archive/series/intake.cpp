@@ -68,9 +68,20 @@ Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const ZarrForm& form
   return step.Get(client, {whole}, values).map([&] { return std::move(values); });
 }
 
+// The ADIOS2 plugin of 0.5.0 and before declared a fill value of 0, and now declares a mark that
+// its attributes name. The same elements are missing with either.
+bool HasOnlyNamedItsFill(const ArraySpec& now, const ArraySpec& before) {
+  if (now.fill.empty() || before.fill.empty() || now.dtype != before.dtype) return false;
+  ArraySpec as_before = now;
+  as_before.fill = before.fill;
+  return !packing::FillIsMark(before) && packing::FillIsMark(now) &&
+         packing::StoredMarks(now) == packing::StoredMarks(as_before);
+}
+
 // A folder with variables for the plugin's arrays is from when it declared no attributes. New ones
 // do its rows no harm, unless they change what a statistic takes in.
 ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& catalog) {
+  if (HasOnlyNamedItsFill(now, series.declared)) now.fill = series.declared.fill;
   if (!IsAdiosMetadata(catalog.series.front().declared)) return now;
   now.units = series.declared.units;
   std::erase_if(now.attributes, [&](const Attribute& each) {

@@ -160,7 +160,6 @@ class Program {
       {"read", [this] { Open(adios2::Mode::Read); }},
       {"split", [this] { MPI_Comm_split(MPI_COMM_WORLD, rank_ < Word<int>(), 0, &ranks_); }},
       {"cluster", [this] { setenv("SLUICE_CLUSTER", Word().c_str(), 1); }},
-      {"job", [this] { setenv("PMIX_NAMESPACE", Word().c_str(), 1); }},
       {"value", [this] { PutValue({}); }},
       {"local-value", [this] { PutValue({adios2::LocalValueDim}); }},
       {"max", [this] { Say(Variable().Max()); }},
@@ -197,7 +196,7 @@ class Program {
       {"mark",
        [this] {
          const std::string name = Word();
-         io_.DefineAttribute(name, Word<double>());
+         io_.DefineAttribute(name, std::stod(Word()));
        }},
       {"extremes",
        [this] {

@@ -201,7 +201,8 @@ int main(int count, char** arguments) {
       adios2::IO io = adios.DeclareIO(name, seed % 2 == 0 ? adios2::ArrayOrdering::RowMajor
                                                           : adios2::ArrayOrdering::ColumnMajor);
       io.SetEngine(words[1]);
-      io.SetParameters({{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}});
+      io.SetParameters(
+          {{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}, {"EndOfStream", "Close"}});
       return io;
     };
     Program program(seed, out);

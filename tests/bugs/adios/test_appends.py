@@ -3,6 +3,8 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import Lab, declaration, expect, filled
 from lab.adios import Paused, adios, throws
 
@@ -92,6 +94,7 @@ def test_adios_torn_step_forgotten(lab: Lab) -> None:
     expect(cluster.steps() == [0, 2, 3], cluster.steps())
 
 
+@pytest.mark.usefixtures("one_run")
 def test_adios_first_step_in_turns(lab: Lab) -> None:
     """A program's later `Append` discards nothing, also on ranks that have not opened before."""
     lab.up()
@@ -99,6 +102,7 @@ def test_adios_first_step_in_turns(lab: Lab) -> None:
     expect_steps(0, 1)
 
 
+@pytest.mark.usefixtures("one_run")
 def test_a_rank_joins_its_jobs_run_after_a_restart_and_a_torn_step(lab: Lab) -> None:
     """It does so also once the run's steps are read, and their readers hear of no rewind."""
     cluster = lab.up()
@@ -111,11 +115,12 @@ def test_a_rank_joins_its_jobs_run_after_a_restart_and_a_torn_step(lab: Lab) -> 
     expect_steps(3, 4)
 
 
-def test_a_write_by_other_ranks_of_the_job_spares_unread_steps(lab: Lab) -> None:
+@pytest.mark.parametrize("name", ["one", None])
+def test_a_write_by_other_ranks_of_the_job_spares_unread_steps(lab: Lab, name: str | None) -> None:
     lab.up()
     turns = turn(step(0), 0, mode="write") + turn(step(1), 1, mode="write")
-    said = adios(f"split 1; {turns}", 2, FirstStep=0)
-    expect(throws(said, "of this run"), said)
+    said = adios(f"split 1; {turns}", 2, FirstStep=0, Run=name)
+    expect(throws(said, "of this run" if name else "sluice run -- COMMAND"), said)
     expect_steps(0)
 
 
@@ -124,27 +129,27 @@ def test_a_restart_on_some_ranks_is_not_taken_for_a_turn(lab: Lab) -> None:
     cluster = lab.up()
     for name, rank, first, value in [
         (None, 0, 1, 10),
-        (None, 1, 1, 11),
+        (None, 0, 1, 11),
+        ("second", 1, 1, 11),
         ("again", 0, 1, 12),
         ("again", 0, 1, 13),
         ("again", 1, 0, 14),
     ]:
-        named = f"job {name};" if name else ""
-        assert adios(f"{named} split 1; {turn(step(value), rank)}", 2, FirstStep=first) == []
+        assert adios(f"split 1; {turn(step(value), rank)}", 2, FirstStep=first, Run=name) == []
         expect(cluster.steps() == [first], cluster.steps())
     expect_steps(14)
 
 
 def test_ranks_that_may_or_may_not_be_of_the_job_are_refused(lab: Lab) -> None:
-    """The launcher gives no name, or one that it has given before."""
+    """Open MPI's own name for the job counts for nothing."""
     cluster = lab.up()
-    said = adios(f"job; split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0)
-    expect(throws(said, "other ranks of this job"), said)
+    said = adios(f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0)
+    expect(throws(said, "sluice run -- COMMAND"), said)
     expect_steps(0)
 
-    assert adios(f"job again; split 1; {turn(step(2), 0)}", 2, FirstStep=1) == []
-    restart = f"job again; split 1; {turn(step(3), 1)}"
-    expect(throws(adios(restart, 2, FirstStep=1), "sluice rewind"), "two runs were mixed")
+    assert adios(f"split 1; {turn(step(2), 0)}", 2, FirstStep=1, Run="named") == []
+    restart = f"split 1; {turn(step(3), 1)}"
+    expect(throws(adios(restart, 2, FirstStep=1), "sluice run"), "two runs were mixed")
     assert cluster.steps() == [1]
     cluster.sluice("rewind", "s", 1).must()
     assert adios(restart, 2, FirstStep=1) == []

@@ -61,12 +61,9 @@ def test_an_array_has_its_variables_decoding_attributes(lab: Lab) -> None:
     assert (t.units, t.item()) == ("K", 274)
 
 
-@pytest.mark.parametrize("is_told", [True, False])
-def test_a_reader_follows_a_program_that_appends(lab: Lab, is_told: bool) -> None:
+def test_a_reader_follows_a_program_that_appends(lab: Lab) -> None:
     cluster = lab.up()
-    early, late = ("", output(1)) if is_told else (output(1), "")
-    calls = f"{output(0, 'write')} {early} pause; {late} {output(2)}"
-    model = Paused(calls, 2, **({"EndOfStream": "Exit"} if is_told else {}))
+    model = Paused(f"{output(0, 'write')} pause; {output(1)} {output(2)}", 2)
     reader = Paused("read s; pause; all t; close")
     reader.resume()
     wait_until(lambda: not cluster.steps(), "the reader to catch up")
@@ -82,22 +79,12 @@ def test_a_program_that_dies_between_appends_does_not_end_its_stream(lab: Lab) -
     assert not cluster.status()["streams"][0]["closed"]
 
 
-def test_a_program_that_reads_what_it_has_appended_finds_the_end(lab: Lab) -> None:
+def test_append_after_a_readers_end(lab: Lab) -> None:
     cluster = lab.up()
-    model = Paused(f"{output(0, 'write')} {output(1)} read s; barrier; pause; close", 2)
-    assert cluster.status()["streams"][0]["closed"]
-    assert model.finish() == []
-
-
-@pytest.mark.parametrize("is_told", [True, False])
-def test_append_after_a_readers_end(lab: Lab, is_told: bool) -> None:
-    cluster = lab.up()
-    calls = f"{output(0, 'write')} pause; {output(1)}"
-    model = Paused(calls, 2, **({"EndOfStream": "Close"} if is_told else {}))
+    model = Paused(f"{output(0, 'write')} pause; {output(1)}", 2, EndOfStream="Close")
     assert adios(READ) == ["0", "end"]
-    said = model.finish()
-    assert said == [] if is_told else throws(said, "EndOfStream")
-    assert cluster.steps() == ([1] if is_told else [])
+    assert model.finish() == []
+    assert cluster.steps() == [1]
     assert cluster.status()["streams"][0]["closed"]
 
 

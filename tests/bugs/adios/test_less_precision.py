@@ -1,6 +1,10 @@
 """The engine's parameters for less precision."""
 
-from lab import Lab
+from typing import Any
+
+import pytest
+
+from lab import Lab, expect
 from lab.adios import adios, throws
 
 
@@ -23,3 +27,25 @@ def test_doubles_that_are_stored_as_float32_are_still_read_as_doubles(lab: Lab) 
     said = adios("read s; begin; get a; extremes a; get b; end; close")
     assert said == ["3.40282e+38 20", "20", "3.40282e+38", "1e+300"]
     assert throws(adios("write t; begin; put a 1 0 1e300; end", Float32="a"), "too large")
+
+
+@pytest.mark.parametrize("name", ["_FillValue", "missing_value"])
+@pytest.mark.parametrize(
+    "parameters", [{"KeepBits": 3}, {"Float32": "a"}, {"KeepBits": 3, "StatsLevel": 0}], ids=str
+)
+def test_adios2_late_mark_is_rounded(lab: Lab, name: str, parameters: dict[str, Any]) -> None:
+    """Every rank hears of it, also if the variable is not in the step that brings the mark."""
+    cluster = lab.up()
+    first = "begin; @0 put a 2 0 -999.9; @1 put a 2 1 19.5; end"
+    second = f"@1 mark a/{name} -999.9; begin; value v 1; try end"
+    said = adios(f"write s; {first}; {second}", 2, **parameters)
+    expect([f"'a' gets its {name} only now" in line for line in said] == [True, True], said)
+    assert cluster.steps() == [0]
+
+
+@pytest.mark.parametrize(("earlier", "mark"), [(1, "-999"), (-1024, "-1024"), (1, "nan")])
+def test_a_late_mark_that_was_not_rounded_is_taken(lab: Lab, earlier: int, mark: str) -> None:
+    lab.up()
+    steps = f"begin; put a 2 0 {earlier} 2; end; mark a/_FillValue {mark}; begin; put a 1 0 2; end"
+    assert adios(f"write s; trap; {steps}; close", KeepBits=3) == []
+    assert adios("read s; all a") == [f"{earlier} 2", "2", "end"]

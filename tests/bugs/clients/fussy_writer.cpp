@@ -13,6 +13,7 @@ int main(int, char** words) {
     io.SetEngine(engine);
     io.SetParameters({{"PluginName", "Sluice"},
                       {"PluginLibrary", "sluice_adios2"},
+                      {"EndOfStream", "Close"},
                       {"StatsLevel", "0"},
                       {"OpenTimeoutSecs", "5"}});
   }

@@ -8,7 +8,8 @@ int main() {
   adios2::IO ocean = adios.DeclareIO("ocean"), stations = adios.DeclareIO("stations");
   for (adios2::IO io : {ocean, stations}) {
     io.SetEngine("Plugin");
-    io.SetParameters({{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}});
+    io.SetParameters(
+        {{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}, {"EndOfStream", "Exit"}});
   }
   std::vector<double> values(1 << 17);
   std::iota(values.begin(), values.end(), 0);

@@ -8,7 +8,8 @@ void Write() {
   adios2::ADIOS adios(MPI_COMM_WORLD);
   adios2::IO io = adios.DeclareIO("io");
   io.SetEngine("Plugin");
-  io.SetParameters({{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}});
+  io.SetParameters(
+      {{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}, {"EndOfStream", "Close"}});
   const T values[]{1.5, 2.5};
   adios2::Engine engine = io.Open("s", adios2::Mode::Write);
   engine.BeginStep();

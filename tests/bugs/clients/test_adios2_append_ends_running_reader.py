@@ -1,7 +1,7 @@
 """A model that appends for each output does not outlive its reader in silence."""
 
 from lab import Lab, eventually, expect, wait_until
-from lab.adios import Paused, throws
+from lab.adios import Paused
 
 
 def test_adios2_append_ends_running_reader(lab: Lab, trigger: bool) -> None:
@@ -16,12 +16,6 @@ def test_adios2_append_ends_running_reader(lab: Lab, trigger: bool) -> None:
     wait_until(lambda: not cluster.steps(), "the first output to be read")
     eventually(lambda: reader.has_said("end"), 3)  # The model computes.
 
-    wrote = model.finish()
-    if trigger and throws(wrote, "Append"):
-        return
-    assert wrote == []
+    assert model.finish() == []
     said = reader.finish()
-    expect(
-        said == ["0", "1", "2", "end"] or (trigger and throws(said, "")),
-        f"of three outputs, the reader got {said}",
-    )
+    expect(said == ["0", "1", "2", "end"], f"of three outputs, the reader got {said}")

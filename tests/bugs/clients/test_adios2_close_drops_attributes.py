@@ -1,8 +1,11 @@
 """ADIOS2 writers that close a stream without a step, or take turns without MPI."""
 
+from functools import partial
 from pathlib import Path
 
-from lab import Lab, Outcome, expect, run, wait_until
+import pytest
+
+from lab import Lab, Outcome, expect, run
 from lab.adios import ENVIRONMENT, PREFIX, adios, throws
 
 
@@ -65,12 +68,18 @@ def test_attributes_that_were_not_kept_are_reported(lab: Lab) -> None:
     assert throws(read("all a"), "no room to keep them")
 
 
-def test_adios2_inherited_rank_discards_turn(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("name", ["", "job"])
+def test_adios2_turn_is_discarded_under_intel_mpi(lab: Lab, trigger: bool, name: str) -> None:
+    """Ranks with a serial ADIOS2 take turns. All of a host's inherit its helper's variables."""
     cluster = lab.up()
-    inherited = {"PMIX_RANK": "0"} if trigger else {}
-    helper = lab.spawn("/bin/sleep", 600, env=inherited | {"HELPER": "1"})
-    wait_until(lambda: b"HELPER" in Path(f"/proc/{helper.pid}/environ").read_bytes(), "the helper")
-    launched = inherited | {"SLURM_TASK_PID": str(helper.pid)}
-    fussy_writer(lab, "Plugin", "turn", **launched, PMI_RANK="0").must()
-    fussy_writer(lab, "Plugin", "turn", **launched, PMI_RANK="1")
+    launched = {"PMIX_NAMESPACE": "slurm.pmix.7.0", "PMIX_RANK": "0"} if trigger else {}
+    turn = partial(fussy_writer, lab, "Plugin", "turn", **launched, SLUICE_RUN=name)
+    turn(PMI_RANK="0").must()
+    second = turn(PMI_RANK="1")
     expect(cluster.connect().observer("s").open(0).attempt == 0, "rank 0's output was discarded")
+    assert cluster.steps() == ([0, 1] if name else [0])
+    assert name or "sluice run -- COMMAND" in second.err
+
+    fussy_writer(lab, "Plugin", "turn", SLUICE_RUN="restart").must()
+    assert cluster.steps() == [0]
+    assert cluster.connect().observer("s").open(0).attempt == 1

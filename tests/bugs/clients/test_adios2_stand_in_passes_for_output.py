@@ -26,7 +26,7 @@ def test_adios2_stand_in_shifts_outputs(lab: Lab, trigger: bool) -> None:
     calls = "split 1;"
     for number, turn in enumerate(turns):
         calls += "".join(f"@{number % 2} {call};" for call in turn.split(";")) + "barrier;"
-    assert adios(calls, 2, EndOfStream="Close", FirstStep=0) == []
+    assert adios(calls, 2, EndOfStream="Close", FirstStep=0, Run="first") == []
     assert adios(output(10), EndOfStream="Close", FirstStep=3) == []
     said = adios("read s; all t; close")
     expect(said == ["7", "8", "9", "10", "end"], f"the reader got {said}")

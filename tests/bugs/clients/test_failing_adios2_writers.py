@@ -1,6 +1,6 @@
 """What the readers of an ADIOS2 model hear when it fails, or only seems to have ended."""
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, expect, wait_until
 from lab.adios import Paused, adios, throws
 
 
@@ -32,20 +32,19 @@ def test_adios2_finalize_in_failing_exit_ends_stream(lab: Lab, trigger: bool) ->
     expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
 
 
-@open_bug("adios2_first_close_ends_reader")
 def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:
     """Until it appends, the model's calls are those of one that has finished the stream."""
-    lab.up()
+    cluster = lab.up()
     first, second = (f"begin; put t 1 0 {n}; end; close" for n in range(2))
-    assert adios(f"write s; {first}", engine="BP5") == []
-    assert adios("read s; all t; close", engine="BP5") == ["0", "end"]
+    if trigger:
+        said = adios(f"write s; {first}", 2, EndOfStream=None)
+        expect(throws(said, "needs the parameter EndOfStream"), "the plugin guessed the end")
+        assert not cluster.status()["streams"]
 
-    said = {} if trigger else {"EndOfStream": "Exit"}
-    model = Paused(f"write s; {first}; pause; append s; {second}", 1, **said)
-    reader = Paused("read s; pause; all t; close")
+    model = Paused(f"write s; {first}; pause; append s; {second}", EndOfStream="Exit")
+    reader = Paused("read s; pause; all t; close", EndOfStream=None)
     reader.resume()
-    reader.await_line("0")
-    has_ended = eventually(lambda: reader.has_said("end"), 3)
-    wrote = model.finish()
-    assert not has_ended or throws(wrote, "EndOfStream")
-    expect(not has_ended, "the reader ended before the model's second output")
+    wait_until(lambda: not cluster.steps(), "the first output to be read")
+    assert not cluster.status()["streams"][0]["closed"]
+    assert model.finish() == []
+    expect(reader.finish() == ["0", "1", "end"], "the reader ended before the second output")

@@ -15,7 +15,8 @@ void Write() {
   adios2::ADIOS adios;
   adios2::IO io = adios.DeclareIO("io");
   io.SetEngine("Plugin");
-  io.SetParameters({{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}});
+  io.SetParameters(
+      {{"PluginName", "Sluice"}, {"PluginLibrary", "sluice_adios2"}, {"EndOfStream", "Close"}});
   auto x = io.DefineVariable<double>("x", {1}, {0}, {1});
   adios2::Engine engine = io.Open("s", adios2::Mode::Write);
   for (const double step : {0.0, 1.0}) {

@@ -21,6 +21,8 @@ ENVIRONMENT = {
     "OMPI_ALLOW_RUN_AS_ROOT": "1",
     "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
 }
+# A test leaves one out by giving None.
+AS_IN_MANUAL = {"PluginName": "Sluice", "PluginLibrary": "sluice_adios2", "EndOfStream": "Exit"}
 
 
 class Program:
@@ -31,8 +33,8 @@ class Program:
             pytest.skip("the ADIOS2 plugin is not built")
         # mpiexec names its temporary files by its pid, which other tests' namespaces have too.
         folder = tempfile.mkdtemp(dir=Path.cwd())
-        parameters = {"PluginName": "Sluice", "PluginLibrary": "sluice_adios2"} | parameters
-        lines = "".join(f'<parameter key="{k}" value="{v}"/>' for k, v in parameters.items())
+        given = {k: v for k, v in (AS_IN_MANUAL | parameters).items() if v is not None}
+        lines = "".join(f'<parameter key="{k}" value="{v}"/>' for k, v in given.items())
         io = f'<io name="io"><engine type="{engine}">{lines}</engine></io>'
         xml = Path(folder, "config.xml")
         xml.write_text(f"<adios-config>{io}</adios-config>")
