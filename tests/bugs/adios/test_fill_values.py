@@ -1,6 +1,5 @@
 """What nobody put of an ADIOS2 variable reads as its own mark through Sluice's API."""
 
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -44,7 +43,7 @@ def test_an_archive_of_steps_whose_fill_was_zero_goes_on(
     pieces = {name: step[name][:] for name in step if name != "t"}
     client.rewind("s", 0)
     with client.writer("s") as writer:
-        declaration = replace(step.declaration, arrays=arrays)
+        declaration = sluice.Declaration(arrays, consumers={"archive": 1})
         writer.put(0, pieces | {"t": np.array([0.0, 2])}, declaration)
     archive(cluster, *options).must()
 
