@@ -119,7 +119,7 @@ def test_a_rank_joins_its_jobs_run_after_a_restart_and_a_torn_step(lab: Lab) -> 
 def test_a_write_by_other_ranks_of_the_job_spares_unread_steps(lab: Lab, name: str | None) -> None:
     lab.up()
     turns = turn(step(0), 0, mode="write") + turn(step(1), 1, mode="write")
-    said = adios(f"split 1; {turns}", 2, FirstStep=0, Run=name)
+    said = adios(f"split 1; {turns}", 2, FirstStep=0, Run=name, EndOfStream="Close")
     expect(throws(said, "of this run" if name else "sluice run -- COMMAND"), said)
     expect_steps(0)
 
@@ -143,7 +143,8 @@ def test_a_restart_on_some_ranks_is_not_taken_for_a_turn(lab: Lab) -> None:
 def test_ranks_that_may_or_may_not_be_of_the_job_are_refused(lab: Lab) -> None:
     """Open MPI's own name for the job counts for nothing."""
     cluster = lab.up()
-    said = adios(f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0)
+    turns = f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}"
+    said = adios(turns, 2, FirstStep=0, EndOfStream="Close")
     expect(throws(said, "sluice run -- COMMAND"), said)
     expect_steps(0)
 
@@ -171,7 +172,8 @@ def test_adios_append_after_rewrite_refused(lab: Lab) -> None:
     """`Append` goes on after the steps with which other ranks have begun the stream again."""
     cluster = lab.up()
     turns = turn(step(5), 0, mode="write") + turn(step(6), 1)
-    writer = Paused(f"write s; {step(0)}; {step(1)}; close; pause; split 1; {turns}", 2)
+    calls = f"write s; {step(0)}; {step(1)}; close; pause; split 1; {turns}"
+    writer = Paused(calls, 2, EndOfStream="Close")
     expect_steps(0, 1)
     said = writer.finish()
     expect(said == [] and cluster.steps() == [0, 1], said)
