@@ -13,7 +13,7 @@ def expect(holds: object, otherwise: object) -> None:
         raise BrokenPromiseError(otherwise)
 
 
-def open_bug(*names: str, race: bool = False) -> pytest.MarkDecorator:
-    """Marks a test whose `expect` fails. If even its set-up needs luck, give `race`."""
-    tolerated = Exception if race else BrokenPromiseError
-    return pytest.mark.xfail(reason=" = ".join(names), raises=tolerated, strict=False)
+def open_bug(*names: str, by_chance: bool = False) -> pytest.MarkDecorator:
+    """Marks a test whose `expect` must fail, or with `by_chance` may."""
+    reason = " = ".join(names)
+    return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=not by_chance)

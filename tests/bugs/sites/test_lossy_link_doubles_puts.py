@@ -17,7 +17,7 @@ MODEL = f"""
 """
 
 
-@open_bug("lossy_link_doubles_puts")
+@open_bug("lossy_link_doubles_puts", by_chance=True)
 def test_lossy_link_doubles_puts(lab: Lab, trigger: bool) -> None:
     _, network = routed_cluster(lab)
     place = network.on(WORKERS_HOST)

@@ -27,7 +27,7 @@ RANK = """
 """
 
 
-@open_bug("starved_rank_is_called_incomplete")
+@open_bug("starved_rank_is_called_incomplete", by_chance=True)
 def test_starved_rank_is_called_incomplete(lab: Lab, trigger: bool) -> None:
     reader = lab.up("--nodes", 3, "--memory", "128MiB").connect().reader("s", "g", timeout=1)
     core = ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))]
