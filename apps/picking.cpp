@@ -159,6 +159,9 @@ Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, P
   const std::string row = WithoutComment(line);
   const std::vector<std::string> indices = CellsOf(row);
   if (std::ranges::all_of(indices, &std::string::empty)) return {};
+  if (std::ranges::any_of(indices, &std::string::empty)) {
+    return Fail(Code::kInvalidArgument, "{} has a cell without an index", Quoted(row));
+  }
   if (picked.points.empty()) picked.point_axes = std::min(indices.size(), shape.size());
   if (indices.size() != picked.point_axes) {
     return Fail(Code::kInvalidArgument, "it has {} indices, not {}", indices.size(),

@@ -23,3 +23,8 @@ def test_points_refuses_csv_utf_8(lab: Lab) -> None:
 def test_points_in_utf_16_are_named(lab: Lab) -> None:
     got, _ = get_points(up_with_places(lab), "1010\t9\r\n".encode("utf-16"))
     expect(got.code != 0 and "is not UTF-8 text" in got.err, got)
+
+
+def test_points_with_a_last_separator_name_the_empty_cell(lab: Lab) -> None:
+    got, _ = get_points(up_with_places(lab), b"1010,9,\r\n")
+    expect(got.code != 0 and "a cell without an index" in got.err, got)
