@@ -9,6 +9,7 @@
 
 #include "archive/archive.h"
 #include "archive/series/follow.h"
+#include "archive/series/step_log.h"
 #include "base/text.h"
 #include "connection.h"
 
@@ -95,10 +96,14 @@ class Archive {
     using archive::Statistic;
     AddStream(app, recipe_.stream);
     app.add_option("--to", folder_, "The archive's folder")->required()->check(NotEmpty());
-    app.add_option("--arrays", arrays_, "Only these arrays, as in t,u,v [default: all]")
+    app.add_option("--arrays", arrays_,
+                   "Only these arrays, as in t,u,v, and their coordinates [default: all]")
         ->delimiter(',')
         ->allow_extra_args(false)
         ->check(NotEmpty());
+    app.add_flag("--no-coordinates{false}", recipe_.takes_coordinates,
+                 "Take no time, coordinates or bounds that --arrays does not name")
+        ->needs("--arrays");
     app.add_option("--every", recipe_.every, "Only the steps whose numbers are multiples of N")
         ->transform(Number(1, INT32_MAX));
     for (const auto& [statistic, plural] : {std::pair(Statistic::kMean, "means"),
@@ -127,6 +132,9 @@ class Archive {
     app.add_flag(
         "--exact-integers", choices_.exact_integers,
         "Among integers beyond 2^53, store a number that xarray does not mask for what is missing");
+    app.add_option("--accept-missed-before", choices_.accept_missed_before,
+                   "Succeed though the archive came too late for steps before this one")
+        ->transform(Number(0, archive::kNoStep));
     app.add_option("--group", choices_.group, "The consumer group that the archive is")
         ->capture_default_str()
         ->check(NotEmpty());

@@ -23,4 +23,4 @@ Models that tested `sluice archive`, or read its code, left these suspicions. A 
 | The drawn life of an archive once gave wrong values, at seed 16 | Not reproduced | Of four runs, one passed and three ended with exit code 1. The one log that was kept shows the refusal above. Of seeds 12 to 17, five then passed, and one met that refusal. None gave a wrong value |
 | `prune STREAM` ignores the name for an archive | Fixed | `prune_ignores_archives_stream` |
 | Against nodes of 0.4.0, the archive says only "the peer closed the connection" | Open, with no loss | [archive_hides_that_nodes_are_older](bugs/archive_hides_that_nodes_are_older.md) |
-| After a return, a rewind to before the move leaves rows | Open | [returned_archive_keeps_rewound_rows](bugs/returned_archive_keeps_rewound_rows.md) |
+| After a return, a rewind to before the move leaves rows | Fixed | [returned_archive_keeps_rewound_rows](bugs/returned_archive_keeps_rewound_rows.md) |

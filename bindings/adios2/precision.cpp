@@ -43,9 +43,15 @@ const Attribute* AttributeOf(const Variable& variable, std::string_view name,
   return nullptr;
 }
 
+// By these, an archive knows the time, and what belongs to a variable.
+constexpr std::array kRoleAttributes{"standard_name", "axis",          "coordinates",
+                                     "bounds",        "climatology",   "grid_mapping",
+                                     "cell_measures", "formula_terms", "geometry"};
+
 void Declare(const std::string& name, const Attribute& given, ArraySpec& array) {
   const DType dtype = DTypeFor(given.type);
-  const bool is_text = name == "units" || name == "calendar" || name == "_Unsigned";
+  const bool is_text = name == "units" || name == "calendar" || name == "_Unsigned" ||
+                       std::ranges::count(kRoleAttributes, name) > 0;
   if (is_text && given.strings.size() == 1) {
     const std::string text = given.strings.front().substr(0, given.strings.front().find('\0'));
     if (name == "units" && text.size() <= kMaxNameBytes) {
@@ -101,6 +107,7 @@ ArraySpec ArrayFor(const Variable& variable, const Catalog& catalog, const Setti
   };
   std::ranges::for_each(packing::kDecodingAttributes, declare);
   for (const char* name : {"valid_range", "valid_min", "valid_max"}) declare(name);
+  std::ranges::for_each(kRoleAttributes, declare);
   array.fill = MarkForHoles(array).value_or(array.fill);
   return array;
 }

@@ -1,6 +1,6 @@
 # returned_archive_keeps_rewound_rows
 
-**Open.** The archive says which steps it leaves.
+**Fixed.**
 
 **Found by** a model, testing the archive.
 
@@ -10,6 +10,6 @@ that step's rows in the store, as an earlier run's. They go only if the model pu
 **Cause.** A log that enters a stream with no import counts all its rows as an earlier run's, even if it
 [returns](archive_cannot_return_to_its_cluster.md).
 
-**Why it stays.** The log would have to remember which of its rows were the former stream's own. That was not built.
+**Fix.** The log remembers each stream that it has left, and where its rows are. See [No wrong row stands](../masked-rows.md).
 
-**Test.** `test_returned_archive_keeps_rewound_rows`, which is expected to fail.
+**Test.** `test_returned_archive_keeps_rewound_rows` and `test_rewind_finds_its_rows_after_visits_to_other_clusters`.

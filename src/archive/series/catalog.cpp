@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "archive/series/reduced_attributes.h"
+#include "archive/series/roles.h"
+#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
@@ -55,12 +57,15 @@ Json SeriesJson(const Series& one) {
           {"coordinate", OptionalJson(one.coordinate)},
           {"stored", one.form.ToJson()},
           {"tile", std::vector<std::uint64_t>(one.tile)},
+          {"statistics", one.statistics},
           {"variables", one.variables},
           {"dims", Each(one.dims, TextJson)},
           {"count_variable", one.count_variable},
           {"has_late_mark", one.has_late_mark},
           {"hides_mark", one.hides_mark},
           {"spans", one.spans},
+          {"once_spanned", one.once_spanned},
+          {"is_field", one.is_field},
           {"descends", one.descends}};
 }
 
@@ -73,12 +78,15 @@ Series SeriesFrom(const Json& json, std::uint64_t mark) {
                       ? ZarrForm::From(json["stored"], declared)
                       : ZarrForm::Unrecorded(declared, json.at("marks_holes"), mark),
           .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
+          .statistics = json.value("statistics", std::vector<Statistic>()),
           .variables = json.at("variables"),
           .dims = Each(json.at("dims"), TextFrom),
           .count_variable = json.at("count_variable"),
           .has_late_mark = json.value("has_late_mark", false),
           .hides_mark = json.value("hides_mark", false),
           .spans = json.value("spans", false),
+          .once_spanned = json.value("once_spanned", false),
+          .is_field = json.value("is_field", true),
           .descends = json.value("descends", false)};
 }
 
@@ -88,7 +96,8 @@ Json RecipeJson(const Recipe& recipe) {
           {"every", recipe.every},
           {"statistics", recipe.statistics},
           {"period", recipe.period},
-          {"period_start", OptionalJson(recipe.period_start)}};
+          {"period_start", OptionalJson(recipe.period_start)},
+          {"takes_coordinates", recipe.takes_coordinates}};
 }
 
 Recipe RecipeFrom(const Json& json) {
@@ -98,7 +107,28 @@ Recipe RecipeFrom(const Json& json) {
           .every = json.at("every"),
           .statistics = json.at("statistics"),
           .period = json.at("period"),
-          .period_start = OptionalFrom<Step>(json, "period_start")};
+          .period_start = OptionalFrom<Step>(json, "period_start"),
+          .takes_coordinates = json.value("takes_coordinates", true)};
+}
+
+// Releases up to 0.5.0 gave every array the recipe's statistics, and knew no roles.
+Catalog Upgraded(Catalog catalog) {
+  if (catalog.series.empty() || !catalog.series.front().statistics.empty()) return catalog;
+  Declaration all;
+  for (const Series& one : catalog.series) all.arrays.push_back(one.declared);
+  const ArrayNames coordinates = CoordinatesOf({}, all);
+  for (Series& one : catalog.series) {
+    one.statistics = catalog.recipe.statistics;
+    one.once_spanned = one.spans && std::ranges::any_of(all.arrays, [&](const ArraySpec& owner) {
+                         return HasAsBounds(owner, one.declared.name) && !IsTime(owner);
+                       });
+    one.spans = one.spans && !one.once_spanned;
+    one.is_field = !one.spans && !coordinates.contains(one.declared.name);
+    // Its rows lack the upper half of the range, but are right.
+    const std::optional<ValidRange> valid = ValidRange::Of(one.declared);
+    if (catalog.recipe.Reduces() && valid && !valid->Covers(-1, -1)) SpellOutSign(one.declared);
+  }
+  return catalog;
 }
 
 }  // namespace
@@ -132,7 +162,7 @@ void Catalog::Add(std::vector<Series> met) {
     if (one.coordinate) one.dims = one.variables = {names.ForCoordinate(one.declared)};
   }
   for (Series& one : met) {
-    if (one.coordinate || recipe.statistics.front() > Statistic::kMean) continue;
+    if (one.coordinate || one.statistics.front() > Statistic::kMean) continue;
     one.variables = {names.ForVariable(one.declared.name)};
   }
   for (Series& one : met) {
@@ -140,7 +170,7 @@ void Catalog::Add(std::vector<Series> met) {
     const auto derived = [&](std::string_view suffix) {
       return names.ForVariable(fmt::format("{}_{}", one.declared.name, suffix));
     };
-    for (const Statistic each : std::span(recipe.statistics).subspan(one.variables.size())) {
+    for (const Statistic each : std::span(one.statistics).subspan(one.variables.size())) {
       one.variables.push_back(derived(NameOf(each)));
     }
     one.count_variable = derived(kStepCount);
@@ -152,7 +182,7 @@ void Catalog::Add(std::vector<Series> met) {
 }
 
 ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
-  const Statistic kind = one.coordinate ? Statistic::kValue : recipe.statistics[statistic];
+  const Statistic kind = one.coordinate ? Statistic::kValue : one.statistics[statistic];
   ArraySpec variable = one.declared;
   variable.name = one.variables[statistic];
   variable.dims = one.dims;
@@ -176,15 +206,11 @@ bool Catalog::InOnePeriod(Step one, Step other) const {
 Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
   return ReadRecord(OwnFolder(archive), [](const Json& json) {
     const auto series_from = [&](const Json& one) { return SeriesFrom(one, json.at("mark")); };
-    return Catalog{RecipeFrom(json.at("recipe")),
-                   json.at("version"),
-                   json.at("first_step"),
-                   json.at("period_start"),
-                   json.at("mark"),
-                   Each(json.at("attributes"), AttributeFrom),
-                   Each(json.at("series"), series_from),
-                   json.value("id", std::uint64_t{}),
-                   json.value("has_begun", json.at("mark") != 0)};
+    return Upgraded({RecipeFrom(json.at("recipe")), json.at("version"), json.at("first_step"),
+                     json.at("period_start"), json.at("mark"),
+                     Each(json.at("attributes"), AttributeFrom),
+                     Each(json.at("series"), series_from), json.value("id", std::uint64_t{}),
+                     json.value("has_begun", json.at("mark") != 0)});
   });
 }
 

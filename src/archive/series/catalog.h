@@ -24,17 +24,21 @@ struct Series {
   // It is named after its one axis, and so is stored once, with these values and no step axis.
   std::optional<Checksum> coordinate{};
   ZarrForm form{};
-  Dims tile{};  // The shape of a chunk, without the step axis.
+  Dims tile{};                          // The shape of a chunk, without the step axis.
+  std::vector<Statistic> statistics{};  // The recipe's, but for times, bounds and the like.
   // As the store has them. Only a clash makes them differ from what was declared.
   std::vector<std::string> variables{};  // One for each statistic.
   std::vector<std::string> dims{};
   std::string count_variable{};  // It exists only if some steps lack the array.
   bool has_late_mark = false;    // Its form gained the fill value later. See integer_marks.h.
   bool hides_mark = false;       // From Zarr, since readers would round its values to mask that.
-  // It holds another array's bounds, so in place of a mean it gets the span of its steps.
+  // It holds a time's bounds, so in place of a mean it gets the span of its steps.
   bool spans = false;
-  bool descends = false;  // Its least stored number is its greatest value.
+  bool once_spanned = false;  // Release 0.5.0 began it, and did that with all bounds.
+  bool is_field = true;       // Otherwise it says when or where the fields are. See roles.h.
+  bool descends = false;      // Its least stored number is its greatest value.
 
+  [[nodiscard]] bool HasOnlyMeans() const { return statistics.back() == Statistic::kMean; }
   [[nodiscard]] Storage storage() const { return {declared, form}; }
   // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
   [[nodiscard]] Status CheckFits(const ArraySpec& now) const;
@@ -55,8 +59,7 @@ struct Catalog {
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);
 
-  [[nodiscard]] bool HasOnlyMeans() const { return recipe.statistics.back() == Statistic::kMean; }
-  // What a row holds of the recipe's statistic of that number.
+  // What a row holds of the series' statistic of that number.
   [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;
   [[nodiscard]] bool InOnePeriod(Step one, Step other) const;
   [[nodiscard]] bool EndsPeriod(Step step) const { return !InOnePeriod(step, step + recipe.every); }

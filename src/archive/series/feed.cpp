@@ -46,6 +46,14 @@ std::optional<Step> FindWaiting(const ClusterStatus& status, const std::string& 
 Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   const Probation& probation = probation_.emplace(catalog, choices_.trust_filters, options_);
   const auto& groups = view.record.subscriptions.groups;
+  if (const auto known = view.record.news.groups.find(group_);
+      known != view.record.news.groups.end()) {
+    reached_ = known->second.reached;
+  }
+  // Whoever had the group has had those.
+  if (choices_.take_over && catalog.series.empty() && reached_ <= kMaxStep) {
+    accepted_before_ = std::max(accepted_before_, reached_);
+  }
   const bool was_provisional = groups.contains(group_) && groups.at(group_).is_provisional;
   may_meet_backlog_ = was_provisional || (!catalog.has_begun && !groups.contains(group_));
   const bool is_thinned = groups.contains(group_) && groups.at(group_).terms.every == recipe_.every;
@@ -144,11 +152,16 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
   core::StepSet missed;
   for (auto step = view.FirstOfferedFrom(from); step && *step < to;
        step = view.FirstOfferedFrom(*step + 1)) {
-    if (recipe_.Takes(*step) && !came_.Has(*step)) missed.Add(*step);
+    const bool came = came_.Has(*step) || log.unsummed().contains(*step);
+    if (recipe_.Takes(*step) && !came) missed.Add(*step);
   }
   accounted_to_ = std::max(from, end);
   came_.TakeBefore(end);
   if (missed.empty()) return;
+  // A model that names the group has left the other steps out, unless the group has had them.
+  const bool is_named = is_named_ || !subscribed_from_ || log.source().is_named_by_model;
+  if (!is_named || reached_ > kMaxStep || (reached_ > 0 && missed.Has(reached_ - 1)))
+    missed_.AddAll(missed);
   options_.tell(
       fmt::format("Missed {} step{} of stream {}, from step {} to step {}: group {} had yet to "
                   "subscribe, was retired, or "
@@ -157,7 +170,16 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
                   missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
 }
 
-void Feed::AccountFrom(Step first) { accounted_to_ = first; }
+void Feed::AccountFrom(Step first, const StepLog& log) {
+  missed_.EraseFrom(first);
+  if (log.CountBelow(first) < log.steps().size() || first < accounted_to_) accounted_to_ = first;
+}
+
+void Feed::NoteMissed(StepLog::Source& source) const {
+  source.is_named_by_model = source.is_named_by_model || is_named_;
+  for (const auto& [first, end] : missed_.intervals) source.missed[first] = end - 1;
+  std::erase_if(source.missed, [&](const auto& steps) { return steps.second < accepted_before_; });
+}
 
 Result<Feed::News> Feed::Await(std::size_t most) {
   const Result<Timeout> patience = YieldToModel();
@@ -245,6 +267,7 @@ std::uint64_t Feed::WeightOf(const OpenStep& step) const {
 Status Feed::RetireOtherRanks(const Declaration& declaration) {
   const auto group = std::ranges::find(declaration.consumers, group_, &ConsumerGroup::name);
   if (group == declaration.consumers.end()) return {};
+  is_named_ = true;
   if (group->ranks > options_.part.count) {
     return Fail(
         Code::kInvalidArgument,

@@ -46,8 +46,10 @@ class Feed {
 
   // Names the steps between the log's last and `end` that never came, though the recipe takes them.
   void TellOfMissed(const StreamView& view, const StepLog& log, Step end);
-  // The steps from there on are due again.
-  void AccountFrom(Step first);
+  // The steps from there on are due again, if the log has had them or they were missed.
+  void AccountFrom(Step first, const StepLog& log);
+  // Adds those that have been missed, but for the ones that the user accepts.
+  void NoteMissed(StepLog::Source& source) const;
 
  private:
   [[nodiscard]] Status Subscribe(std::uint64_t every);
@@ -80,6 +82,10 @@ class Feed {
   std::optional<Step> subscribed_from_;  // None if only the model's declarations name the group.
   core::StepSet came_;                   // Since the last account of those that did not,
   std::optional<Step> accounted_to_;     // which reached so far.
+  core::StepSet missed_;
+  bool is_named_ = false;  // By a step's declaration.
+  Step reached_ = 0;       // By the group, before this process.
+  Step accepted_before_ = choices_.accept_missed_before;
   std::string last_told_;
 };
 

@@ -17,6 +17,7 @@ struct FollowChoices {
   bool take_over = false;                       // The group, from another folder or program.
   bool trust_filters = false;                   // See probation.h.
   bool exact_integers = false;                  // See integer_marks.h.
+  Step accept_missed_before = 0;                // It may lack earlier steps, and still succeed.
   // When the user gave the command. Steps that are declared later are no backlog.
   Instant given_at = std::chrono::steady_clock::now();
 };

@@ -2,8 +2,10 @@
 
 #include "archive/series/reduced_attributes.h"
 #include "archive/series/restart_points.h"
+#include "archive/series/roles.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
+#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "geometry/box.h"
@@ -36,13 +38,16 @@ bool IsTooSparse(const Series& series, std::uint64_t filled_bytes) {
 std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
   const ArraySpec& array = series.declared;
   const ZarrForm& form = series.form;
-  if (catalog.recipe.statistics.back() > Statistic::kMean && !series.descends &&
-      !series.coordinate && HasNegativeScale(array)) {
+  if (series.statistics.back() > Statistic::kMean && !series.descends && !series.coordinate &&
+      HasNegativeScale(array)) {
     return "swapped its minima and maxima, since it has a negative scale_factor";
   }
   if (packing::TypeAsRead(array) < array.dtype && form.dtype != array.dtype &&
       DTypeName(form.dtype).starts_with('u')) {
     return "dropped the sign that _Unsigned gives it";
+  }
+  if (catalog.recipe.Reduces() && IsUnsignedByRange(array)) {
+    return "taken it for signed, though its valid range is that of unsigned numbers";
   }
   const bool masks_zeros = !form.fill.empty() && !IsInteger(form.dtype) &&
                            !packing::FillIsMark({.dtype = form.dtype, .fill = form.fill});
@@ -82,6 +87,10 @@ bool HasOnlyNamedItsFill(const ArraySpec& now, const ArraySpec& before) {
 // do its rows no harm, unless they change what a statistic takes in.
 ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& catalog) {
   if (HasOnlyNamedItsFill(now, series.declared)) now.fill = series.declared.fill;
+  // Release 0.5.0 kept such steps as they were put.
+  if (IsUnsignedByRange(series.declared)) {
+    std::erase_if(now.attributes, [](const Attribute& each) { return each.name == "_Unsigned"; });
+  }
   if (!IsAdiosMetadata(catalog.series.front().declared)) return now;
   now.units = series.declared.units;
   std::erase_if(now.attributes, [&](const Attribute& each) {
@@ -110,15 +119,37 @@ Status CheckAgainst(const Catalog& catalog, const Series& series, SourceStep& st
   });
 }
 
+// Minima and maxima need a time and a place too, and those are means. The greatest of a cell's
+// bounds would bound nothing.
+std::vector<Statistic> StatisticsOf(const Recipe& recipe, bool is_field, bool is_bounds) {
+  if (is_field || !recipe.Reduces()) return recipe.statistics;
+  std::vector statistics{Statistic::kMean};
+  std::ranges::copy_if(recipe.statistics, std::back_inserter(statistics),
+                       [&](Statistic each) { return each > Statistic::kMean && !is_bounds; });
+  return statistics;
+}
+
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
                     Catalog& catalog, std::map<std::string, Bytes>& new_coordinates) {
   const Manifest& manifest = step.manifest();
-  const std::set<std::string> bounds = BoundsIn(manifest.declaration);
+  if (std::ranges::count(is_known, false) == 0) return {};
+  const Recipe& recipe = catalog.recipe;
+  const std::vector<ArraySpec>& arrays = manifest.declaration.arrays;
+  const ArrayNames coordinates = CoordinatesOf({}, manifest.declaration);
+  const ArrayNames implied =
+      recipe.takes_coordinates ? CoordinatesOf(recipe.arrays, manifest.declaration) : ArrayNames();
   std::vector<Series> met;
   for (std::size_t array = 0; array < is_known.size(); ++array) {
-    const ArraySpec& spec = manifest.declaration.arrays[array];
-    if (is_known[array] || !catalog.recipe.Takes(spec) || !step.Find(spec.name)) continue;
+    const ArraySpec& spec = arrays[array];
+    const bool is_wanted = recipe.Takes(spec) || implied.contains(spec.name);
+    if (is_known[array] || !is_wanted || !step.Find(spec.name)) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
+    series.is_field = !coordinates.contains(spec.name);
+    const auto owner =
+        series.is_field ? arrays.end() : std::ranges::find_if(arrays, [&](const ArraySpec& other) {
+          return HasAsBounds(other, spec.name);
+        });
+    series.statistics = StatisticsOf(recipe, series.is_field, owner != arrays.end());
     if (IsCoordinate(spec) && !manifest.HasHoles(array)) {
       series.form = ZarrForm::For(spec, false, 0);
       Result<Bytes> values = GetWhole(step, array, series.form, client);
@@ -128,13 +159,13 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       new_coordinates[spec.name] = std::move(*values);
       continue;
     }
-    if (IsComplex(spec.dtype) && catalog.recipe.statistics.back() > Statistic::kMean) {
+    if (IsComplex(spec.dtype) && series.statistics.back() > Statistic::kMean) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
     const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
-    series.form = ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, catalog.HasOnlyMeans()),
-                                catalog.mark);
+    series.form =
+        ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, series.HasOnlyMeans()), catalog.mark);
     series.tile = TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);
     if (IsTooSparse(series, manifest.FilledBytes(array))) {
       return Fail(
@@ -143,8 +174,8 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
           Quoted(spec.name), FormatSize(manifest.FilledBytes(array)),
           FormatSize(core::ArrayBytes(spec)));
     }
-    series.spans = bounds.contains(spec.name) && !spec.shape.empty() && spec.shape.back() == 2 &&
-                   series.tile.back() == 2;
+    series.spans = owner != arrays.end() && IsTime(*owner) && !spec.shape.empty() &&
+                   spec.shape.back() == 2 && series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);
   }
   catalog.Add(std::move(met));
@@ -202,7 +233,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
   if (status.error().code != Code::kConflict) return Fail(status.error());
   return Fail(Code::kConflict,
               "{} does not fit this archive: {}. Go on in another folder, or there leave the array "
-              "out by --arrays",
+              "out by --arrays, with --no-coordinates if it is one",
               core::NameOf(step.live().stream, step.live().step), status.error().message);
 }
 

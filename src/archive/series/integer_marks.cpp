@@ -6,6 +6,7 @@
 
 #include "archive/series/checked_file.h"
 #include "archive/series/growing_chunk.h"
+#include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
@@ -81,7 +82,7 @@ std::pair<long double, long double> EndsOfTypeAsRead(const ArraySpec& array) {
 class IntegerMarker {
  public:
   IntegerMarker(const std::filesystem::path& archive, const StepLog& log,
-                std::deque<SourceStep>& steps, const Client& client, Catalog& catalog,
+                std::deque<SourceStep>& steps, const Client* client, Catalog& catalog,
                 std::size_t series)
       : archive_(archive),
         log_(log),
@@ -105,12 +106,13 @@ class IntegerMarker {
  private:
   [[nodiscard]] bool MayHideMark() const {
     return series_.has_late_mark && series_.form.fill.size() == sizeof(std::uint64_t) &&
-           !catalog_.HasOnlyMeans() && packing::StoredMarks(series_.declared).empty();
+           !series_.HasOnlyMeans() && packing::StoredMarks(series_.declared).empty();
   }
 
   // A mean has NaN for a period that lacks the array.
   [[nodiscard]] bool MissesSome() const {
-    const bool shows_absence = !catalog_.HasOnlyMeans();
+    const bool shows_absence = !series_.HasOnlyMeans();
+    if (steps_.empty()) return shows_absence && IsMaskedWithItsRow(series_);
     return (shows_absence && series_.since != catalog_.first_step) ||
            std::ranges::any_of(steps_, [&](const SourceStep& step) {
              const std::optional<std::size_t> array = step.Find(series_.declared.name);
@@ -130,7 +132,7 @@ class IntegerMarker {
         if (valid->Covers(least, most)) continue;
         return true;
       }
-      const Result<Statistics> found = step.GetStatistics(client_, spec.name);
+      const Result<Statistics> found = step.GetStatistics(*client_, spec.name);
       if (!found) return Fail(found.error());
       const DType wide = spec.dtype == DType::kUint64 ? spec.dtype : DType::kInt64;
       if (!valid->Covers(packing::RealOf(wide, FillValue(found->integer_minimum)),
@@ -166,6 +168,12 @@ class IntegerMarker {
     series_.has_late_mark = true;
     series_.hides_mark = MayHideMark() && held_.pass_doubles();
     if (!series_.form.fill.empty()) return {};
+    if (steps_.empty()) {
+      return Fail(Code::kConflict,
+                  "a row must be masked, and the values of array {} leave no number free to mark "
+                  "that. Rewind the stream to the start of its period, or go on in another folder",
+                  Quoted(series_.declared.name));
+    }
     const LiveStep& last = steps_.back().live();
     return Fail(Code::kConflict,
                 "{} does not fit this archive: array {} is absent or has holes, and its earlier "
@@ -178,7 +186,7 @@ class IntegerMarker {
   Status NoteSteps() {
     for (SourceStep& step : steps_) {
       if (!step.Find(series_.declared.name)) continue;
-      const Result<Statistics> found = step.GetStatistics(client_, series_.declared.name);
+      const Result<Statistics> found = step.GetStatistics(*client_, series_.declared.name);
       if (!found) return Fail(found.error());
       held_.Note(found->integer_minimum);
       held_.Note(found->integer_maximum);
@@ -198,7 +206,7 @@ class IntegerMarker {
   }
 
   Status NoteSums() {
-    if (!catalog_.recipe.Reduces() || catalog_.HasOnlyMeans()) return {};
+    if (!catalog_.recipe.Reduces() || series_.HasOnlyMeans()) return {};
     const std::vector<Bundle> bundles = BundlesOf(catalog_);
     Status status;
     for (const LoggedStep& step : log_.steps()) {
@@ -214,7 +222,7 @@ class IntegerMarker {
     if (std::ranges::count(tiles, number_, &Tile::series) == 0) return {};
     const auto saved = ReadChecked<std::vector<Sums::Saved>>(file);
     if (!saved) return Fail(saved.error());
-    Sums sums(catalog_, series_);
+    Sums sums(series_);
     for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
       if (tiles[tile].series != number_) continue;
       if (tile >= saved->size() || !sums.Restore((*saved)[tile])) {
@@ -228,24 +236,22 @@ class IntegerMarker {
   }
 
   [[nodiscard]] bool IsMean(std::size_t statistic) const {
-    return catalog_.recipe.statistics[statistic] == Statistic::kMean;
+    return series_.statistics[statistic] == Statistic::kMean;
   }
 
   const std::filesystem::path& archive_;
   const StepLog& log_;
   std::deque<SourceStep>& steps_;
-  const Client& client_;
+  const Client* client_;  // None if there are no steps, and a row is to be masked.
   const Catalog& catalog_;
   const std::size_t number_;
   Series& series_;
   HeldNumbers held_;
 };
 
-}  // namespace
-
-Result<bool> MarkMissingIntegers(const std::filesystem::path& archive, const StepLog& log,
-                                 std::deque<SourceStep>& steps, const Client& client,
-                                 bool may_hide_marks, Catalog& catalog) {
+Result<bool> MarkIntegers(const std::filesystem::path& archive, const StepLog& log,
+                          std::deque<SourceStep>& steps, const Client* client, bool may_hide_marks,
+                          Catalog& catalog) {
   bool changed = false;
   for (std::size_t number = 0; number < catalog.series.size(); ++number) {
     const Series& series = catalog.series[number];
@@ -264,6 +270,20 @@ Result<bool> MarkMissingIntegers(const std::filesystem::path& archive, const Ste
     changed = changed || *updated;
   }
   return changed;
+}
+
+}  // namespace
+
+Result<bool> MarkMissingIntegers(const std::filesystem::path& archive, const StepLog& log,
+                                 std::deque<SourceStep>& steps, const Client& client,
+                                 bool may_hide_marks, Catalog& catalog) {
+  return MarkIntegers(archive, log, steps, &client, may_hide_marks, catalog);
+}
+
+Result<bool> MarkMaskedIntegers(const std::filesystem::path& archive, const StepLog& log,
+                                bool may_hide_marks, Catalog& catalog) {
+  std::deque<SourceStep> none;
+  return MarkIntegers(archive, log, none, nullptr, may_hide_marks, catalog);
 }
 
 }  // namespace sluice::archive

@@ -18,5 +18,9 @@ namespace sluice::archive {
                                                const StepLog& log, std::deque<SourceStep>& steps,
                                                const Client& client, bool may_hide_marks,
                                                Catalog& catalog);
+// The same, before a row is masked.
+[[nodiscard]] Result<bool> MarkMaskedIntegers(const std::filesystem::path& archive,
+                                              const StepLog& log, bool may_hide_marks,
+                                              Catalog& catalog);
 
 }  // namespace sluice::archive

@@ -92,12 +92,16 @@ class LeadingPart {
                  steps);
   }
 
-  Result<Ruling> Settle(const StreamView& view, std::span<const LiveStep> steps = {}) {
+  // The steps before `due_to` that have not come by now, never will.
+  Result<Ruling> Settle(const StreamView& view, std::span<const LiveStep> steps = {},
+                        std::optional<Step> due_to = {}) {
     return Rule(view, steps).and_then([&](Ruling ruling) {
       std::ranges::for_each(ruling.remarks, options_.tell);
       const Step cut =
           std::min(ruling.replaced_from.value_or(kNoStep), ruling.rewound_from.value_or(kNoStep));
-      if (store_.log().CountBelow(cut) < store_.log().steps().size()) feed_.AccountFrom(cut);
+      feed_.AccountFrom(cut, store_.log());
+      if (due_to && ruling.in_order) feed_.TellOfMissed(view, store_.log(), *due_to);
+      feed_.NoteMissed(ruling.source);
       return store_.Obey(ruling).map([&] { return std::move(ruling); });
     });
   }
@@ -119,19 +123,30 @@ class LeadingPart {
   }
 
   Status Meet(const Feed::Ended& ended, const StreamView& view) {
-    return Settle(view)
-        .and_then([&](const Ruling&) {
-          has_ended_ = true;
-          if (ended.verdict)
-            feed_.TellOfMissed(view, store_.log(), view.record.history.freed.End());
-          return store_.Finish();
-        })
-        .and_then([&] { return ended.verdict; })
-        .and_then([&] {
-          Status matched = CheckFiltersMatched(view);
-          is_spent_ = !matched;
-          return matched;
-        });
+    const auto due_to =
+        ended.verdict ? std::optional(view.record.history.freed.End()) : std::nullopt;
+    return Settle(view, {}, due_to).and_then([&](const Ruling& ruling) {
+      has_ended_ = true;
+      return store_.Finish()
+          .and_then([&] { return ended.verdict; })
+          .and_then([&] {
+            Status matched = CheckFiltersMatched(view);
+            is_spent_ = !matched;
+            return matched;
+          })
+          .and_then([&] { return CheckNoneMissed(ruling.source); });
+    });
+  }
+
+  [[nodiscard]] Status CheckNoneMissed(const StepLog::Source& source) const {
+    if (source.missed.empty()) return {};
+    const Step last = source.missed.rbegin()->second;
+    return Fail(Code::kConflict,
+                "stream {} has ended, and {} has missed some of its steps, from step {} to step "
+                "{}. It has all others. To accept that, give --accept-missed-before {}. To miss "
+                "none, run `sluice subscribe` for group {} before the model starts",
+                Quoted(recipe_.stream), Quoted(folder_.native()), source.missed.begin()->first,
+                last, last + 1, Quoted(choices_.group));
   }
 
   [[nodiscard]] Status CheckFiltersMatched(const StreamView& view) const {
@@ -155,13 +170,13 @@ class LeadingPart {
       const wire::StepImage* const live = view.FindLive(step.step);
       if (live == nullptr || live->fingerprint != step.fingerprint) return feed_.Restart();
     }
-    const Result<Ruling> ruling = Settle(view, steps);
+    const Result<Ruling> ruling =
+        Settle(view, steps, steps.empty() ? std::nullopt : std::optional(steps.back().step));
     if (!ruling) return Fail(ruling.error());
     if (steps.empty()) return {};
     is_spent_ = !ruling->in_order;
     if (is_spent_) return store_.Finish().and_then([&] { return ruling->in_order; });
     if (single_steps_ > 0) --single_steps_;
-    feed_.TellOfMissed(view, store_.log(), steps.back().step);
     const Status saved = Save(*ruling, view);
     return saved ? feed_.Release(steps) : MeetFailure(saved.error(), steps.size());
   }

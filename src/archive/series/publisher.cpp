@@ -74,9 +74,10 @@ Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
   const auto has_it = [this, &one, series](const LoggedStep& step) {
     return step.step >= one.since && !log_.Lacks(step, series);
   };
-  return {
-      one.count_variable, "number of steps that have " + one.declared.name, log_.rows(),
-      [this, has_it](std::uint64_t row) { return std::ranges::count_if(log_.InRow(row), has_it); }};
+  return {one.count_variable, "number of steps that have " + one.declared.name, log_.rows(),
+          [this, has_it](std::uint64_t row) {
+            return log_.IsMasked(row) ? 0 : std::ranges::count_if(log_.InRow(row), has_it);
+          }};
 }
 
 std::vector<Publisher::Variable> Publisher::Variables() const {
@@ -85,8 +86,9 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
   all.emplace_back(kStepAxis, reduces ? "first step of the period" : "step", log_.rows(),
                    [this](std::uint64_t row) { return log_.InRow(row).front().step; });
   if (reduces) {
-    all.emplace_back(kStepCount, "number of steps in the period", log_.rows(),
-                     [this](std::uint64_t row) { return log_.InRow(row).size(); });
+    all.emplace_back(
+        kStepCount, "number of steps in the period", log_.rows(),
+        [this](std::uint64_t row) { return log_.IsMasked(row) ? 0 : log_.InRow(row).size(); });
     all.back().node.attributes["whole_period"] = catalog_.recipe.period;
   }
   for (std::uint32_t number = 0; number < catalog_.series.size(); ++number) {

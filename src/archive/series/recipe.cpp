@@ -16,6 +16,7 @@ bool Recipe::Takes(const ArraySpec& array) const {
 std::string Recipe::Describe() const {
   std::string text = "stream " + Quoted(stream);
   if (!arrays.empty()) text += fmt::format(" --arrays {}", fmt::join(arrays, ","));
+  if (!takes_coordinates) text += " --no-coordinates";
   if (every != 1) text += fmt::format(" --every {}", every);
   if (!Reduces()) return text;
   for (const Statistic each : statistics) text += fmt::format(" --{} {}", NameOf(each), period);

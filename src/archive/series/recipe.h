@@ -23,8 +23,10 @@ struct Recipe {
   std::vector<Statistic> statistics{Statistic::kValue};  // That alone, or any of the others.
   std::uint64_t period = 1;                              // The steps that make one row.
   std::optional<Step> period_start{};                    // None: the stream's first step.
+  bool takes_coordinates = true;                         // Of `arrays`. See roles.h.
 
   [[nodiscard]] bool Reduces() const { return statistics.front() != Statistic::kValue; }
+  // A step is taken for such an array, and not for its coordinates.
   [[nodiscard]] bool Takes(const ArraySpec& array) const;
   [[nodiscard]] bool Takes(Step step) const { return step % every == 0; }
   // As it is typed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/series/roles.h"
 #include "archive/zarr.h"
 
 namespace sluice::archive {
@@ -9,10 +10,6 @@ namespace {
 
 bool IsAmong(const Attribute& attribute, std::initializer_list<std::string_view> names) {
   return std::ranges::count(names, attribute.name) > 0;
-}
-
-bool NamesBounds(const Attribute& attribute) {
-  return IsAmong(attribute, {"bounds", "climatology"}) && attribute.texts.size() == 1;
 }
 
 // A mean has another type than its array, and other values.
@@ -32,24 +29,19 @@ void AddCellMethod(std::vector<Attribute>& attributes, Statistic statistic) {
   attributes.push_back(Attribute::Of("cell_methods", methods));
 }
 
-// The corners of cells are averaged as their centres are, but an interval's ends must not be.
-bool HasBoundsCalled(const Catalog& catalog, const std::string& name) {
-  return std::ranges::any_of(catalog.series, [&](const Series& bounds) {
-    const auto& shape = bounds.declared.shape;
-    return bounds.declared.name == name && bounds.variables.front() == name &&
-           (bounds.spans || (!shape.empty() && shape.back() > 2));
-  });
+// The bounds of a place are averaged as the place is, but those of a time must not be.
+bool HasTrueBounds(const Series& owner, const Series& bounds) {
+  return HasAsBounds(owner.declared, bounds.declared.name) &&
+         bounds.variables.front() == bounds.declared.name &&
+         (bounds.spans || !IsTime(owner.declared));
 }
 
 // Bounds that nothing names any more no longer inherit these.
 void AddUnitsOfOwner(const Catalog& catalog, const ArraySpec& bounds,
                      std::vector<Attribute>& attributes) {
   if (!bounds.units.empty() || bounds.shape.empty() || bounds.shape.back() != 2) return;
-  const auto names_them = [&](const Attribute& each) {
-    return NamesBounds(each) && each.texts.front() == bounds.name;
-  };
   for (const Series& owner : catalog.series) {
-    if (std::ranges::none_of(owner.declared.attributes, names_them)) continue;
+    if (!HasAsBounds(owner.declared, bounds.name)) continue;
     std::vector<Attribute> inherited = owner.declared.attributes;
     if (!owner.declared.units.empty())
       inherited.push_back(Attribute::Of("units", owner.declared.units));
@@ -62,16 +54,6 @@ void AddUnitsOfOwner(const Catalog& catalog, const ArraySpec& bounds,
 
 }  // namespace
 
-std::set<std::string> BoundsIn(const Declaration& step) {
-  std::set<std::string> names;
-  for (const ArraySpec& array : step.arrays) {
-    for (const Attribute& attribute : array.attributes) {
-      if (NamesBounds(attribute)) names.insert(attribute.texts.front());
-    }
-  }
-  return names;
-}
-
 bool HasNegativeScale(const ArraySpec& array) {
   Json scale = AttributesJson(array.attributes).value("scale_factor", Json());
   if (scale.is_array() && !scale.empty()) scale = Json(scale.front());
@@ -81,14 +63,18 @@ bool HasNegativeScale(const ArraySpec& array) {
 void FitAttributes(const Catalog& catalog, const Series& series, Statistic statistic,
                    std::vector<Attribute>& attributes) {
   if (statistic == Statistic::kMean) std::erase_if(attributes, DescribesElements);
+  const auto is_its_bounds = [&](const Series& other) { return HasTrueBounds(series, other); };
+  const auto is_its_owner = [&](const Series& other) { return HasTrueBounds(other, series); };
   std::erase_if(attributes, [&](const Attribute& each) {
     if (each.name == "actual_range") return statistic != Statistic::kValue;
     return NamesBounds(each) &&
-           (statistic > Statistic::kMean || !HasBoundsCalled(catalog, each.texts.front()));
+           (statistic > Statistic::kMean || std::ranges::none_of(catalog.series, is_its_bounds));
   });
-  const bool is_span = series.spans && statistic == Statistic::kMean;
-  if (!is_span) AddUnitsOfOwner(catalog, series.declared, attributes);
-  if (statistic != Statistic::kValue && !is_span) AddCellMethod(attributes, statistic);
+  const bool is_bounds = statistic == Statistic::kMean && !series.is_field &&
+                         (series.spans || std::ranges::any_of(catalog.series, is_its_owner));
+  if (is_bounds) return;
+  AddUnitsOfOwner(catalog, series.declared, attributes);
+  if (statistic != Statistic::kValue) AddCellMethod(attributes, statistic);
 }
 
 }  // namespace sluice::archive

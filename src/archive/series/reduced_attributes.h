@@ -6,8 +6,6 @@
 
 namespace sluice::archive {
 
-// The arrays that others name as their bounds.
-[[nodiscard]] std::set<std::string> BoundsIn(const Declaration& step);
 [[nodiscard]] bool HasNegativeScale(const ArraySpec& array);
 
 // Turns the series' attributes into those of its variable for that statistic.

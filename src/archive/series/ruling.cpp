@@ -66,7 +66,7 @@ class Court {
     if (!origin && is_new_cluster) origin = view_.image.earlier_origin;
     if (!origin) {
       source_.inherited = standing_;
-      return view_.record.epochs.attempt;
+      return left_in.value_or(view_.record.epochs.attempt);
     }
     const core::Attempt exported = core::AttemptOf(*origin);
     if (const std::uint64_t name = view_.image.origin_source; name != 0) {
@@ -82,15 +82,39 @@ class Court {
   // the log returns, this gives the attempt up to which it had followed the stream.
   std::optional<core::Attempt> LeaveStream() {
     const bool has_own_rows = std::max(source_.unproven, source_.restored) < standing_;
-    const StepLog::Former former = std::exchange(
-        source_.former,
-        {source_.stream, source_.attempt, has_own_rows ? LastStanding() + 1 : source_.agrees_to});
-    const bool returns =
-        IsThisStream(former.stream) && former.attempt <= view_.record.epochs.attempt;
-    source_.agrees_to = returns ? former.agrees_to : 0;
-    if (!returns) return std::nullopt;
-    DisagreeFromRewindsSince(former.attempt);
-    return former.attempt;
+    std::vector<StepLog::Stay>& stays = source_.stays;
+    const auto last = std::find_if(stays.rbegin(), stays.rend(),
+                                   [&](const StepLog::Stay& stay) { return IsOfThisStream(stay); });
+    const std::optional former = last != stays.rend() ? std::optional(*last) : std::nullopt;
+    stays.push_back({source_.stream, source_.attempt,
+                     has_own_rows ? LastStanding() + 1 : source_.agrees_to, source_.inherited,
+                     source_.unproven, standing_});
+    source_.agrees_to = former ? former->agrees_to : 0;
+    if (!former) return std::nullopt;
+    DisagreeFromRewindsSince(former->attempt);
+    return former->attempt;
+  }
+
+  [[nodiscard]] bool IsOfThisStream(const StepLog::Stay& stay) const {
+    return IsThisStream(stay.stream) && stay.attempt <= view_.record.epochs.attempt;
+  }
+
+  // The first step from `place` on that this stream's rewinds reach.
+  [[nodiscard]] std::size_t FirstOfThisRun(std::size_t place) const {
+    std::size_t first = std::max(place, std::min(source_.inherited, standing_));
+    for (const StepLog::Stay& stay : source_.stays) {
+      const std::size_t own = std::max(place, stay.inherited);
+      if (IsOfThisStream(stay) && own < stay.end) first = std::min(first, own);
+    }
+    return first;
+  }
+
+  // The first from `place` on that this stream did not bring in an earlier stay.
+  [[nodiscard]] std::size_t PastOwnStays(std::size_t place) const {
+    for (const StepLog::Stay& stay : source_.stays) {
+      if (IsOfThisStream(stay) && stay.unproven <= place) place = std::max(place, stay.end);
+    }
+    return place;
   }
 
   void DisagreeFromRewindsSince(core::Attempt seen) {
@@ -106,7 +130,7 @@ class Court {
     const std::size_t unseen = epochs.attempt - seen;
     // The oldest that the record has also stands for earlier ones, of whatever kinds.
     if (unseen >= epochs.rewinds.size() && epochs.attempt > epochs.rewinds.size()) {
-      return Rewind(core::FirstToDiscard(view_.record, seen, {hearing_.group, 0}), standing_);
+      return Rewind(core::FirstToDiscard(view_.record, seen, {hearing_.group, 0}), true);
     }
     Status status;
     for (const core::PastRewind& rewind : std::span(epochs.rewinds).last(unseen)) {
@@ -127,19 +151,22 @@ class Court {
       source_.export_void_from = kNoStep;
     }
     if (rewind.kind == core::RewindKind::kRequested) {
-      return Rewind(rewind.first, hearing_.group_was_elsewhere ? standing_ : source_.unproven);
+      return Rewind(rewind.first, hearing_.group_was_elsewhere);
     }
     if (log_.CountBelow(rewind.first) >= standing_) return {};
     if (is_restore) {
       source_.restored = standing_;
     } else {
       source_.inherited = source_.unproven = standing_;
+      for (StepLog::Stay& stay : source_.stays) {
+        if (IsOfThisStream(stay)) stay.end = 0;
+      }
     }
     return {};
   }
 
-  Status Rewind(Step first, std::size_t unproven) {
-    const std::size_t inherited = std::min(source_.inherited, standing_);
+  Status Rewind(Step first, bool is_in_doubt) {
+    const std::size_t inherited = FirstOfThisRun(log_.CountBelow(first));
     if (log_.CountBelow(first) < inherited) {
       const Step last = log_.steps()[inherited - 1].step;
       ruling_.remarks.push_back(fmt::format(
@@ -148,7 +175,9 @@ class Court {
       first = last + 1;
     }
     const std::size_t kept = log_.CountBelow(first);
-    if (kept < std::min(unproven, standing_) && !hearing_.replace) {
+    const bool needs_leave =
+        is_in_doubt ? kept < standing_ : PastOwnStays(kept) < std::min(source_.unproven, standing_);
+    if (needs_leave && !hearing_.replace) {
       return Fail(Code::kConflict,
                   "a rewind of stream {} would remove steps {} to {} from {}, which may be another "
                   "run's archive. Nothing was removed. If it is this run's, as after an import, "
@@ -172,7 +201,7 @@ class Court {
     if (!hearing_.replace) {
       // A rewind spares only an earlier run's steps.
       const char* const undoing =
-          source_.inherited < standing_
+          FirstOfThisRun(log_.CountBelow(first)) < standing_
               ? ""
               : "If it began there by mistake, rewind the stream to that step, and start the model "
                 "where it should go on (in ADIOS2, with FirstStep). ";
@@ -191,7 +220,12 @@ class Court {
   void Cut(Step first, std::optional<Step>& from) {
     from = std::min(from.value_or(first), first);
     standing_ = std::min(standing_, log_.CountBelow(first));
-    source_.former.agrees_to = std::min(source_.former.agrees_to, first);
+    for (StepLog::Stay& stay : source_.stays) {
+      stay.agrees_to = std::min(stay.agrees_to, first);
+      stay.end = std::min(stay.end, standing_);
+    }
+    source_.missed.erase(source_.missed.lower_bound(first), source_.missed.end());
+    for (Step& last : std::views::values(source_.missed)) last = std::min(last, first - 1);
     for (Step& void_from : std::views::values(source_.exports)) {
       void_from = std::min(void_from, first);
     }
@@ -238,15 +272,16 @@ class Court {
     return is_next ? Status() : Replace(step.step);
   }
 
-  // They stay, since an abort may only have been meant to free what a slower group held.
+  // They are kept, since an abort may only have been meant to free what a slower group held.
   void NoteAborts() {
     for (const Step step : view_.record.history.aborted) {
       const std::size_t place = log_.CountBelow(step);
-      if (log_.Find(step) == nullptr || place < source_.inherited || place >= standing_) continue;
+      if (log_.Find(step) == nullptr || place >= standing_ || FirstOfThisRun(place) != place)
+        continue;
       if (!source_.aborted.insert(step).second) continue;
       ruling_.is_settled = true;
       ruling_.remarks.push_back(fmt::format(
-          "Kept {}, which was aborted after it was archived: the store's attribute {} lists it",
+          "Noted that {} was aborted after it was archived: the store's attribute {} lists it",
           core::NameOf(hearing_.stream, step), kAbortedAttribute));
     }
   }

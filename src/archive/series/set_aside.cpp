@@ -36,14 +36,14 @@ Status MakeVariables(const fs::path& archive, const Catalog& catalog, const fs::
 }
 
 Status WriteCopy(const fs::path& archive, Catalog catalog, const StepLog& log,
-                 std::uint64_t first_row, const fs::path& copy, Crew& crew) {
+                 std::uint64_t first_row, std::uint64_t end_row, const fs::path& copy, Crew& crew) {
   StepLog tail(copy);
   catalog.id = launch::RandomId();
   const Share share(archive, catalog);
   return WriteGroup(OwnFolder(copy))
-      .and_then([&] { return log.CopyRows(first_row, tail); })
+      .and_then([&] { return log.CopyRows(first_row, end_row, tail); })
       .and_then([&] { return MakeVariables(archive, catalog, copy); })
-      .and_then([&] { return share.CopyRows(log, first_row, copy, crew); })
+      .and_then([&] { return share.CopyRows(log, first_row, end_row, copy, crew); })
       .and_then([&] { return catalog.Write(copy); })
       .and_then([&] { return Publisher(copy, catalog, tail, crew).ShowAfresh(); });
 }
@@ -51,16 +51,18 @@ Status WriteCopy(const fs::path& archive, Catalog catalog, const StepLog& log,
 }  // namespace
 
 Result<fs::path> SetRowsAside(const fs::path& archive, const Catalog& catalog, const StepLog& log,
-                              std::size_t first, Crew& crew) {
-  const std::uint64_t row = log.steps().at(first).row;
+                              std::uint64_t first_row, std::uint64_t end_row, Crew& crew) {
   const fs::path bench = BenchOf(archive);
-  fs::path place = ShelfOf(archive) / fmt::format("{}-{}-{:016x}", log.InRow(row).front().step,
-                                                  log.steps().back().step,
-                                                  HashOf(log.checksum(), catalog.version));
+  fs::path place =
+      ShelfOf(archive) / fmt::format("{}-{}-{:016x}", log.InRow(first_row).front().step,
+                                     log.InRow(end_row - 1).back().step,
+                                     HashOf(log.checksum(), catalog.version));
   Status status;
   if (LastTouched(place) == 0) {
     status = Remove(bench)
-                 .and_then([&] { return WriteCopy(archive, catalog, log, row, bench, crew); })
+                 .and_then([&] {
+                   return WriteCopy(archive, catalog, log, first_row, end_row, bench, crew);
+                 })
                  .and_then([&] { return Rename(bench, place); });
     if (!status) std::ignore = Remove(bench);
   }

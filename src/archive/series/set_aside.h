@@ -8,11 +8,12 @@
 
 namespace sluice::archive {
 
-// Copies the row of the log's step at place `first`, and all later rows, also one that is still
-// being summed. Gives their folder, which is whole and on the disk. A repeated call finds it there.
+// Copies the rows in that range, also one that is still being summed. Gives their folder, which is
+// whole and on the disk. A repeated call finds it there.
 [[nodiscard]] Result<std::filesystem::path> SetRowsAside(const std::filesystem::path& archive,
                                                          const Catalog& catalog, const StepLog& log,
-                                                         std::size_t first, Crew& crew);
+                                                         std::uint64_t first_row,
+                                                         std::uint64_t end_row, Crew& crew);
 // Gives the number of such folders that there were.
 [[nodiscard]] Result<std::size_t> DeleteRowsSetAside(const std::filesystem::path& archive);
 

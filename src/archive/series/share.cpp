@@ -4,6 +4,7 @@
 
 #include "archive/files.h"
 #include "archive/series/checked_file.h"
+#include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "base/text.h"
@@ -14,6 +15,8 @@ namespace sluice::archive {
 namespace fs = std::filesystem;
 
 namespace {
+
+constexpr std::size_t kMostStatistics = 3;
 
 // A rewind may be meant to mend a damaged chunk. Its rows then count as missing, and its file is
 // kept.
@@ -49,7 +52,7 @@ class Share::Pass {
         client_(client),
         buffer_(buffer),
         row_(task.first_row),
-        tails_(tiles_.size() * catalog_.recipe.statistics.size()) {}
+        tails_(tiles_.size() * kMostStatistics) {}
 
   Status Copy(std::deque<SourceStep>& sources) {
     Status status;
@@ -62,7 +65,7 @@ class Share::Pass {
   }
 
   Status Reduce(std::deque<SourceStep>& sources) {
-    for (const Tile& tile : tiles_) sums_.emplace_back(catalog_, catalog_.series[tile.series]);
+    for (const Tile& tile : tiles_) sums_.emplace_back(catalog_.series[tile.series]);
     Status status = round_.summed_to ? LoadSums(*round_.summed_to) : Status();
     for (std::size_t each = 0; status && each < sources.size(); ++each) {
       const LoggedStep& step = round_.steps[each];
@@ -100,11 +103,11 @@ class Share::Pass {
 
   // `values_of` gives those of a tile and a statistic. A chunk is written when it has its last row.
   Status AddRow(auto values_of) {
-    const std::size_t statistics = catalog_.recipe.statistics.size();
     std::vector<ChunkTail> finished;
     for (std::size_t each = 0; each < tails_.size(); ++each) {
-      const Tile& tile = tiles_[each / statistics];
-      const std::size_t statistic = each % statistics;
+      const Tile& tile = tiles_[each / kMostStatistics];
+      const std::size_t statistic = each % kMostStatistics;
+      if (statistic >= share_.forms_[tile.series].size()) continue;
       const ChunkForm& form = *share_.forms_[tile.series][statistic];
       std::optional<ChunkTail>& tail = tails_[each];
       if (!tail) {
@@ -113,7 +116,8 @@ class Share::Pass {
         const std::scoped_lock lock(share_.mutex_);
         tail.emplace(chunk, form, row_ % form.rows, share_.own_chunks_.erase(chunk) > 0);
       }
-      if (Status added = tail->Add(values_of(each / statistics, statistic)); !added) return added;
+      if (Status added = tail->Add(values_of(each / kMostStatistics, statistic)); !added)
+        return added;
       if (!tail->IsFull() && row_ + 1 < task_.end_row) continue;
       finished.push_back(std::move(*tail));
       tail.reset();
@@ -175,7 +179,7 @@ class Share::Pass {
         })
         .map_error([&](Error error) {
           if (error.code != Code::kDataLost) return error;
-          error.message += fmt::format(". To go on with a short period, delete {}",
+          error.message += fmt::format(". To go on with that period masked, delete {}",
                                        Quoted(file.parent_path().native()));
           return error;
         });
@@ -261,8 +265,8 @@ Status Share::Write(const Round& round, std::deque<SourceStep>& sources, const P
   return status;
 }
 
-Status Share::CopyRows(const StepLog& log, std::uint64_t first_row, const fs::path& store,
-                       Crew& crew) const {
+Status Share::CopyRows(const StepLog& log, std::uint64_t first_row, std::uint64_t end_row,
+                       const fs::path& store, Crew& crew) const {
   const std::uint64_t rows = log.rows() - first_row;
   const Round last{{}, rows, rows + 1, log.steps().back()};
   return crew.RunOffline(bundles_.size(), [&](std::size_t bundle, ByteSpan buffer) {
@@ -270,21 +274,22 @@ Status Share::CopyRows(const StepLog& log, std::uint64_t first_row, const fs::pa
     for (const Tile& tile : bundles_[bundle].tiles) {
       for (std::size_t statistic = 0; status && statistic < forms_[tile.series].size();
            ++statistic) {
-        status = CopyTile(tile, statistic, log, first_row, store);
+        status = CopyTile(tile, statistic, log, first_row, std::min(end_row, log.rows()), store);
       }
     }
-    if (!status || !log.IsSumming()) return status;
+    if (!status || end_row <= log.rows()) return status;
     std::deque<SourceStep> none;
     return Pass(*this, last, {bundle, rows, rows + 1}, store, nullptr, buffer).Reduce(none);
   });
 }
 
 Status Share::CopyTile(const Tile& tile, std::size_t statistic, const StepLog& log,
-                       std::uint64_t first_row, const fs::path& store) const {
+                       std::uint64_t first_row, std::uint64_t end_row,
+                       const fs::path& store) const {
   const ChunkForm& form = *forms_[tile.series][statistic];
   std::optional<ChunkTail> tail;
   std::optional<Bytes> values;  // Of the row's chunk.
-  for (std::uint64_t row = first_row; row < log.rows(); ++row) {
+  for (std::uint64_t row = first_row; row < end_row; ++row) {
     if (row % form.rows == 0) values.reset();
     const bool has_it =
         log.FilledTo(tile.series, catalog_.series[tile.series].since, row, row + 1) > 0;
@@ -299,13 +304,46 @@ Status Share::CopyTile(const Tile& tile, std::size_t statistic, const StepLog& l
         is_there
             ? ByteView(values.value()).subspan(row % form.rows * form.row_bytes, form.row_bytes)
             : ByteView());
-    if (status && (tail->IsFull() || row + 1 == log.rows())) {
+    if (status && (tail->IsFull() || row + 1 == end_row)) {
       status = ChunkTail::Write({&*tail, 1});
       tail.reset();
     }
     if (!status) return status;
   }
   return {};
+}
+
+Status Share::MaskRow(const StepLog& log, std::uint64_t row, Crew& crew) const {
+  return crew.RunOffline(bundles_.size(), [&](std::size_t bundle, ByteSpan) {
+    Status status;
+    for (const Tile& tile : bundles_[bundle].tiles) {
+      const Series& series = catalog_.series[tile.series];
+      if (!IsMaskedWithItsRow(series)) continue;
+      if (log.FilledTo(tile.series, series.since, row, row + 1) == 0) continue;
+      for (std::size_t statistic = 0; status && statistic < series.variables.size(); ++statistic) {
+        status = MaskTile(tile, statistic, log, row);
+      }
+    }
+    return status;
+  });
+}
+
+Status Share::MaskTile(const Tile& tile, std::size_t statistic, const StepLog& log,
+                       std::uint64_t row) const {
+  const ChunkForm& form = *forms_[tile.series][statistic];
+  const fs::path chunk = archive_ / ChunkOf(tile, statistic, row);
+  const Result<Bytes> values = ReadChunk(chunk);
+  if (!values || values->empty()) return values.map([](const Bytes&) {});
+  if (values->size() != form.rows * form.row_bytes) {
+    return Fail(Damaged(chunk, "it is not a chunk that `sluice archive` wrote"));
+  }
+  ChunkTail tail(chunk, form, row % form.rows);
+  Status status = tail.Add({});
+  for (std::uint64_t later = row + 1; status && !tail.IsFull() && later < log.rows(); ++later) {
+    status =
+        tail.Add(ByteView(*values).subspan(later % form.rows * form.row_bytes, form.row_bytes));
+  }
+  return status.and_then([&] { return ChunkTail::Write({&tail, 1}); });
 }
 
 fs::path Share::ChunkOf(const Tile& tile, std::size_t statistic, std::uint64_t row) const {

@@ -21,10 +21,12 @@ class Share {
   // the rows before the round's stay as they are.
   [[nodiscard]] Status Write(const Round& round, std::deque<SourceStep>& sources, const Part& part,
                              Crew& crew) const;
-  // Writes the log's rows from `first_row` on as the first of another store, with that of the sums
-  // if there are any. It needs no cluster, and nor does a round without steps.
-  [[nodiscard]] Status CopyRows(const StepLog& log, std::uint64_t first_row,
+  // Writes the log's rows in that range as the first of another store, with that of the sums
+  // if it is among them. It needs no cluster, and nor does a round without steps.
+  [[nodiscard]] Status CopyRows(const StepLog& log, std::uint64_t first_row, std::uint64_t end_row,
                                 const std::filesystem::path& store, Crew& crew) const;
+  // See masked_rows.h. Each of its chunks is replaced whole or not at all.
+  [[nodiscard]] Status MaskRow(const StepLog& log, std::uint64_t row, Crew& crew) const;
 
  private:
   // One bundle, through some of a round's rows. No two of them touch the same file.
@@ -39,7 +41,10 @@ class Share {
   [[nodiscard]] std::filesystem::path ChunkOf(const Tile& tile, std::size_t statistic,
                                               std::uint64_t row) const;
   [[nodiscard]] Status CopyTile(const Tile& tile, std::size_t statistic, const StepLog& log,
-                                std::uint64_t first_row, const std::filesystem::path& store) const;
+                                std::uint64_t first_row, std::uint64_t end_row,
+                                const std::filesystem::path& store) const;
+  [[nodiscard]] Status MaskTile(const Tile& tile, std::size_t statistic, const StepLog& log,
+                                std::uint64_t row) const;
   [[nodiscard]] std::vector<Task> TasksOf(const Round& round, const Part& part) const;
 
   std::filesystem::path archive_;

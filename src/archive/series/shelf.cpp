@@ -1,6 +1,7 @@
 #include "archive/series/shelf.h"
 
 #include "archive/files.h"
+#include "archive/series/roles.h"
 #include "launch/data_folder.h"
 
 namespace sluice::archive {
@@ -16,11 +17,17 @@ Shelf::Shelf(std::filesystem::path folder, const Client& client, Options options
 }
 
 Status Shelf::Keep(const LiveStep& step) {
-  if (!context_) {
+  ArrayNames arrays = arrays_;
+  if (!arrays.empty()) {
+    const Result<OpenStep> opened = Observe(client_, step, alone_.patience);
+    if (!opened) return Fail(opened.error());
+    arrays.merge(CoordinatesOf(arrays_, opened->declaration()));
+  }
+  if (!context_ || context_->arrays != arrays) {
     Status made =
         launch::CreateFolders(folder_).and_then([&] { return SyncFolder(folder_.parent_path()); });
     if (!made) return made;
-    context_.emplace(folder_, alone_, client_, arrays_);
+    context_.emplace(folder_, alone_, client_, arrays);
   }
   return StepExport(*context_, step).Lead();
 }

@@ -17,6 +17,7 @@ Status SourceStep::Survey(std::deque<SourceStep>& steps, Crew& crew) {
 
 Status SourceStep::Describe(const OpenStep& step) {
   manifest_ = {.fingerprint = live_.fingerprint, .declaration = step.declaration()};
+  std::ranges::for_each(manifest_.declaration.arrays, SpellOutSign);
   return SurveyArrays(step, patience_, manifest_).map([&] {
     for (std::size_t array = 0; array < manifest_.declaration.arrays.size(); ++array) {
       if (manifest_.FilledBytes(array) == 0 && manifest_.HasHoles(array)) continue;

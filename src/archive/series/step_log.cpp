@@ -18,12 +18,20 @@ StepLog::Identity IdentityFrom(const Json& json) {
   return {json.at("cluster"), json.value("life", core::Life{}), json.value("era", core::Epoch{})};
 }
 
-Json FormerJson(const StepLog::Former& former) {
-  return {{"cluster", former.stream.cluster},
-          {"life", former.stream.life},
-          {"era", former.stream.era},
-          {"attempt", former.attempt},
-          {"agrees_to", former.agrees_to}};
+Json StayJson(const StepLog::Stay& stay) {
+  return {{"cluster", stay.stream.cluster}, {"life", stay.stream.life},
+          {"era", stay.stream.era},         {"attempt", stay.attempt},
+          {"agrees_to", stay.agrees_to},    {"inherited", stay.inherited},
+          {"unproven", stay.unproven},      {"end", stay.end}};
+}
+
+StepLog::Stay StayFrom(const Json& json) {
+  return {IdentityFrom(json),
+          json.at("attempt"),
+          json.at("agrees_to"),
+          json.value("inherited", std::size_t{}),
+          json.value("unproven", std::size_t{}),
+          json.value("end", std::size_t{})};
 }
 
 }  // namespace
@@ -44,6 +52,7 @@ Status StepLog::Load() {
   steps_.clear();
   lines_.clear();
   ever_lacking_.clear();
+  std::optional<Stay> former;
   const Result<Line> last = ReadRecord(folder_, [&](const Json& json) {
     rows_ = json.at("rows");
     source_ = {IdentityFrom(json),
@@ -56,9 +65,12 @@ Status StepLog::Load() {
                json.value("exports", decltype(Source::exports){}),
                json.value("export_void_from", kNoStep),
                json.value("agrees_to", Step{})};
-    if (const auto former = json.find("former"); former != json.end()) {
-      source_.former = {IdentityFrom(*former), former->at("attempt"), former->at("agrees_to")};
-    }
+    source_.stays = Each(json.value("stays", Json::array()), StayFrom);
+    source_.missed = json.value("missed", decltype(Source::missed){});
+    source_.is_named_by_model = json.value("is_named_by_model", false);
+    unsummed_ = json.value("unsummed", std::set<Step>());
+    masked_ = json.value("masked", std::set<std::uint64_t>());
+    if (json.contains("former")) former = StayFrom(json["former"]);
     return Line{json.at("length"), json.at("checksum")};
   });
   if (!last && last.error().code == Code::kUnavailable) {
@@ -78,12 +90,22 @@ Status StepLog::Load() {
   } catch (const Json::exception& error) {
     return Fail(Damaged(file_, error.what()));
   }
+  // Release 0.5.0 knew one earlier stream, and not where the steps of a stream begin.
+  if (former) {
+    for (Stay stay : {Stay{source_.stream, source_.attempt, source_.agrees_to}, *former}) {
+      stay.unproven = stay.end = CountBelow(stay.agrees_to);
+      source_.stays.push_back(std::move(stay));
+    }
+  }
   if (LastLine().checksum == last->checksum) return {};
   return Fail(Damaged(file_, "its checksum is wrong"));
 }
 
 Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t rows) {
   const std::uint64_t end = LastLine().end;
+  if (!additions.empty()) {
+    unsummed_.erase(unsummed_.lower_bound(additions.front().step.step), unsummed_.end());
+  }
   std::string text;
   for (const auto& [step, lacking, attributes] : additions) {
     Json json{{"step", step.step}, {"fingerprint", step.fingerprint}, {"row", step.row}};
@@ -105,7 +127,10 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
   return Commit(rows);
 }
 
-Status StepLog::Shorten(std::size_t steps, std::uint64_t rows) {
+Status StepLog::Shorten(std::size_t steps, std::uint64_t rows, std::size_t unsummed) {
+  for (const LoggedStep& step : std::span(steps_).subspan(steps, unsummed)) {
+    unsummed_.insert(step.step);
+  }
   const bool loses_lines = steps < steps_.size();
   steps_.resize(steps);
   lines_.resize(steps);
@@ -141,12 +166,25 @@ Status StepLog::NoteSource(Source source) {
   return Commit(rows_);
 }
 
-Status StepLog::CopyRows(std::uint64_t first_row, StepLog& copy) const {
+Status StepLog::ForgetUnsummedFrom(Step first) {
+  if (unsummed_.lower_bound(first) == unsummed_.end()) return {};
+  unsummed_.erase(unsummed_.lower_bound(first), unsummed_.end());
+  return Commit(rows_);
+}
+
+Status StepLog::NoteMasked(std::uint64_t row) {
+  masked_.insert(row);
+  return Commit(rows_);
+}
+
+Status StepLog::CopyRows(std::uint64_t first_row, std::uint64_t end_row, StepLog& copy) const {
   const std::size_t first = InRow(first_row).data() - steps_.data();
   std::ifstream file(file_);
   file.seekg(static_cast<std::streamoff>(first == 0 ? 0 : lines_[first - 1].end));
   std::vector<Addition> additions;
-  for (std::size_t each = first; each < steps_.size(); ++each) {
+  std::set<std::uint64_t> masked;
+  for (std::size_t each = first; each < steps_.size() && steps_[each].row < end_row; ++each) {
+    if (IsMasked(steps_[each].row)) masked.insert(steps_[each].row - first_row);
     std::string line;
     std::getline(file, line);
     Json json = Json::parse(line, nullptr, /*allow_exceptions=*/false);
@@ -155,8 +193,10 @@ Status StepLog::CopyRows(std::uint64_t first_row, StepLog& copy) const {
     json["row"] = step.row -= first_row;
     additions.push_back({step, *lines_[each].lacking, std::move(json)});
   }
-  return copy.Create().and_then(
-      [&] { return copy.Append(additions, additions.back().step.row + 1); });
+  return copy.Create().and_then([&] {
+    copy.masked_ = masked;
+    return copy.Append(additions, additions.back().step.row + 1);
+  });
 }
 
 void StepLog::Note(std::string_view line, const LoggedStep& step, const Lacking& lacking) {
@@ -173,6 +213,8 @@ Status StepLog::Commit(std::uint64_t rows) {
   for (std::size_t* count : {&source_.inherited, &source_.unproven, &source_.restored}) {
     *count = std::min(*count, steps_.size());
   }
+  for (Stay& stay : source_.stays) stay.end = std::min(stay.end, steps_.size());
+  masked_.erase(masked_.lower_bound(rows), masked_.end());
   std::erase_if(source_.aborted, [&](Step step) { return Find(step) == nullptr; });
   return WriteRecord(folder_, {{"length", LastLine().end},
                                {"checksum", LastLine().checksum},
@@ -189,7 +231,11 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"exports", source_.exports},
                                {"export_void_from", source_.export_void_from},
                                {"agrees_to", source_.agrees_to},
-                               {"former", FormerJson(source_.former)}});
+                               {"stays", Each(source_.stays, StayJson)},
+                               {"missed", source_.missed},
+                               {"is_named_by_model", source_.is_named_by_model},
+                               {"unsummed", unsummed_},
+                               {"masked", masked_}});
 }
 
 std::size_t StepLog::CountBelow(Step step) const {

@@ -51,12 +51,15 @@ class StepLog {
     bool operator==(const Identity&) const = default;
   };
 
-  // The stream that it followed before the last.
-  struct Former {
+  // A time during which it followed a stream, and where that stream's steps are in the log.
+  struct Stay {
     Identity stream{};
-    core::Attempt attempt = 0;
-    Step agrees_to = 0;
-    bool operator==(const Former&) const = default;
+    core::Attempt attempt = 0;  // It had dealt with the rewinds up to this one's,
+    Step agrees_to = 0;         // and with what was written before this step.
+    std::size_t inherited = 0;  // These two are as in Source.
+    std::size_t unproven = 0;
+    std::size_t end = 0;
+    bool operator==(const Stay&) const = default;
   };
 
   // A rewind discards only its own stream's steps, and a folder may outlive many streams.
@@ -77,7 +80,11 @@ class StepLog {
 
     // It has come back to this stream, and had dealt with what was written there before this step.
     Step agrees_to = 0;
-    Former former{};
+    std::vector<Stay> stays{};  // Before the present one, and oldest first.
+
+    // The steps that never came to it, though the recipe takes them, until the user accepts that.
+    std::map<Step, Step> missed{};   // From each of these, it lacks such steps up to that one.
+    bool is_named_by_model = false;  // So a step that does not name its group is not meant for it.
 
     bool operator==(const Source&) const = default;
   };
@@ -92,10 +99,14 @@ class StepLog {
   // Each takes effect whole or not at all, and is on the disk when it succeeds. After a failure,
   // only Load tells which.
   [[nodiscard]] Status Append(const std::vector<Addition>& additions, std::uint64_t rows);
-  [[nodiscard]] Status Shorten(std::size_t steps, std::uint64_t rows);
+  // The first `unsummed` of the steps that go are still the stream's, but their sums are lost.
+  [[nodiscard]] Status Shorten(std::size_t steps, std::uint64_t rows, std::size_t unsummed = 0);
+  [[nodiscard]] Status ForgetUnsummedFrom(Step first);
+  [[nodiscard]] Status NoteMasked(std::uint64_t row);
   [[nodiscard]] Status NoteSource(Source source);
-  // Makes `copy` a log of the rows from `first_row` on, which are all whole there.
-  [[nodiscard]] Status CopyRows(std::uint64_t first_row, StepLog& copy) const;
+  // Makes `copy` a log of the rows in that range, which are all whole there.
+  [[nodiscard]] Status CopyRows(std::uint64_t first_row, std::uint64_t end_row,
+                                StepLog& copy) const;
 
   [[nodiscard]] const Source& source() const { return source_; }
   [[nodiscard]] Checksum checksum() const { return LastLine().checksum; }
@@ -104,6 +115,9 @@ class StepLog {
   // Those that are in the chunks. The last steps may be of one more, which is still being summed.
   [[nodiscard]] std::uint64_t rows() const { return rows_; }
   [[nodiscard]] bool IsSumming() const { return !steps_.empty() && steps_.back().row == rows_; }
+  // See masked_rows.h.
+  [[nodiscard]] const std::set<Step>& unsummed() const { return unsummed_; }
+  [[nodiscard]] bool IsMasked(std::uint64_t row) const { return masked_.contains(row); }
   [[nodiscard]] std::size_t CountBelow(Step step) const;
   [[nodiscard]] const LoggedStep* Find(Step step) const;
   [[nodiscard]] std::span<const LoggedStep> InRow(std::uint64_t row) const;
@@ -134,6 +148,8 @@ class StepLog {
   std::set<Lacking> lackings_;  // A stream has few different ones.
   std::set<std::uint32_t> ever_lacking_;
   std::uint64_t rows_ = 0;
+  std::set<Step> unsummed_;
+  std::set<std::uint64_t> masked_;
   Source source_;
 };
 

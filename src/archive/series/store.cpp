@@ -7,6 +7,7 @@
 #include "archive/files.h"
 #include "archive/series/intake.h"
 #include "archive/series/integer_marks.h"
+#include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/set_aside.h"
 #include "archive/zarr.h"
@@ -71,11 +72,15 @@ Status SeriesStore::Recover() {
 Status SeriesStore::Obey(const Ruling& ruling) {
   Status status = context_.orders.CheckLead();
   if (status && ruling.rewound_from) status = TakeBack(*ruling.rewound_from);
-  if (!status || !ruling.is_settled) return status;
   const std::set<Step> shown = log_.source().aborted;
-  return log_.NoteSource(ruling.source).and_then([&] {
-    return shown == log_.source().aborted ? Status() : publisher_.ShowAfresh();
-  });
+  if (status && ruling.is_settled) status = log_.NoteSource(ruling.source);
+  if (status && shown != log_.source().aborted) status = publisher_.ShowAfresh();
+  return status.and_then([&] { return ShowMasks(); });
+}
+
+Status SeriesStore::ShowMasks() {
+  if (RowsToMask(catalog_, log_).empty()) return {};
+  return MaskWrongRows().and_then([&] { return publisher_.ShowAfresh(); });
 }
 
 Status SeriesStore::Append(const Arrival& arrival) {
@@ -110,7 +115,7 @@ Status SeriesStore::Finish() {
   std::deque<SourceStep> none;
   const Status ended =
       log_.IsSumming() ? Write({{}, log_.rows(), log_.rows() + 1, log_.steps().back()}, none, {})
-                       : Status();
+                       : ShowMasks();
   return ended.and_then([&] { return publisher_.Sync(); });
 }
 
@@ -234,6 +239,7 @@ Status SeriesStore::Write(Round round, std::deque<SourceStep>& steps, const Addi
   if (!others && (status || others.error().code == Code::kCancelled)) return others;
   return status.and_then([&] { return orders.CheckLead(); })
       .and_then([&] { return log_.Append(additions, round.end_row); })
+      .and_then([&] { return MaskWrongRows(); })
       .and_then([&] { return publisher_.ShowGrowth(); })
       .map([&] { TellShortPeriods(round); })
       .and_then([&] { return TidySums(context_.restart_points); });
@@ -242,16 +248,41 @@ Status SeriesStore::Write(Round round, std::deque<SourceStep>& steps, const Addi
 void SeriesStore::TellShortPeriods(const Round& round) const {
   for (std::uint64_t row = round.first_row; row < round.end_row; ++row) {
     const std::span steps = log_.InRow(row);
-    if (steps.size() == catalog_.recipe.period) continue;
+    if (steps.size() == catalog_.recipe.period || log_.IsMasked(row)) continue;
     context_.options.tell(fmt::format("The period of step {} has only {} of {} steps",
                                       steps.front().step, steps.size(), catalog_.recipe.period));
   }
 }
 
+// The catalog's new version makes every part look at its chunks again.
+Status SeriesStore::MaskWrongRows() {
+  const std::set<std::uint64_t> rows = RowsToMask(catalog_, log_);
+  if (rows.empty()) return {};
+  Status status =
+      MarkMaskedIntegers(folder_, log_, context_.exact_integers, catalog_)
+          .and_then([&](bool marked) { return marked ? catalog_.Write(folder_) : Status(); });
+  for (const std::uint64_t row : rows) {
+    status =
+        status
+            .and_then(
+                [&] { return SetRowsAside(folder_, catalog_, log_, row, row + 1, context_.crew); })
+            .and_then([&](const fs::path& aside) {
+              context_.options.tell(fmt::format(
+                  "Masked the period of step {}, which has an aborted step or has lost some, and "
+                  "set its row aside in {}. A rewind to its start mends it",
+                  log_.InRow(row).front().step, Quoted(aside.native())));
+              return Share(folder_, catalog_).MaskRow(log_, row, context_.crew);
+            })
+            .and_then([&] { return log_.NoteMasked(row); });
+  }
+  return status.and_then([&] { return catalog_.Write(folder_); });
+}
+
 Status SeriesStore::TakeBack(Step first) {
   const std::size_t kept = log_.CountBelow(first);
   if (kept < log_.steps().size()) {
-    const Result<fs::path> aside = SetRowsAside(folder_, catalog_, log_, kept, context_.crew);
+    const Result<fs::path> aside = SetRowsAside(folder_, catalog_, log_, log_.steps()[kept].row,
+                                                log_.steps().back().row + 1, context_.crew);
     if (!aside) return Fail(aside.error());
     const std::string line =
         fmt::format("Took back steps {} to {} of stream {}, and set their rows aside in {}",
@@ -261,7 +292,7 @@ Status SeriesStore::TakeBack(Step first) {
     if (!shortened) return shortened;
     context_.options.tell(line);
   }
-  return DeleteVoidChunks();
+  return log_.ForgetUnsummedFrom(first).and_then([&] { return DeleteVoidChunks(); });
 }
 
 // A period that loses steps goes back to the last of its sums that are left.
@@ -271,12 +302,12 @@ Status SeriesStore::KeepOnly(std::size_t steps) {
   std::size_t summed = steps;
   while (summed > 0 && all[summed - 1].row == rows && !HasSums(folder_, all[summed - 1])) --summed;
   if (summed < steps) {
-    context_.options.tell(fmt::format(
-        "The period of step {0} will be short of steps {0} to {1}, since the sums up to step {1} "
-        "were not kept: see --restart-points",
-        all[summed].step, all[steps - 1].step));
+    context_.options.tell(
+        fmt::format("The period of step {0} will be masked, since the sums of steps {0} to {1} "
+                    "were not kept: see --restart-points",
+                    all[summed].step, all[steps - 1].step));
   }
-  if (Status shortened = log_.Shorten(summed, rows); !shortened) return shortened;
+  if (Status shortened = log_.Shorten(summed, rows, steps - summed); !shortened) return shortened;
   const auto first_dropped = std::ranges::find_if(catalog_.series, [&](const Series& series) {
     return all.empty() || series.since > all.back().step;
   });

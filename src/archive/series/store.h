@@ -64,6 +64,9 @@ class SeriesStore {
   [[nodiscard]] Status Write(Round round, std::deque<SourceStep>& steps,
                              const Additions& additions);
   void TellShortPeriods(const Round& round) const;
+  // Before they are shown, or as soon as they are known to be wrong.
+  [[nodiscard]] Status MaskWrongRows();
+  [[nodiscard]] Status ShowMasks();
   // Sets that step and all later ones aside.
   [[nodiscard]] Status TakeBack(Step first);
   [[nodiscard]] Status KeepOnly(std::size_t steps);

@@ -64,6 +64,13 @@ void WidenSpans(std::span<const double> ends, std::span<double> spans) {
   }
 }
 
+// The span of bounds is their mean only if they have not moved.
+void DropMoved(std::span<const double> ends, std::span<double> spans) {
+  for (std::size_t at = 0; at < ends.size(); ++at) {
+    if (ends[at] != spans[at]) spans[at] = kNoSum;
+  }
+}
+
 // What marks a missing element stays, once it has come.
 template <class T>
 void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, auto beats,
@@ -93,10 +100,11 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 
 }  // namespace
 
-Sums::Sums(const Catalog& catalog, const Series& series)
+Sums::Sums(const Series& series)
     : spans_(series.spans),
+      once_spanned_(series.once_spanned),
       least_(series.descends ? Statistic::kMax : Statistic::kMin),
-      statistics_(catalog.recipe.statistics),
+      statistics_(series.statistics),
       fill_(series.form.fill) {
   const Storage storage = series.storage();
   part_type_ = PartType(storage.dtype(), series.declared);
@@ -138,10 +146,10 @@ void Sums::Add(ByteView tile, const ArraySpec& array) {
     const std::span values = As<const T>(tile);
     for (std::size_t each = 0; each < statistics_.size(); ++each) {
       Bytes& total = totals_[each];
-      if (statistics_[each] == Statistic::kMean && spans_ && !is_first) {
+      if (statistics_[each] == Statistic::kMean && (spans_ || has_old_spans_) && !is_first) {
         std::vector<double> ends(values.size());
         AddUp(values, missing_, parts_, true, ends);
-        WidenSpans(ends, As<double>(total));
+        (spans_ ? WidenSpans : DropMoved)(ends, As<double>(total));
       } else if (statistics_[each] == Statistic::kMean) {
         AddUp(values, missing_, parts_, is_first, As<double>(total));
       } else if (is_first) {
@@ -161,7 +169,7 @@ ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
   const auto divided = [&]<class T>(T) -> ByteView {
     const std::span sums = As<const double>(totals_[statistic]);
     const std::span means = As<T>(scratch).first(sums.size());
-    const double steps = spans_ ? 1 : static_cast<double>(steps_);
+    const double steps = spans_ || has_old_spans_ ? 1 : static_cast<double>(steps_);
     std::ranges::transform(sums, means.begin(),
                            [=](double sum) { return static_cast<T>(sum / steps); });
     return as_bytes(means);
@@ -176,12 +184,18 @@ Sums::Saved Sums::Save() const {
     const ByteView frame = Compress(totals_[each], SizeOf(total), Compressor::kLz4);
     saved.frames.emplace_back(frame.begin(), frame.end());
   }
+  if (once_spanned_ && !has_old_spans_) saved.frames.emplace_back();
   return saved;
 }
 
+// Where release 0.5.0 kept spans, one more frame, which is empty, says that these are sums.
 bool Sums::Restore(const Saved& saved) {
   steps_ = saved.steps;
-  return steps_ == 0 || std::ranges::equal(saved.frames, totals_, Decompress);
+  if (steps_ == 0) return true;
+  std::span frames(saved.frames);
+  has_old_spans_ = once_spanned_ && frames.size() <= totals_.size();
+  if (once_spanned_ && !has_old_spans_) frames = frames.first(frames.size() - 1);
+  return std::ranges::equal(frames, totals_, Decompress);
 }
 
 }  // namespace sluice::archive

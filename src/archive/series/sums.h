@@ -12,14 +12,17 @@ class Sums {
  public:
   struct Saved {
     std::uint64_t steps = 0;
-    std::vector<Bytes> frames{};  // One for each statistic, unless there are no steps.
+    std::vector<Bytes> frames{};  // One for each statistic, unless there are no steps. See Restore.
   };
 
-  Sums(const Catalog& catalog, const Series& series);
+  explicit Sums(const Series& series);
 
   // `tile` is as the series' Storage has it, and `array` as its step declares it.
   void Add(ByteView tile, const ArraySpec& array);
-  void Clear() { steps_ = 0; }
+  void Clear() {
+    steps_ = 0;
+    has_old_spans_ = false;
+  }
   // The row of the statistic of that number, which may lie in `scratch`. Empty if it has no steps.
   [[nodiscard]] ByteView Row(std::size_t statistic, ByteSpan scratch) const;
 
@@ -32,7 +35,9 @@ class Sums {
 
   bool is_bool_ = false;
   bool spans_;
-  Statistic least_;  // The one that keeps the least stored number.
+  bool once_spanned_;
+  bool has_old_spans_ = false;  // In place of sums, since release 0.5.0 began the period.
+  Statistic least_;             // The one that keeps the least stored number.
   std::vector<Statistic> statistics_;
   DType part_type_;    // Of an element, or of half a complex one.
   std::size_t parts_;  // Of an element.

@@ -25,6 +25,12 @@ long double OnlyNumberOr(const ArraySpec& array, std::string_view name, long dou
   return numbers.size() == 1 ? numbers.front() : otherwise;
 }
 
+std::vector<long double> GivenRange(const ArraySpec& array) {
+  std::vector<long double> given = NumbersCalled(array, "valid_range");
+  if (given.size() == 2) return given;
+  return {OnlyNumberOr(array, "valid_min", -kNoBound), OnlyNumberOr(array, "valid_max", kNoBound)};
+}
+
 // With `_Unsigned`, a byte's bound of -6 means 250.
 long double WithSignAsRead(const ArraySpec& array, long double bound) {
   const DType read = packing::TypeAsRead(array);
@@ -54,11 +60,7 @@ long double AsRounded(const ArraySpec& array, long double bound) {
 
 std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
   if (IsComplex(array.dtype) || array.dtype == DType::kBool) return std::nullopt;
-  std::vector<long double> given = NumbersCalled(array, "valid_range");
-  if (given.size() != 2) {
-    given = {OnlyNumberOr(array, "valid_min", -kNoBound),
-             OnlyNumberOr(array, "valid_max", kNoBound)};
-  }
+  std::vector<long double> given = GivenRange(array);
   ValidRange range;
   const auto admit = [&](long double least, long double most) {
     if (!(least <= most)) return;
@@ -78,6 +80,37 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
   }
   const bool says_nothing = range.readings.empty() || range.Covers(-kNoBound, kNoBound);
   return says_nothing ? std::nullopt : std::optional(range);
+}
+
+bool IsUnsignedByRange(const ArraySpec& array) {
+  if (array.dtype != DType::kInt8 && array.dtype != DType::kInt16) return false;
+  if (FindAttribute(array.attributes, "_Unsigned") != nullptr) return false;
+  const long double half = std::ldexp(1.0L, 8 * static_cast<int>(SizeOf(array.dtype)) - 1);
+  const std::vector<long double> given = GivenRange(array);
+  const auto is_in_upper_half = [&](long double bound) {
+    return bound >= half && bound < 2 * half;
+  };
+  const long double scale = OnlyNumberOr(array, "scale_factor", 1);
+  const long double offset = OnlyNumberOr(array, "add_offset", 0);
+  // In the array's own type, a byte's range of 0 to 250 is written as 0 to -6.
+  if (HasBoundsOfOwnType(array)) return given[0] == 0 && given[1] < 0 && scale > 0;
+  if (given[0] < 0 && given[0] != -kNoBound) return false;
+  if (!is_in_upper_half(given[1] != kNoBound ? given[1] : given[0])) return false;
+  if (scale == 1 && offset == 0) return true;
+  // A scaled array's range is of decoded numbers if it has floats, or if signed elements fill it.
+  const bool has_floats = std::ranges::any_of(array.attributes, [](const Attribute& each) {
+    return each.name.starts_with("valid_") && !each.is_text && !IsInteger(each.dtype);
+  });
+  const auto [least, most] =
+      std::minmax({(given[0] - offset) / scale, (given[1] - offset) / scale});
+  const auto is_signed = [&](long double end) {
+    return std::isinf(end) || std::abs(end) <= half + 1;
+  };
+  return !has_floats && !(least < 0 && is_signed(least) && is_signed(most));
+}
+
+void SpellOutSign(ArraySpec& array) {
+  if (IsUnsignedByRange(array)) array.attributes.push_back(Attribute::Of("_Unsigned", "true"));
 }
 
 bool ValidRange::Excludes(const ArraySpec& array, ByteView element) {

@@ -22,4 +22,9 @@ struct ValidRange {
   void MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const;
 };
 
+// CF lets a valid range say that signed bytes or shorts stand for unsigned ones.
+[[nodiscard]] bool IsUnsignedByRange(const ArraySpec& array);
+// Gives such an array `_Unsigned`, which more readers know.
+void SpellOutSign(ArraySpec& array);
+
 }  // namespace sluice::archive

@@ -198,6 +198,11 @@ class Program {
          const std::string name = Word();
          io_.DefineAttribute(name, std::stod(Word()));
        }},
+      {"say",
+       [this] {
+         const std::string name = Word();
+         io_.DefineAttribute(name, Word());
+       }},
       {"extremes",
        [this] {
          const auto [least, most] = Variable().MinMax();

@@ -64,9 +64,14 @@ class Model:
         self.attempt += 1
         self.history = {step: put_in for step, put_in in self.history.items() if step < first}
 
-    def await_release(self) -> None:
-        observer = self.client.observer("s")
-        wait_until(lambda: not observer.steps(), "the archive to release every step")
+    def await_release(self, group: str | None = None) -> None:
+        def is_held() -> bool:
+            if group is None:
+                return bool(self.client.observer("s").steps())
+            steps = self.client.status().buffers
+            return any(each.name == group for step in steps for each in step.lagging)
+
+        wait_until(lambda: not is_held(), "the archive to release every step")
 
     def check(self, folder: Path | str = "out") -> None:
         store = opened(folder)
@@ -79,16 +84,24 @@ class Model:
             wanted = [np.full(shape, np.nan) if row is None else row for row in rows]
             np.testing.assert_array_equal(store[name].values, wanted, name)
 
-    def check_periods(self, periods: Sequence[Sequence[int]], folder: Path | str = "out") -> None:
-        """For an archive of means, minima and maxima."""
+    def check_periods(
+        self,
+        periods: Sequence[Sequence[int]],
+        folder: Path | str = "out",
+        masked: Sequence[int] = (),
+    ) -> None:
+        """For an archive of means, minima and maxima. `masked` are the numbers of rows."""
         store = opened(folder).load()
         assert list(store.step.values) == [period[0] for period in periods]
-        assert list(store.step_count.values) == [len(period) for period in periods]
+        counts = [0 if row in masked else len(period) for row, period in enumerate(periods)]
+        assert list(store.step_count.values) == counts
         for row, period in enumerate(periods):
             steps = [self.fields(step, self.history[step]) for step in period]
             for name in self.shapes:
                 had = np.array([step[name] for step in steps if name in step], np.float64)
-                assert store.get(f"{name}_step_count", store.step_count)[row] == len(had)
+                count = 0 if row in masked else len(had)
+                assert store.get(f"{name}_step_count", store.step_count)[row] == count
+                had = had if name == "time" else had[:count]
                 for suffix, reduce in ("", "mean"), ("_min", "min"), ("_max", "max"):
                     wanted = np.float32(getattr(had, reduce)(axis=0) if len(had) else np.nan)
                     np.testing.assert_array_equal(store[name + suffix][row], wanted, name + suffix)

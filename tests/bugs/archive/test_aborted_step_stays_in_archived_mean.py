@@ -1,4 +1,4 @@
-"""The store names a step that was aborted after it had entered a mean."""
+"""A mean that has taken in an aborted step is masked, and the store names the step."""
 
 import numpy as np
 
@@ -28,7 +28,8 @@ def test_aborted_step_stays_in_archived_mean(lab: Lab, trigger: bool) -> None:
 
     store = opened()
     got = store.attrs.get("sluice_aborted_steps"), store.step_count.item(), "abort" in done.text
-    expect(got == (([1], 4, True) if trigger else (None, 3, False)), f"{got} after {done}")
+    expect(got == (([1], 0, True) if trigger else (None, 3, False)), f"{got} after {done}")
+    expect(store.a.isnull().all() if trigger else (store.a == 1).all(), store.a.values)
 
     cluster.sluice("rewind", "s", 1).must()
     put({1: 1.0, 2: 1.0, 3: 1.0})

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, expect, open_bug, wait_until
+from lab import Lab, expect, wait_until
 from lab.archives import archive, opened, start_archive, steps_in
 from lab.cluster import Cluster
 from lab.models import put
@@ -60,12 +60,12 @@ def test_returning_archive_replaces_what_the_two_clusters_differ_in(lab: Lab, re
     with old.connect().writer("s") as model:
         put(model, *range(2 if rewound == "old" else 3, 4), plus=200)
     assert archive(old).code == 1
-    archive(old, "--replace").must()
+    # The new cluster's rewind has set the old one's steps 1 and 2 aside.
+    assert archive(old, "--replace").code == (1 if rewound == "new" else 0)
     wanted = {"neither": [0, 1, 2, 203], "old": [0, 1, 202, 203], "new": [0, 203]}[rewound]
     expect([*opened().a.values[:, 0]] == wanted, opened().a.values)
 
 
-@open_bug("returned_archive_keeps_rewound_rows")
 def test_returned_archive_keeps_rewound_rows(lab: Lab, trigger: bool) -> None:
     """Trigger: the archive has run in another cluster, before the rewind in its own."""
     old = lab.up("--nodes", 3, name="old")
@@ -85,3 +85,25 @@ def test_returned_archive_keeps_rewound_rows(lab: Lab, trigger: bool) -> None:
     old.connect().close_stream("s")
     done = archive(old, "--replace")
     expect(steps_in() == [0], f"the store has steps {steps_in()}, after {done}")
+
+
+def test_rewind_finds_its_rows_after_visits_to_other_clusters(lab: Lab) -> None:
+    def run_job(cluster: Cluster, *steps: int) -> None:
+        with cluster.connect().writer("s") as model:
+            put(model, *steps)
+        archive(cluster).must()
+
+    def rewind(step: int, *options: object) -> tuple[int, list[int]]:
+        home.sluice("rewind", "s", step).must()
+        home.connect().close_stream("s")
+        return archive(home, *options).code, steps_in()
+
+    earlier, home, second, third = (lab.up("--nodes", 3, name=f"job{job}") for job in range(4))
+    run_job(earlier, 0, 1)
+    run_job(home, 2, 3, 4)
+    run_job(second, 5)
+    run_job(third, 6)
+    expect(rewind(5) == (0, [*range(7)]), "a rewind has removed another cluster's rows")
+    expect(rewind(4) == (1, [*range(7)]), "the rewind of its own row needs those of others to go")
+    expect(rewind(4, "--replace") == (0, [0, 1, 2, 3]), steps_in())
+    expect(rewind(0) == (0, [0, 1]), "its own rows need no leave, and the earlier run's stay")

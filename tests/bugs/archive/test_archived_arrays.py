@@ -204,7 +204,7 @@ def test_archive_joins_a_running_stream(lab: Lab) -> None:
     archiver = Archiver(lab, *reducing(4))
     model.put(*range(7, 13))
     model.writer.close()
-    archiver.finish()
+    archiver.finish(1)
     model.check_periods([[5, 6, 7], range(8, 12), [12]])
 
 

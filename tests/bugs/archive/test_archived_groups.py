@@ -71,11 +71,11 @@ def test_archive_names_steps_that_others_have_released(lab: Lab) -> None:
     closed_after(model, *range(6))
     model.client.reader("s", "analysis").release(4)
     archiver = Archiver(lab)
-    archiver.finish()
+    archiver.finish(1)
     assert "Missed 5 steps of stream 's', from step 0 to step 4" in archiver.said()
     closed_after(model, 6, 7, 8)
     model.client.reader("s", "archive").release(7)
-    Archiver(lab).finish()
+    Archiver(lab, "--accept-missed-before", 5).finish(1)
     assert "Missed 1 step of stream 's', from step 7 to step 7" in archiver.said()
     assert archiver.said().count("Missed") == 2
 

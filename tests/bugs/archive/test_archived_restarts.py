@@ -94,9 +94,9 @@ def test_mean_that_lacks_steps_says_so(lab: Lab) -> None:
     model.put(*range(9, 14), 15, 16)
     model.writer.close()
     archiver.finish()
-    assert "short of steps 6 to 8" in archiver.said()
+    assert "masked, since the sums of steps 6 to 8" in archiver.said()
     assert "step 12 has only 4 of 6 steps" in archiver.said()
-    model.check_periods([range(6), [9, 10, 11], [12, 13, 15, 16]])
+    model.check_periods([range(6), [9, 10, 11], [12, 13, 15, 16]], masked=[1])
 
     cluster.sluice("prune", "--from", "out").must()
     assert kept_sums() == [16]
@@ -104,7 +104,7 @@ def test_mean_that_lacks_steps_says_so(lab: Lab) -> None:
     model.put(17)
     model.writer.close()
     Archiver(lab, *reducing(6)).finish()
-    model.check_periods([range(6), [9, 10, 11], [12, 13, 15, 16, 17]])
+    model.check_periods([range(6), [9, 10, 11], [12, 13, 15, 16, 17]], masked=[1])
 
 
 def test_archive_passes_steps_that_cannot_be_finished(lab: Lab) -> None:

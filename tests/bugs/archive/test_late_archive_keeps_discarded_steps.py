@@ -38,7 +38,7 @@ def test_late_archive_keeps_discarded_steps(lab: Lab, trigger: bool) -> None:
         "subscribe", "ocean", "archive", "--from-oldest"
     ).must()  # As the archive does when it starts.
     model(second, range(14 if trigger else 12, 24), 10).close()
-    second.sluice(*ARCHIVE, "--replace").must()
+    second.sluice(*ARCHIVE, "--replace", "--accept-missed-before", 14).must()
 
     days = opened("days")
     got = days.sst.values.tolist(), days.step_count.item()

@@ -30,6 +30,6 @@ def test_archive_names_the_steps_behind_one_that_was_freed(lab: Lab) -> None:
     with cluster.connect().writer("s") as model:
         put(model, *range(4), consumers={"g": 1})
     cluster.connect().reader("s", "g").open(2).release()
-    said = archive(cluster).must().text
+    said = archive(cluster, "--accept-missed-before", 4).must().text
     assert f"Missed {4 - len(steps_in())} step" in said
     assert cluster.steps() == [0, 1, 3]

@@ -16,7 +16,9 @@ def test_replace_of_first_step_shifts_periods(lab: Lab, trigger: bool) -> None:
 
     second = lab.up(name="job-2")
     hours(second, range(12 if trigger else 13, 72)).close()
-    second.sluice("archive", "ocean", *DAYS, "--replace", quiet=True).must()
+    second.sluice(
+        "archive", "ocean", *DAYS, "--replace", "--accept-missed-before", 12, quiet=True
+    ).must()
 
     days = opened("days")
     expect(

@@ -25,6 +25,6 @@ def test_returning_archive_ignores_exported_rewind(lab: Lab, trigger: bool) -> N
     cluster.sluice("rewind", "s", 6).must()
     with cluster.connect().writer("s") as model:
         put(model, 6, 7, plus=100, consumers={"g": 1})
-    archive(cluster, "--replace").must()
+    archive(cluster, "--replace", "--accept-missed-before", 6).must()
     values = opened().a.values[:, 0].tolist()
     expect(values == [0, 1, 2, 106, 107], f"the store has {values}")

@@ -1,0 +1,87 @@
+"""Whatever an archive takes of a climate model's fields, it keeps when and where they are."""
+
+import re
+import sys
+
+import numpy as np
+import pytest
+
+import sluice
+from lab import Lab, expect, run
+from lab.adios import adios
+from lab.archives import archive, opened
+from lab.cluster import Cluster
+from lab.commands import ROOT
+from lab.models import put_stream
+
+NAMES = {"coordinates": "time height", "grid_mapping": "crs", "cell_measures": "area: cells"}
+ARRAYS = [
+    sluice.Array("time", "float64", units="hours since 2000-01-01", attrs={"bounds": "time_bnds"}),
+    sluice.Array("time_bnds", "float64", 2, dims="bnds"),
+    sluice.Array("lat", "float64", 2, dims="lat", units="degrees_north", attrs={"bounds": "edges"}),
+    sluice.Array("edges", "float64", (2, 2), dims=("lat", "bnds")),
+    sluice.Array("lon", "float64", 2, dims="lon", units="degrees_east"),
+    sluice.Array("depth", "float64", 2, dims="depth"),
+    sluice.Array("height", "float64", units="m"),
+    sluice.Array("crs", "int32"),
+    sluice.Array("cells", "float32", (2, 2), dims=("lat", "lon")),
+    sluice.Array("tas", "float32", (2, 2), dims=("lat", "lon"), attrs=NAMES),
+    sluice.Array("area", "float32"),
+]
+COORDINATES = {"time", "time_bnds", "lat", "edges", "lon", "height", "crs", "cells"}
+
+
+def two_days(lab: Lab) -> Cluster:
+    cluster = lab.up("--nodes", 3)
+    fixed = {array.name: np.ones(array.shape, array.dtype) for array in ARRAYS}
+    fixed |= {"lat": np.array([10.0, 20.0]), "lon": np.array([30.0, 40.0])}
+    hours = [
+        {
+            "time": np.array(hour + 0.5),
+            "time_bnds": np.array([hour, hour + 1.0]),
+            "tas": np.full((2, 2), hour, np.float32),
+        }
+        for hour in range(48)
+    ]
+    put_stream(cluster, ARRAYS, [fixed | hour for hour in hours])
+    return cluster
+
+
+@pytest.mark.parametrize("options", [[], ["--no-coordinates"]])
+def test_arrays_frees_coordinates_unsaved(lab: Lab, options: list[str]) -> None:
+    archive(two_days(lab), "--arrays", "tas", *options).must()
+    saved = set(opened().variables) - {"step", "tas"}
+    expect(saved == (set() if options else COORDINATES), saved)
+
+
+@pytest.mark.parametrize("options", [[], ["--min", 24], ["--mean", 24], ["--arrays", "tas"]])
+def test_maxima_have_no_time(lab: Lab, options: list[object]) -> None:
+    archive(two_days(lab), "--max", 24, *options).must()
+    store = opened(decode_times=False)
+    expect(set(store.variables) >= COORDINATES and "time_bnds_max" not in store, store)
+    expect(store.time.values.tolist() == [12, 36], store.time)
+    expect(store[store.time.bounds].values.tolist() == [[0, 24], [24, 48]], store.time_bnds)
+    assert store.tas_max.values[:, 0, 0].tolist() == [23, 47]
+
+
+def test_manuals_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
+    archive(two_days(lab), to="hours").must()
+    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs/archive.md").read_text(), re.S)
+    recipes = [block for block in blocks if "to_netcdf" in block]
+    expect(recipes, "the manual does not say how to make a netCDF file")
+    run(sys.executable, "-c", "import xarray\n" + recipes[0]).must()
+    operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
+    means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
+    expect(means == ["11.5", "35.5"], means)
+
+
+def test_adios2_time_keeps_its_bounds(lab: Lab) -> None:
+    cluster = lab.up()
+    said = "say t/axis T; say t/bounds ends; say rain/coordinates x"
+    puts = "begin; put t 1 0 {0}.5; put ends 2 0 {0} {1}; put rain 1 0 {0}; put x 1 0 7; end"
+    steps = "; ".join(puts.format(hour, hour + 1) for hour in range(2))
+    assert adios(f"write s; {said}; {steps}; close", Group="archive") == []
+    archive(cluster, "--max", 2, "--arrays", "rain").must()
+    got = {name: each.values.ravel().tolist() for name, each in opened().variables.items()}
+    wanted = {"t": [1], "ends": [0, 2], "x": [7], "rain_max": [1]}
+    expect(wanted.items() <= got.items(), got)
