@@ -120,7 +120,9 @@ void Consumer::Define(CLI::App& app) {
 
 Result<Reader> Consumer::Open(Connection& connection) const {
   return connection.Connect().and_then([&](const Client& client) {
-    return client::ArchiveCalls(client).OpenReader(stream, {group, rank}, ranks);
+    const ReaderOptions options{ranks != 0 ? std::optional(ranks) : std::nullopt};
+    return client::ArchiveCalls(client).OpenReader(stream, {group, rank}, options,
+                                                   /*of_script=*/true);
   });
 }
 

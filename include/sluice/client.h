@@ -220,6 +220,12 @@ class SLUICE_API Reader {
   std::shared_ptr<client::ReaderHandle> handle_;
 };
 
+struct ReaderOptions {
+  // How many ranks this reader's job has. Readers of different sizes never count together. It may
+  // be left out until the group has had two sizes.
+  std::optional<std::uint32_t> ranks{};
+};
+
 struct WorkerOptions {
   // Its stream ends only once the other workers have released their steps, so that it can take over
   // if one of them dies.
@@ -290,7 +296,7 @@ class SLUICE_API Client {
                                                 Timeout timeout = kDefaultTimeout) const;
   // Sends nothing: the consumer is checked against each step's groups.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
-                                          Rank rank) const;
+                                          Rank rank, const ReaderOptions& options = {}) const;
 
   // One of a group of workers. Its Next takes a step that no other worker has. If it dies or drops
   // the step, another takes that, and this one's gets and release then fail with kConflict.

@@ -173,18 +173,24 @@ Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank pa
 }
 
 Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consumer,
-                                        std::optional<std::uint32_t> ranks) const {
+                                        const ReaderOptions& options, bool of_script) const {
   const Status named = core::CheckName("stream", stream).and_then([&] {
     return core::CheckName("consumer group", consumer.group);
   });
   if (!named) return Fail(named.error());
+  if (options.ranks && (*options.ranks <= consumer.rank || *options.ranks > kMaxRanks)) {
+    return Fail(Code::kInvalidArgument,
+                "consumer {} cannot be of a job with ranks={}: that must be more than its rank, "
+                "and at most {}",
+                consumer.rank, *options.ranks, kMaxRanks);
+  }
   const std::uint32_t subscribed = driver_->subscribed_ranks().Of(stream, consumer.group);
   return Reader(std::make_shared<ReaderHandle>(
       driver_, std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
                                                          .consumer = std::move(consumer),
-                                                         .ranks = ranks.value_or(0),
+                                                         .ranks = options.ranks.value_or(0),
                                                          .subscribed_ranks = subscribed,
-                                                         .of_script = ranks.has_value()})));
+                                                         .of_script = of_script})));
 }
 
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,

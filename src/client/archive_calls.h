@@ -56,10 +56,9 @@ class ArchiveCalls {
   [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
                                                 const WriterOptions& options,
                                                 Timeout timeout) const;
-  // With `ranks` it is a script's, and its releases are refused unless its group has so many. With
-  // 0, the script does not say.
+  // A script has a new reader for each of its commands.
   [[nodiscard]] Result<Reader> OpenReader(std::string stream, core::Consumer consumer,
-                                          std::optional<std::uint32_t> ranks = {}) const;
+                                          const ReaderOptions& options, bool of_script) const;
   // As Client::Declare, and says the stream's first step.
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;

@@ -338,9 +338,10 @@ Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participan
   return client::StartOpenWriter(driver_, Mode::kBackground, stream, participant, options, timeout);
 }
 
-Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
-                                  Rank rank) const {
-  return client::ArchiveCalls(*this).OpenReader(std::string(stream), {std::string(group), rank});
+Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group, Rank rank,
+                                  const ReaderOptions& options) const {
+  return client::ArchiveCalls(*this).OpenReader(std::string(stream), {std::string(group), rank},
+                                                options, /*of_script=*/false);
 }
 
 Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view group,

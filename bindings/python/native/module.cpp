@@ -237,7 +237,7 @@ void BindClient(const py::module_& module) {
       .def("open_reader",
            [](const Client& self, Arg stream, Arg group, Arg rank) {
              return Await(&Client::OpenReader, self, ToText(stream, "a stream"),
-                          ToText(group, "a group"), ToUint32(rank, "a rank"));
+                          ToText(group, "a group"), ToUint32(rank, "a rank"), ReaderOptions{});
            })
       .def("open_worker",
            [](const Client& self, Arg stream, Arg group, bool stand_by, Arg timeout) {
