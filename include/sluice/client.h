@@ -70,7 +70,7 @@ struct PutOptions {
 
 struct WriterOptions {
   // Names this copy of the model, alike on all its ranks and on one that is restarted. Empty:
-  // $SLUICE_RUN, or else the launcher's name for the launch. No step takes puts of two live runs.
+  // $SLUICE_RUN, which `sluice run` sets. With neither, this process must fill its steps alone.
   std::string run{};
   // The number of the stream's very first step, also in a model that restarts from a later one.
   // After a loss past the parity, it tells a new stream from one whose beginning is gone.

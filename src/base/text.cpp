@@ -142,4 +142,14 @@ std::string Quoted(std::string_view name) {
   return fmt::format("'{}...' ({} bytes)", Escaped(name.substr(0, kShownOfLonger)), name.size());
 }
 
+std::string ShellWord(std::string_view name) {
+  if (Escaped(name) == name && std::ranges::count(name, '\'') == 0) return Quoted(name);
+  std::string word;
+  for (const char letter : name) {
+    if (letter == '\'' || letter == '\\') word += '\\';
+    word += letter;
+  }
+  return "$" + Quoted(word);
+}
+
 }  // namespace sluice

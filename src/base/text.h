@@ -25,5 +25,7 @@ namespace sluice {
 [[nodiscard]] std::string Escaped(std::string_view text);
 // Escaped, and in single quotes. Of one that is longer than any path, only the start.
 [[nodiscard]] std::string Quoted(std::string_view name);
+// The same for a command that a message gives: a shell reads it as one word, which is `name`.
+[[nodiscard]] std::string ShellWord(std::string_view name);
 
 }  // namespace sluice

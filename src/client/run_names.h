@@ -7,9 +7,9 @@
 
 namespace sluice::client {
 
-// `given`, or $SLUICE_RUN, or else that of the innermost launch that started this process.
+// `given`, or else the environment's, or else one that only this process has.
 [[nodiscard]] core::RunName RunNameOfProcess(const std::string& given);
-// The same with its batch job in place of the launch, since a script may make many of those.
-[[nodiscard]] std::string RunNameOfScript(const std::string& given);
+// The same, but an unnamed script's is empty, since it makes one put and no other.
+[[nodiscard]] core::RunName RunNameOfScript(const std::string& given);
 
 }  // namespace sluice::client

@@ -67,7 +67,10 @@ struct WriterState {
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
 
-  [[nodiscard]] core::Author author() const { return {tenure, tenure == 0 ? terms.run.name : ""}; }
+  [[nodiscard]] core::Author author(bool lease_dropped = false) const {
+    if (tenure != 0 && !lease_dropped) return {tenure};
+    return {tenure, terms.run.name, terms.run.unnamed};
+  }
 };
 
 // An Open or a Next in progress.

@@ -231,6 +231,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
+    call.offered->author = writer.author();
   };
   const bool was_offered = call.offered.has_value();
   if (parcel) {
@@ -269,6 +270,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
+  commit.author = writer.author(grant->lease_dropped);
   const auto disown = [this, generation = grant->generation](PutId put) {
     io::Survive([&] { gateway_.Tell(wire::Disown{generation, put}); });  // Destructors call it.
   };
@@ -351,7 +353,6 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
 
 Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall& call,
                                      wire::Commit& commit, const PutContents& contents) {
-  commit.author = writer.author();
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   for (bool send_body = is_new;; send_body = true) {

@@ -19,7 +19,9 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
+void NameRuns(const old::core::State& was, core::State& state);
+
 inline const std::initializer_list<StreamRule> kStreamRules{};
-inline const std::initializer_list<StateRule> kStateRules{};
+inline const std::initializer_list<StateRule> kStateRules{NameRuns};
 
 }  // namespace sluice::migration

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/codec.h"
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -15,31 +16,18 @@ using Tenure = std::uint32_t;
 
 // The copy of a model that a writer belongs to. See core/steps/runs.h.
 struct RunName {
-  std::string name;  // Empty if it has none.
-  // How many processes the launcher started under that name. 0 if the user gave the name.
-  std::uint32_t launched = 0;
-  // An mpiexec started them, and its job's other launches may pass for the same run.
-  bool by_mpiexec = false;
+  std::string name;
+  bool unnamed = false;  // Its user gave no name, so this one is its process's own.
 
   bool operator==(const RunName&) const = default;
-  [[nodiscard]] bool given() const { return !name.empty() && launched == 0; }
 };
-
-// Begins the name that a script's put takes from its batch job. See core/steps/runs.h.
-inline constexpr std::string_view kScriptOfJob = "script of job ";
-// Likewise, from its place in a job array. That names no run, since each task may be one rank.
-inline constexpr std::string_view kScriptOfTask = "script of task ";
-// Comes between a batch job's name and what tells its launches of mpiexec apart.
-inline constexpr std::string_view kByMpiexec = " by mpiexec ";
-
-[[nodiscard]] inline bool IsOfBatchJob(std::string_view run) {
-  return run.starts_with("slurm-") || run.starts_with("pbs-");
-}
 
 // Whom a put is from.
 struct Author {
   Tenure tenure = 0;  // 0 if it takes no rank, as a script or an import does.
-  std::string run{};  // Only then: a lease has its own.
+  // As in RunName, but only if the ledger has no lease to tell them.
+  std::string run{};
+  bool unnamed = false;
 
   bool operator==(const Author&) const = default;
 };
@@ -63,8 +51,6 @@ struct SetWriter {
   std::uint32_t process = 0;
   RunName run{};
   std::optional<Step> first_step{};  // See core/streams/beginnings.h.
-  // Its client has read a stream to the end, from where another left off, and no put has failed.
-  bool out_of_input = false;
 };
 
 // For an open that failed, whichever of the two is applied first. The writers that it fenced stay
@@ -85,3 +71,11 @@ struct SetLost {
 };
 
 }  // namespace sluice::core
+
+template <>
+struct sluice::codec::Tags<sluice::core::RunName> {
+  static void Visit(auto& run, const auto& field) {
+    field(1, run.name);
+    field(1000, run.unnamed);
+  }
+};

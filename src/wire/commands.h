@@ -60,7 +60,6 @@ struct SetWriter {
   std::uint32_t process = 0;
   core::RunName run{};
   std::optional<Step> first_step{};
-  bool out_of_input = false;
 };
 struct WithdrawWriter {
   Rank participant = 0;

@@ -55,14 +55,13 @@ bool RankProcess::Expect(const Status& status) {
   return !rewound && !lost && caller_->Expect(status);
 }
 
-// By the stream: no name, one that the user gave, or a new launch for each process.
+// By the stream: one name throughout or, for a lone rank, none or a new one for each process. A new
+// run must repeat its steps in order.
 core::RunName Producer::DrawRunName() {
   const std::uint64_t kind = HashOf(stream().steps, stream().declaration.participants) % 3;
-  if (kind == 0) return {};
-  if (kind == 1) return {"model"};
-  return std::exchange(launched_, true)
-             ? core::RunName{fmt::format("restart {}", rng().Below(1000)), 1}
-             : core::RunName{"launch", stream().declaration.participants};
+  if (kind == 1 || stream().declaration.participants > 1) return {"model"};
+  const bool unnamed = kind == 0 || stage().plan.overlap_percent > 0;
+  return {fmt::format("launch {}", ++launches_), unnamed};
 }
 
 io::Coroutine<Result<Producer::WriterPtr>> Producer::Attach(client::WriterTerms terms) {

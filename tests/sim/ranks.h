@@ -80,7 +80,7 @@ class Producer final : public RankProcess {
   io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
   io::Coroutine<Status> TryPut(WriterPtr writer, Step step, std::uint32_t put, bool blocking);
 
-  bool launched_ = false;
+  int launches_ = 0;
 };
 
 class Consumer final : public RankProcess {

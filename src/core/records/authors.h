@@ -1,4 +1,4 @@
-// Whom an unfinished step has puts from. core/steps/runs.h owns it.
+// Whom an unfinished step has puts from.
 #pragma once
 
 #include <string>
@@ -9,13 +9,11 @@
 
 namespace sluice::core {
 
+// core/steps/runs.h owns it.
 struct Authors {
-  RunName run;            // Of the last put that named one.
-  bool run_died = false;  // One of its writers has, or the step was overdue, since its last put.
-  // The rest is about the puts of writers that have leases.
-  LogIndex newest_open = 0;  // 0 if there is none.
-  SessionId session{};       // If all are from one client.
-  bool all_of_run = false;
+  RunName run;               // That the step belongs to.
+  bool rivalled = false;     // That is an unnamed process, and was alive after it was fenced.
+  LogIndex newest_open = 0;  // Of the writers that have put, or 0 if none had a lease.
 };
 
 // For a step to which several runs have come. core/steps/repeats.h owns it.
@@ -26,19 +24,7 @@ struct Repeats {
     StepSet seals;  // Likewise, by their ranks.
   };
   std::vector<Run> runs;
-  bool awaited = false;   // Every rank has sealed, but no run has it all.
-  StepSet crashed{};      // The ranks whose seals are of a launch that another has replaced.
-  bool disputed = false;  // Some put has differed from what the step holds.
-};
-
-// Whether a complete step can be half of each of two copies. core/steps/suspects.h owns it.
-enum class Mixing : std::uint8_t { kRuledOut, kPossible, kSuspected };
-
-// A task of a job array whose script has come to the step. core/steps/suspects.h owns it.
-struct ArrayTask {
-  std::uint64_t name = 0;  // A hash.
-  StepSet ranks{};         // Whose parts it has added to.
-  bool differs = false;    // It has other values for some other rank.
+  bool awaited = false;  // Every rank has sealed, but no run has it all.
 };
 
 }  // namespace sluice::core

@@ -194,11 +194,10 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
   }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
-  std::uint64_t runs = NameCost(staged.authors.run.name) + staged.repeats.crashed.notes() * kNote;
+  std::uint64_t runs = NameCost(staged.authors.run.name);
   for (const auto& [name, puts, seals] : staged.repeats.runs) {
     runs += NameCost(name) + (6 + puts.notes() + seals.notes()) * kNote;
   }
-  for (const ArrayTask& task : staged.tasks) runs += (6 + task.ranks.notes()) * kNote;
   return LeastStepMetadata(staged) + subscribed + runs +
          staged.contents.placements.moves.size() * kMovedPut +
          staged.contents.placements.moved * kMove + CostOf(staged.contents.shared) +
@@ -225,9 +224,6 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   bytes += stream.writers.last_seals.size() * kSealMark + stream.writers.leases.metadata_bytes +
            stream.writers.fenced.metadata_bytes +
            stream.writers.former.tenures.runs.size() * kRunOfRanks;
-  if (const std::optional<Clash>& clash = stream.writers.clash) {
-    bytes += clash->ranks.notes() * kNote + NameCost(clash->first_run) + NameCost(clash->evidence);
-  }
   bytes += stream.readers.withdrawn.last.size() * kNote;
   if (stream.loss)
     bytes += stream.loss->dropped.notes() * kNote + stream.loss->earlier_for.size() * kNamedNote;

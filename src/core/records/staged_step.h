@@ -207,8 +207,7 @@ struct StagedStep {
   RankSet sealed;
   Authors authors;
   Repeats repeats;
-  std::vector<ArrayTask> tasks;
-  Mixing mixing = Mixing::kRuledOut;
+  bool suspected = false;  // See core/steps/suspects.h.
   StepStorage storage;
   FlashRecord flash;
   StepHolders holders;

@@ -165,7 +165,6 @@ struct Tags<core::Stream> {
     field(104, stream.mark);
     field(150, stream.writers.opens_from);
     field(151, stream.writers.fenced);
-    field(152, stream.writers.clash);
     field(153, stream.beginning.first_step);
     field(180, stream.room.open_steps);
     field(181, stream.room.puts_per_rank);
@@ -184,7 +183,6 @@ struct Tags<core::Stream> {
     field(642, stream.readers.read_to);
     field(643, stream.subscriptions.waiting.strides);
     field(644, stream.readers.resized);
-    field(645, stream.writers.contested);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(692, stream.beginning.owed_end);
@@ -246,7 +244,6 @@ struct Tags<core::StagedStep> {
     field(63, staged.flash.copies_left_on);
     field(80, staged.fingerprint);
     field(81, staged.origin);
-    field(150, staged.authors);
     field(170, staged.flash.stage);
     field(171, staged.flash.unwritten);
     field(172, staged.flash.left_copies);
@@ -256,13 +253,13 @@ struct Tags<core::StagedStep> {
     field(410, staged.metadata.settled);
     field(640, staged.fill.late);
     field(641, staged.fill.returns);
-    field(642, staged.repeats);
     field(643, staged.holders.released_earlier);
-    field(644, staged.mixing);
     field(645, staged.opens.dropped);
     field(646, staged.opens.awaited);
     field(770, staged.room.paused);
-    field(850, staged.tasks);
+    field(1000, staged.authors);
+    field(1001, staged.repeats);
+    field(1002, staged.suspected);
   }
 };
 

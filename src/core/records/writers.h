@@ -1,5 +1,5 @@
 // What a stream knows of its writers. streams/roster.h keeps its counts in step, and steps/runs.h
-// owns `fenced` and `clash`.
+// owns `fenced`.
 #pragma once
 
 #include <optional>
@@ -22,14 +22,6 @@ struct FormerWriters {
   RankRuns<Tenure> tenures{};  // A rank's lease has a later word.
 };
 
-// Two copies of a model have been alive at once.
-struct Clash {
-  LogIndex fenced_at = 0;  // When the second first took a rank.
-  StepSet ranks;           // That it took, and that no other process has opened since.
-  std::string first_run;
-  std::string evidence;  // In words.
-};
-
 // A hash that tells a participant's sealing puts apart.
 using SealMark = std::uint32_t;
 
@@ -47,11 +39,9 @@ struct Writers {
   // The newest step was discarded while it was unfinished. So some of its ranks may never come.
   bool newest_discarded = false;
 
-  // Writers that seemed to be running when they were fenced, until they prove dead or alive. Their
-  // `opened_at` is their successor's. A rank's second is kept kMaxRanks places on, and so forth.
+  // Unnamed writers that seemed to be running when they were fenced, until they prove dead or
+  // alive. A rank's second is kept kMaxRanks places on, and so forth.
   Leases fenced;
-  std::optional<Clash> clash;
-  std::optional<Step> contested;  // See steps/suspects.h.
 
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.

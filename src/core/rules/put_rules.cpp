@@ -24,7 +24,6 @@
 #include "core/steps/runs.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/skips.h"
-#include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/early_pins.h"
@@ -273,10 +272,6 @@ Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, Cut cu
   return {};
 }
 
-bool HasSealed(const StagedStep& staged, Rank rank) {
-  return staged.sealed.Has(rank) || staged.repeats.awaited;
-}
-
 // Whether the step already holds this very put. An error if it holds another in its place.
 Result<bool> IsRepeat(const StagedStep& staged, const Commit& commit,
                       const std::optional<Tiling::Tile>& tile) {
@@ -326,9 +321,7 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   const std::optional<Rank> late = staged.fill.late;
   NoteBack(state, staged, late && !staged.sealed.Lacks(*late) ? *late : commit.participant);
   if (!staged.complete()) return;
-  EndClashIfWon(state, context.stream, staged);
-  staged.mixing = MixingOf(std::exchange(staged.authors, {}));
-  if (TasksDiffer(staged)) staged.mixing = Mixing::kSuspected;
+  staged.authors = {};
   staged.fences.puts.clear();
   NoteCut(state, context.stream, staged);
   NoteImported(context.stream, staged);
@@ -339,48 +332,43 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   FreeIfReleased(state, staged);
 }
 
-RunsPart PartOf(const Stream& stream, const StagedStep& staged, const Commit& commit,
-                std::optional<std::uint32_t> put) {
-  return {RunThatCounts(stream, staged, commit.participant, commit.author), put,
-          commit.seal ? std::optional(commit.participant) : std::nullopt};
+RunsPart PartOf(const Commit& commit, std::optional<std::uint32_t> put) {
+  return {put, commit.seal ? std::optional(commit.participant) : std::nullopt};
 }
 
-void AdoptAndOpen(StreamContext& context, StagedStep& staged, std::string_view run, Rank rank) {
-  AdoptPart(context.state, staged, run, rank);
-  if (!staged.repeats.awaited || !staged.room.reservation) return;
+// An operator's empty seal says that the parts of a mixed step belong together. It seals nothing.
+bool Accepts(const Putter& putter, const Commit& commit, const StagedStep& staged) {
+  return putter.unnamed_script() && commit.seal && !commit.layout && IsMixed(staged);
+}
+
+Status AcceptParts(StreamContext& context, StagedStep& staged, Rank rank) {
+  if (staged.repeats.awaited && !staged.room.reservation) return GaveRoomAway(staged);
+  staged.repeats.runs.clear();
+  ReckonStep(context.state, staged);
+  if (!staged.repeats.awaited) return {};
   Wake(context.state, staged);
-  AwaitRepeats(staged);
+  AwaitRepeats(staged, staged.authors.run.name);
   // Its lists were checked at the last seal, but not for later steps.
   OpenIfWhole(context, staged, {.participant = rank, .lists_lost = true});
+  return {};
 }
 
 // For a put that adds nothing, but may show that a second run has the same values.
 Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
-                   std::optional<std::uint32_t> put) {
+                   const Putter& putter, std::optional<std::uint32_t> put) {
   const Stream& stream = context.stream;
-  if (staged.complete() || staged.epoch != stream.epoch()) return {};
-  if (Status named = CheckRunName(commit.author.run); !named) return named;
-  const RunsPart part = PartOf(stream, staged, commit, put);
-  // An operator's empty seal vouches for the rank's part.
-  if (staged.repeats.awaited && commit.author.tenure == 0 && commit.seal && !commit.layout) {
-    if (staged.repeats.disputed && LacksPutOf(staged, part.run, commit.participant)) {
-      return Fail(Conflict(staged, commit.participant,
-                           "has another run's part, and the two runs have differed. To accept it "
-                           "anyway, seal it outside any batch job, with no run's name"));
-    }
-    if (!staged.room.reservation) return GaveRoomAway(staged);
-    AdoptAndOpen(context, staged, part.run, commit.participant);
-    return {};
-  }
-  if (IsLastRepeat(staged, part)) {
+  if (staged.complete() || staged.epoch != stream.epoch() || putter.unnamed_script()) return {};
+  const RunsPart part = PartOf(commit, put);
+  if (Status whole = CheckRepeat(staged, putter, part); !whole) return whole;
+  if (IsLastRepeat(staged, putter.run, part)) {
     if (!staged.room.reservation) return GaveRoomAway(staged);
     context.to_check = UncheckedCut(stream, staged, commit, std::nullopt);
     if (context.to_check) return {};
   }
-  NoteRunHas(context.state, staged, part, /*is_new_put=*/false);
+  NoteRepeat(context.state, staged, putter, part);
   if (!staged.repeats.awaited) return {};
   Wake(context.state, staged);
-  AwaitRepeats(staged);
+  AwaitRepeats(staged, putter.run);
   OpenIfWhole(context, staged, commit);
   return {};
 }
@@ -398,6 +386,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
   if (Status granted = CheckGranted(state, **found, commit); !granted) return granted;
+  if (Status named = CheckRunName(commit.author.run); !named) return named;
   const Result<bool> shares = AddsSharedValues(**found, commit);
   if (!shares) return Fail(shares.error());
   const std::optional<Tiling::Tile> tile =
@@ -405,6 +394,10 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   const Result<bool> repeat = IsRepeat(**found, commit, tile);
   if (!repeat) return Fail(repeat.error());
   StagedStep* live = state.FindLive(context.stream, commit.step);
+  const Putter putter = PutterOf(context.stream, commit.participant, commit.author);
+  if (live != nullptr && Accepts(putter, commit, *live) && live->epoch == context.stream.epoch()) {
+    return AcceptParts(context, *live, commit.participant);
+  }
   if (*repeat && commit.placement && live != nullptr) {
     Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
   }
@@ -415,7 +408,8 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   }
   if (*repeat && !*shares && (!commit.seal || HasSealed(**found, commit.participant))) {
     if (!owns || live == nullptr) return {};
-    return CountRepeat(context, *live, commit, tile ? live->PutAt(tile->slot) : std::nullopt);
+    return CountRepeat(context, *live, commit, putter,
+                       tile ? live->PutAt(tile->slot) : std::nullopt);
   }
   if ((*found)->repeats.awaited) {
     return Fail(Conflict(**found, commit.participant, "has sealed, with other values"));
@@ -428,11 +422,11 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     return Fail(
         Conflict(staged, commit.participant, "belongs to a later attempt than the step does"));
   }
-  Status one_run = CheckRunName(commit.author.run).and_then([&] {
-    return CheckOneRun(context.stream, staged, commit.participant, commit.author);
-  });
-  if (!one_run) return one_run;
+  if (auto objection = ObjectionTo(state, context.stream, commit.step, putter, commit.seal)) {
+    return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
+  }
   if (!staged.room.reservation) return GaveRoomAway(staged);
+  NoteAuthor(state, staged, putter);
   if (!*repeat) {
     Status added = AddPut(context, staged, commit, {tile});
     if (!added || context.needs_body) return added;
@@ -448,14 +442,11 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   std::optional<std::uint32_t> put;
   if (commit.layout)
     put = *repeat ? staged.PutAt(tile.value().slot) : staged.contents.puts.size() - 1;
-  const RunsPart part = PartOf(context.stream, staged, commit, put);
-  ForgetJobsFor(staged, part.run);
-  NoteRunHas(state, staged, part, /*is_new_put=*/!*repeat);
-  NoteAuthor(state, context.stream, staged, commit.participant, commit.author);
-  NoteTask(state, staged, commit);
+  NoteRunHas(state, staged, putter.run, PartOf(commit, put));
+  staged.authors.newest_open = std::max(staged.authors.newest_open, putter.opened_at);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);
-    if (staged.complete()) AwaitRepeats(staged);
+    if (staged.complete()) AwaitRepeats(staged, putter.run);
     // What is foreseen for the other ranks goes by those that have sealed.
     ReckonPromise(state, staged);
     if (!staged.complete()) SpendPromise(state, context.stream, staged, 0);
@@ -468,18 +459,6 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
 }
 
 }  // namespace
-
-void NoteNotCrashed(StreamContext& context, Rank rank) {
-  const WriterLease writer = context.stream.writers.leases.at(rank);
-  for (const Step step : std::set(context.stream.steps.unfinished)) {
-    StagedStep* const staged = context.state.FindLive(context.stream, step);
-    if (staged != nullptr && staged->repeats.crashed.Has(rank) &&
-        staged->epoch == context.stream.epoch() && !staged->repeats.disputed &&
-        writer.opened_at <= staged->authors.newest_open) {
-      AdoptAndOpen(context, *staged, writer.run.name, rank);
-    }
-  }
-}
 
 Status Apply(StreamContext& context, Declare& declare) {
   State& state = context.state;
@@ -498,7 +477,6 @@ Status Apply(StreamContext& context, Declare& declare) {
     if (Status here = NeedCatalog(state, staged.generation); !here) return here;
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
-    if (live != nullptr && !live->complete()) live->repeats.disputed = true;
     return Fail(Code::kConflict, "{} is already declared differently ({})", staged.Name(),
                 Difference(staged.declaration(), *other));
   }
@@ -519,13 +497,6 @@ Status Apply(StreamContext& context, Commit& commit) {
   const Status owns =
       CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
   Status committed = CommitPut(context, commit, owns);
-  if (owns && !committed && committed.error().code == Code::kConflict) {
-    NoteContest(context.state, context.stream, commit);
-  }
-  if (owns && !committed && !IsRetryable(committed.error().code) &&
-      stream.steps.unfinished.contains(commit.step)) {
-    context.state.FindLive(stream, commit.step)->repeats.disputed = true;
-  }
   if (committed || owns) return committed;
   // Of a step that is forgotten, nobody can say that it never had the put.
   const bool forgotten =

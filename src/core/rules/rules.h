@@ -26,8 +26,6 @@ struct StreamContext {
 // put_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, Declare& declare);
 [[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
-// A writer that was lost is back, so its launch has not crashed.
-void NoteNotCrashed(StreamContext& context, Rank rank);
 
 // read_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);

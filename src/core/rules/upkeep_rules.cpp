@@ -17,7 +17,7 @@ constexpr std::size_t kSpareFences = 8;
 
 void Apply(State& state, StagedStep& staged, const Expire& expire) {
   if (staged.complete() || staged.fill.progress != expire.progress) return;
-  staged.fill.expired = staged.authors.run_died = true;
+  staged.fill.expired = true;
   state.Touch(staged);
   FreeIfReleased(state, staged);
 }

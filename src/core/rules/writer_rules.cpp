@@ -5,10 +5,8 @@
 #include "core/records/metadata.h"
 #include "core/rules/rules.h"
 #include "core/steps/lifecycle.h"
-#include "core/steps/repeats.h"
 #include "core/steps/runs.h"
 #include "core/steps/skips.h"
-#include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/roster.h"
@@ -96,8 +94,7 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
   }
   RestoreLease(stream, rank);
   if (holder && holder->state == Attachment::kAttached) writers.taken_at = context.state.index;
-  NoteRelaunch(context.state, stream, open);
-  NoteSuccession(context.state, stream, open);
+  NoteSuccession(stream, open);
   NoteFirstStep(stream, open.first_step);
   context.tenure = std::max<Tenure>(TenureOf(stream, rank) + 1, 1);
   WriterLease lease = LeaseFor(open, context.state.index, context.tenure);
@@ -169,7 +166,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   Status owns = CheckOwner(context.name, stream, rank, change.tenure);
   if (owns) return Reattach(context, change);
   if (!leaves) return owns;
-  NoteFencedDead(context.state, stream, rank, change.token);
+  NoteFateOfFenced(context.state, stream, rank, change.token, /*alive=*/false);
   return {};
 }
 
@@ -192,18 +189,13 @@ Status Apply(StreamContext& context, const SetLost& change) {
   const auto& [rank, token, lost] = change;
   const std::optional<WriterLease> writer = stream.writers.leases.Find(rank);
   if (!writer || writer->token != token) {
-    lost ? NoteFencedDead(context.state, stream, rank, token)
-         : NoteFencedAlive(stream, rank, token);
-    ReviewContest(context.state, stream);
+    NoteFateOfFenced(context.state, stream, rank, token, !lost);
     return {};
   }
   if (writer->state != Attachment::kAttached) return {};
   const bool was_lost = stream.writers.lost.contains(rank);
   MarkLost(stream, rank, lost);
-  if (was_lost && !lost) {
-    NoteNotCrashed(context, rank);
-    WelcomeBack(context, rank, was_lost);
-  }
+  if (was_lost && !lost) WelcomeBack(context, rank, was_lost);
   context.Changed();
   return {};
 }

@@ -6,191 +6,158 @@
 
 #include "base/text.h"
 #include "core/budget/reckoning.h"
-#include "core/steps/repeats.h"
+#include "core/steps/verdicts.h"
 #include "core/streams/roster.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
 
-// What the rules need to know of a put's writer. Every commit makes one, so it copies no name.
-struct Putter {
-  std::string_view run;  // Empty unless it counts for the step.
-  std::uint32_t launched = 0;
-  SessionId session{};
-  LogIndex opened_at = 0;  // 0 without a lease.
-};
+// For another process of the run to open a rank, or another script to put it.
+constexpr Timeout kPatienceForProcess = 5s;
+// For another thread of an unnamed process to open one.
+constexpr Timeout kPatienceForThread = 1s;
 
-std::string_view NameThatCounts(const RunName& run, const StagedStep& staged) {
-  const bool counts = run.given() || run.launched >= staged.declaration().participants;
-  return counts ? std::string_view(run.name) : "";
-}
-
-bool IsOfJob(std::string_view run) { return run.starts_with(kScriptOfJob); }
-
-Putter ScriptOf(std::string_view run, const StagedStep& staged) {
-  if (run.starts_with(kScriptOfTask)) return {};
-  if (!IsOfJob(run)) return {run};
-  const std::string& first = staged.authors.run.name;
-  return {first.empty() || IsOfJob(first) ? run : "", kMaxRanks};
-}
-
-Putter PutterOf(const Stream& stream, const StagedStep& staged, Rank rank, const Author& author) {
-  const auto [page, entry] = stream.writers.leases.Locate(rank);
-  if (author.tenure == 0 || entry == nullptr) return ScriptOf(author.run, staged);
-  const RunName& run = page->runs[entry->run];
-  return {NameThatCounts(run, staged), run.launched, page->sessions[entry->session],
-          entry->opened_at};
-}
-
-// Of Writers::fenced, for one rank. Any of those that is alive speaks for the ones left out.
+// Of Writers::fenced, for one rank. The earliest are kept, and the latest.
 constexpr Rank kMostFenced = 64;
-
-Rank RankAt(Rank place) { return place % kMaxRanks; }
 
 std::map<Rank, WriterLease> FencedOf(const Writers& writers, Rank rank) {
   std::map<Rank, WriterLease> found;
   if (writers.fenced.empty()) return found;
   const std::uint64_t end =
       std::uint64_t{writers.fenced.pages.rbegin()->first} + Leases::kPageRanks;
-  for (std::uint64_t next = RankAt(rank); next < end; next += kMaxRanks) {
+  for (std::uint64_t next = rank % kMaxRanks; next < end; next += kMaxRanks) {
     const auto place = static_cast<Rank>(next);
     if (auto lease = writers.fenced.Find(place)) found.emplace(place, *std::move(lease));
   }
   return found;
 }
 
-void AddFenced(Writers& writers, Rank rank, const WriterLease& lease) {
-  Rank place = rank;
-  while (place / kMaxRanks + 1 < kMostFenced && writers.fenced.Find(place)) place += kMaxRanks;
-  writers.fenced.Set(place, lease);
-}
-
-// Whether the opener is known to be of the same copy as the earlier writer.
-bool Replaces(const SetWriter& open, const WriterLease& earlier) {
-  return earlier.session == open.session || (open.run.given() && open.run.name == earlier.run.name);
-}
-
-bool IsUntouched(const StagedStep& staged) {
-  return staged.contents.puts.empty() && staged.sealed.count == 0 && staged.contents.shared.empty();
-}
-
-// Whether the put leaves the step of one copy of the model, or cannot help to finish it.
-bool IsSafeInClash(const Clash& clash, const StagedStep& staged, const Putter& putter) {
-  const Authors& authors = staged.authors;
-  // The other ranks go on, for a step that needs the disputed one to be started again.
-  if (std::max(putter.opened_at, authors.newest_open) < clash.fenced_at &&
-      staged.sealed.Lacks(static_cast<Rank>(clash.ranks.End() - 1))) {
-    return true;
-  }
-  // One launch can hold both copies, so its name tells them apart only if the first has another.
-  const bool of_run = authors.all_of_run && IsSameRun(putter.run, authors.run.name) &&
-                      (authors.run.given() || !IsSameRun(putter.run, clash.first_run));
-  return of_run || putter.session == authors.session;
-}
-
-// Whether the step stays of one copy, even if the writer that the putter fenced is of another.
-bool NeedsNoVerdict(const WriterLease& fenced, const StagedStep& staged, const Putter& putter) {
-  const Authors& authors = staged.authors;
-  if (staged.declaration().participants == 1) {
-    return IsUntouched(staged) || authors.session == putter.session;
-  }
-  const std::string_view other = NameThatCounts(fenced.run, staged);
-  return !putter.run.empty() && !other.empty() && !IsSameRun(other, putter.run) &&
-         (IsUntouched(staged) || (authors.all_of_run && IsSameRun(authors.run.name, putter.run)));
-}
-
-Status AwaitEndOf(const WriterLease& fenced, Rank disputed, const StagedStep& staged, Rank rank) {
-  return Fail(Code::kNotYet,
-              "{}: rank {} waits until {}, {}, has ended, since {} may be of a second copy of the "
-              "model. If it replaces that one, end that process, or give both the same $SLUICE_RUN",
-              staged.Name(), rank,
-              rank == disputed ? "its earlier writer"
-                               : fmt::format("the earlier writer of rank {}", disputed),
-              Describe(fenced), rank == disputed ? "this one" : "the new one");
-}
-
-// Every rank's put is judged as if the fenced writers had proved to be alive.
-Status CheckSafeWithoutVerdict(const Leases& fenced, const StagedStep& staged, Rank rank,
-                               const Putter& putter) {
-  if (fenced.empty() || IsUntouched(staged)) return {};
-  std::pair<LogIndex, Rank> first(kWhenApplied, 0);
-  fenced.ForEachAttached([&](Rank place, const Leases::Entry& writer, SessionId /*session*/) {
-    first = std::min(first, std::pair(writer.opened_at, place));
-  });
-  const WriterLease earliest = fenced.at(first.second);
-  Clash feared{earliest.opened_at, {}, earliest.run.name, {}};
-  feared.ranks.Add(RankAt(first.second));
-  if (IsSafeInClash(feared, staged, putter)) return {};
-  return AwaitEndOf(earliest, RankAt(first.second), staged, rank);
-}
-
-Status CheckNoRival(const Writers& writers, const StagedStep& staged, Rank rank,
-                    const Putter& putter) {
-  for (const auto& [place, fenced] : FencedOf(writers, rank)) {
-    if (!NeedsNoVerdict(fenced, staged, putter)) return AwaitEndOf(fenced, rank, staged, rank);
-  }
-  if (!writers.clash || IsUntouched(staged) || IsSafeInClash(*writers.clash, staged, putter)) {
-    return CheckSafeWithoutVerdict(writers.fenced, staged, rank, putter);
-  }
-  return Fail(Code::kConflict,
-              "{}: rank {} is refused, since the step could be half of each of two copies of a "
-              "model: {}. Give each copy a stream of its own, and rewind this one. To replace a "
-              "rank, end its old process first, or give both the same $SLUICE_RUN",
-              staged.Name(), rank, writers.clash->evidence);
-}
-
-// A writer of the run whose lease holds.
-std::optional<std::pair<Rank, WriterLease>> FindRunning(const Leases& leases, const RunName& run,
-                                                        const std::set<Rank>& lost) {
+// The first lease of a run that `is_wanted` names, for which `fits(rank, entry)` holds.
+std::optional<WriterLease> FindLease(const Leases& leases, const auto& is_wanted,
+                                     const auto& fits) {
   for (const auto& [first, page] : leases.pages) {
-    if (std::ranges::count(page.runs, run.name, &RunName::name) == 0) continue;
+    if (std::ranges::none_of(page.runs, is_wanted, &RunName::name)) continue;
     for (const Leases::Entry& entry : page.entries) {
-      const Rank rank = RankAt(first + entry.place);
-      if (page.runs[entry.run].name != run.name || lost.contains(rank)) continue;
-      if (WriterLease lease = page.LeaseOf(entry); lease.renewed()) return {{rank, lease}};
+      if (is_wanted(page.runs[entry.run].name) && fits(first + entry.place, entry))
+        return page.LeaseOf(entry);
     }
   }
   return std::nullopt;
 }
 
-// For a run with no running writer: whether one of them has gone without ending.
-bool HasDied(const Leases& leases, const RunName& run) {
-  return std::ranges::any_of(std::views::values(leases.pages), [&](const auto& page) {
-    return std::ranges::any_of(page.entries, [&](const Leases::Entry& entry) {
-      return entry.state == Attachment::kAttached && page.runs[entry.run].name == run.name;
-    });
-  });
+bool HasOpened(const Stream& stream, const Putter& putter, Rank rank) {
+  const auto [page, entry] = stream.writers.leases.Locate(rank);
+  return entry != nullptr && page->runs[entry->run].name == putter.run;
 }
 
-Status CheckSameName(const Writers& writers, const StagedStep& staged, const Putter& putter) {
-  const RunName& first = staged.authors.run;
-  if (putter.run.empty() || first.name.empty() || IsSameRun(putter.run, first.name)) return {};
-  if (IsOfJob(first.name)) return {};
-  const auto refuse = [&](Code code, const std::string& why) {
-    return Fail(code,
-                "{} is being filled by run {}, {}, so run {} cannot put to it. Give each copy of a "
-                "model a stream of its own, and all ranks of one copy the same $SLUICE_RUN",
-                staged.Name(), Quoted(first.name), why, Quoted(putter.run));
-  };
-  auto running = FindRunning(writers.leases, first, writers.lost);
-  if (!running) running = FindRunning(writers.fenced, first, {});
-  if (running) {
-    return refuse(Code::kNotYet, fmt::format("whose rank {} ({}) has neither ended nor been lost",
-                                             running->first, Describe(running->second)));
-  }
-  // A script is many processes, and nothing shows that it has ended. But one launch may follow
-  // another to fill the same step.
-  if (!first.given() || staged.authors.run_died || HasDied(writers.leases, first)) return {};
-  return refuse(Code::kConflict, "which is not overdue yet");
+bool HasOpenedEveryPart(const Stream& stream, const StagedStep& staged, const Putter& putter) {
+  const auto has_opened = [&](Rank rank) { return HasOpened(stream, putter, rank); };
+  return std::ranges::all_of(staged.contents.puts, has_opened, &Put::participant) &&
+         std::ranges::all_of(staged.sealed.Members(), has_opened);
 }
 
-void NoteDeath(State& state, const Stream& stream, const RunName& run) {
-  if (run.name.empty()) return;
-  for (const Step step : stream.steps.unfinished) {
-    Authors& authors = state.FindLive(stream, step)->authors;
-    authors.run_died = authors.run_died || authors.run.name == run.name;
+bool MayInherit(const StagedStep& staged, const Putter& putter) {
+  return putter.unnamed && staged.authors.run.unnamed && !staged.authors.rivalled &&
+         !IsMixed(staged);
+}
+
+bool IsOneProcess(const WriterLease& one, const WriterLease& other) {
+  return one.session == other.session ||
+         (one.process != 0 && one.process == other.process && one.host == other.host);
+}
+
+Objection NeedsName(const StagedStep& staged, const std::string& why, Timeout patience = {}) {
+  std::string message = fmt::format(
+      "{} needs a run's name, since {}. Start the whole launch, or the script that makes these "
+      "puts, with `sluice run -- COMMAND`",
+      staged.Name(), why);
+  if (!IsUntouched(staged)) message += ". " + HowToGoOn(staged);
+  return {{Code::kInvalidArgument, std::move(message)}, patience};
+}
+
+Objection Unrepeated(const StagedStep& staged, Rank rank, Timeout patience = {}) {
+  const bool rivalled = staged.authors.rivalled;
+  return {{Code::kConflict,
+           fmt::format("{} has a part of rank {} from another run{}, which this run has not "
+                       "repeated. {}",
+                       staged.Name(), rank,
+                       rivalled ? " that was still alive when its rank was opened again" : "",
+                       HowToGoOn(staged))},
+          patience};
+}
+
+// The nearest step that the rank has sealed for its own run was checked in the same way.
+std::optional<Objection> ObjectionToSkip(const State& state, const Stream& stream, Step step,
+                                         const Putter& putter) {
+  const StagedStep* skipped = nullptr;
+  const std::set<Step>& unfinished = stream.steps.unfinished;
+  for (auto next = unfinished.lower_bound(step); next != unfinished.begin();) {
+    const StagedStep& staged = *state.FindLive(stream, *--next);
+    if (staged.origin || staged.epoch != stream.epoch()) continue;
+    if (HasAll(staged, putter.run) && HasSealed(staged, putter.rank)) break;
+    if (Owes(staged, putter.run, putter.rank) && !MayInherit(staged, putter)) skipped = &staged;
   }
+  if (skipped == nullptr) return std::nullopt;
+  // A job may begin while the one before it finishes its last step.
+  const auto is_taken = [&](Rank rank) { return HasOpened(stream, putter, rank); };
+  const bool is_stuck = IsOverdue(*skipped) || skipped->sealed.Lacks(putter.rank) ||
+                        std::ranges::any_of(skipped->sealed.FirstAbsent(), is_taken);
+  return Unrepeated(*skipped, putter.rank,
+                    is_stuck ? Timeout() : skipped->declaration().fill_timeout);
+}
+
+// A writer that opened before the putter did may be of the dead process that this one replaces.
+std::optional<Objection> ObjectionToFirstPut(const Stream& stream, const StagedStep& staged,
+                                             const Putter& putter) {
+  const std::optional<WriterLease> other = FindLease(
+      stream.writers.leases, [&](const std::string& run) { return run != putter.run; },
+      [&](Rank rank, const Leases::Entry& writer) {
+        return rank < staged.declaration().participants && writer.opened_at > putter.opened_at &&
+               writer.state == Attachment::kAttached && writer.token != Token{} &&
+               !stream.writers.lost.contains(rank);
+      });
+  if (!other || putter.opened_at == 0) return std::nullopt;
+  return NeedsName(staged, Describe(*other) + " has opened another of its ranks");
+}
+
+std::optional<Objection> ObjectionToHeir(const Stream& stream, const StagedStep& staged) {
+  const std::optional<WriterLease> earlier = FindLease(
+      stream.writers.fenced, [&](const std::string& run) { return run == staged.authors.run.name; },
+      [](Rank /*place*/, const Leases::Entry& /*writer*/) { return true; });
+  if (!earlier) return std::nullopt;
+  return Objection{
+      {Code::kNotYet,
+       fmt::format("{} waits until its earlier writer, {}, has ended, since this one may be a "
+                   "second copy of the model. If it replaces that one, end that process",
+                   staged.Name(), Describe(*earlier))},
+      kPatienceForProcess};
+}
+
+std::optional<Objection> ObjectionToNewcomer(const Stream& stream, const StagedStep& staged,
+                                             const Putter& putter) {
+  if (putter.unnamed && !HasOpenedEveryPart(stream, staged, putter)) {
+    return NeedsName(staged, "another process has put a part of it", kPatienceForThread);
+  }
+  if (MayInherit(staged, putter)) return ObjectionToHeir(stream, staged);
+  if (Owes(staged, putter.run, putter.rank)) return Unrepeated(staged, putter.rank);
+  const Rank rank = FirstRankThatOwes(staged, putter.run);
+  if (!HasOpened(stream, putter, rank)) return Unrepeated(staged, rank, kPatienceForProcess);
+  const WriterLease owing = stream.writers.leases.at(rank);
+  if (putter.opened_at != 0 && IsOneProcess(owing, stream.writers.leases.at(putter.rank))) {
+    if (!staged.authors.rivalled) return std::nullopt;
+    return Unrepeated(staged, rank);
+  }
+  const bool runs = owing.renewed() && !stream.writers.lost.contains(rank);
+  const Timeout fill_timeout = staged.declaration().fill_timeout;
+  return Unrepeated(staged, rank, std::max(kPatienceForProcess, runs ? fill_timeout : Timeout()));
+}
+
+void HandOver(State& state, StagedStep& staged, const Putter& putter) {
+  staged.authors.run = {std::string(putter.run), putter.unnamed};
+  staged.authors.rivalled = false;
+  staged.repeats.runs.clear();
+  ReckonStep(state, staged);
 }
 
 }  // namespace
@@ -199,141 +166,103 @@ Status CheckRunName(const std::string& name) {
   return name.empty() ? Status() : CheckName("run", name);
 }
 
-void NoteSuccession(State& state, Stream& stream, const SetWriter& open) {
+void NoteSuccession(Stream& stream, const SetWriter& open) {
   Writers& writers = stream.writers;
   const Rank rank = open.participant;
   for (const auto& [place, earlier] : FencedOf(writers, rank)) {
-    if (Replaces(open, earlier)) writers.fenced.Erase(place);
+    if (earlier.run.name == open.run.name) writers.fenced.Erase(place);
   }
-  std::optional<WriterLease> holder = writers.leases.Find(rank);
-  if (!holder || holder->session == open.session) return;
-  if (writers.clash && writers.clash->ranks.Has(rank)) {
-    writers.clash->ranks.Erase(rank);
-    if (writers.clash->ranks.empty()) writers.clash.reset();
+  const std::optional<WriterLease> holder = writers.leases.Find(rank);
+  if (!holder || !holder->run.unnamed || holder->run.name == open.run.name || !holder->renewed() ||
+      writers.lost.contains(rank)) {
+    return;
   }
-  if (holder->state != Attachment::kAttached) return;
-  if (!holder->renewed() || writers.lost.contains(rank)) {
-    return NoteDeath(state, stream, holder->run);
-  }
-  if (Replaces(open, *holder)) return;
-  holder->opened_at = state.index;
-  if (writers.fenced.empty()) writers.contested.reset();  // That dispute has ended in a death.
-  AddFenced(writers, rank, *holder);
+  Rank place = rank;
+  while (place / kMaxRanks + 1 < kMostFenced && writers.fenced.Find(place)) place += kMaxRanks;
+  writers.fenced.Set(place, *holder);
 }
 
-void NoteFencedDead(State& state, Stream& stream, Rank rank, Token token) {
+// That it was alive outlasts it, since its error is about to end it.
+void NoteFateOfFenced(State& state, Stream& stream, Rank rank, Token token, bool alive) {
   for (const auto& [place, earlier] : FencedOf(stream.writers, rank)) {
     if (earlier.token != token) continue;
     stream.writers.fenced.Erase(place);
-    NoteDeath(state, stream, earlier.run);
+    if (!alive) continue;
+    for (const Step step : stream.steps.unfinished) {
+      Authors& authors = state.FindLive(stream, step)->authors;
+      authors.rivalled = authors.rivalled || authors.run.name == earlier.run.name;
+    }
   }
 }
 
-// One live rank speaks for all: its error is about to end the others.
-void NoteFencedAlive(Stream& stream, Rank rank, Token token) {
-  Writers& writers = stream.writers;
-  const std::map<Rank, WriterLease> fenced = FencedOf(writers, rank);
-  const auto leases = std::views::values(fenced);
-  const auto found = std::ranges::find(leases, token, &WriterLease::token);
-  if (found == leases.end()) return;
-  const WriterLease& earlier = *found;
-  if (!writers.clash) {
-    writers.clash = Clash{earlier.opened_at,
-                          {},
-                          earlier.run.name,
-                          fmt::format("{} opened rank {} while {} was still running it",
-                                      Describe(writers.leases.Find(rank).value_or(WriterLease{})),
-                                      rank, Describe(earlier))};
+Putter PutterOf(const Stream& stream, Rank rank, const Author& author) {
+  const auto [page, entry] = stream.writers.leases.Locate(rank);
+  if (author.tenure == 0 || entry == nullptr || entry->token == Token{}) {
+    return {rank, author.run, author.unnamed};
   }
-  Clash& clash = *writers.clash;
-  for (const auto& [place, lease] : std::exchange(writers.fenced, {}).All()) {
-    clash.fenced_at = std::min(clash.fenced_at, lease.opened_at);
-    if (!clash.ranks.Has(RankAt(place))) clash.ranks.Add(RankAt(place));
-  }
+  const RunName& run = page->runs[entry->run];
+  return {rank, run.name, run.unnamed, entry->opened_at};
 }
 
-Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
-                   const Author& author) {
-  const Putter putter = PutterOf(stream, staged, rank, author);
-  const Status unrivalled =
-      putter.opened_at != 0 ? CheckNoRival(stream.writers, staged, rank, putter) : Status();
-  return unrivalled ? CheckSameName(stream.writers, staged, putter) : unrivalled;
-}
-
-bool MayBeNamelessCopy(const Stream& stream, const StagedStep& staged, Rank rank,
-                       const Author& author) {
-  const Putter putter = PutterOf(stream, staged, rank, author);
-  if (putter.opened_at == 0) return false;
-  const auto is_like = [&](std::string_view other) {
-    return putter.run.empty() ? other.empty() : IsSameRun(putter.run, other);
-  };
-  const std::optional<Clash>& clash = stream.writers.clash;
-  if (clash && clash->ranks.Has(rank) && (putter.run.empty() || is_like(clash->first_run)))
-    return true;
-  return std::ranges::any_of(FencedOf(stream.writers, rank), [&](const auto& fenced) {
-    return is_like(NameThatCounts(fenced.second.run, staged));
-  });
-}
-
-Mixing MixingOf(const Authors& authors) {
-  const bool of_many_clients = authors.newest_open != 0 && authors.session == SessionId{};
-  return of_many_clients && !(authors.all_of_run && authors.run.given()) ? Mixing::kPossible
-                                                                         : Mixing::kRuledOut;
-}
-
-std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged, Rank rank,
-                               const Author& author) {
-  return PutterOf(stream, staged, rank, author).run;
-}
-
-void ForgetJobsFor(StagedStep& staged, std::string_view run) {
-  if (run.empty() || IsOfJob(run) || !IsOfJob(staged.authors.run.name)) return;
-  staged.authors.run = {};
-  staged.repeats.runs.clear();
-}
-
-void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
-                const Author& author) {
-  const Putter putter = PutterOf(stream, staged, rank, author);
-  Authors& authors = staged.authors;
-  const bool same_run = IsSameRun(putter.run, authors.run.name);
+std::optional<Objection> ObjectionTo(const State& state, const Stream& stream, Step step,
+                                     const Putter& putter, bool seals) {
+  // Scripts take no ranks, so those of several runs may each fill their own steps of one stream.
   if (putter.opened_at != 0) {
-    const bool first = authors.newest_open == 0;
-    authors.all_of_run = !putter.run.empty() && (first || (authors.all_of_run && same_run));
-    authors.session = first || authors.session == putter.session ? putter.session : SessionId{};
-    authors.newest_open = std::max(authors.newest_open, putter.opened_at);
+    if (auto skip = ObjectionToSkip(state, stream, step, putter)) return skip;
   }
-  if (!putter.run.empty()) authors.run_died = false;
-  // A job's name does not replace that of one of its steps, which tells more runs apart.
-  const bool says_less = putter.run.size() <= authors.run.name.size() && same_run;
-  if (!putter.run.empty() && !says_less) {
-    authors.run = {std::string(putter.run), putter.launched};
+  const StagedStep* const staged = state.FindLive(stream, step);
+  if (staged == nullptr) return std::nullopt;
+  const bool has_one_rank = staged->declaration().participants == 1;
+  if (putter.unnamed_script()) {
+    if (has_one_rank && seals && IsUntouched(*staged)) return std::nullopt;
+    return NeedsName(*staged, "this command puts only a part of it");
+  }
+  if (IsUntouched(*staged)) {
+    if (!putter.unnamed || has_one_rank) return std::nullopt;
+    return ObjectionToFirstPut(stream, *staged, putter);
+  }
+  if (HasAll(*staged, putter.run)) return std::nullopt;
+  std::optional<Objection> objection = ObjectionToNewcomer(stream, *staged, putter);
+  if (objection) objection->progress = CountRepeated(*staged, putter.run);
+  return objection;
+}
+
+Status CheckRepeat(const StagedStep& staged, const Putter& putter, const RunsPart& part) {
+  if (!part.seal || MayInherit(staged, putter) ||
+      !OwesPut(staged, putter.run, putter.rank, part.put))
+    return {};
+  return Fail(Unrepeated(staged, putter.rank).refusal);
+}
+
+void NoteAuthor(State& state, StagedStep& staged, const Putter& putter) {
+  if (!HasAll(staged, putter.run) && !MayInherit(staged, putter)) {
+    CountRunsApart(staged);
     ReckonStep(state, staged);
+  } else if (putter.run != staged.authors.run.name) {
+    HandOver(state, staged, putter);
   }
 }
 
-// A named run that has filled a step alone has every rank, unless some that are in use lie past it.
-void EndClashIfWon(const State& state, Stream& stream, const StagedStep& complete) {
-  Writers& writers = stream.writers;
-  const Authors& winner = complete.authors;
-  if (!writers.clash || !winner.all_of_run || winner.newest_open < writers.clash->fenced_at ||
-      IsSameRun(winner.run.name, writers.clash->first_run)) {
-    return;
-  }
-  Step ranks_in_use = writers.clash->ranks.End();
-  writers.leases.ForEachAttached(
-      [&](Rank rank, const Leases::Entry& /*writer*/, SessionId /*session*/) {
-        if (!writers.lost.contains(rank)) ranks_in_use = std::max<Step>(ranks_in_use, rank + 1);
-      });
-  const auto may_be_anothers = [&](Step step) {
-    const StagedStep& staged = *state.FindLive(stream, step);
-    return !IsUntouched(staged) &&
-           !(staged.authors.all_of_run && IsSameRun(staged.authors.run.name, winner.run.name));
-  };
-  if (complete.declaration().participants >= ranks_in_use &&
-      std::ranges::none_of(stream.steps.unfinished, may_be_anothers)) {
-    writers.clash.reset();
-  }
+// A repeat does not take the step from a run that may yet finish it.
+void NoteRepeat(State& state, StagedStep& staged, const Putter& putter, const RunsPart& part) {
+  if (putter.run != staged.authors.run.name) CountRunsApart(staged);
+  NoteRunHas(state, staged, putter.run, part);
+  if (IsMixed(staged) && HasAll(staged, putter.run)) HandOver(state, staged, putter);
+}
+
+std::string HowToGoOn(const StagedStep& staged) {
+  const std::string stream = ShellWord(staged.stream);
+  const std::string accept =
+      IsMixed(staged) ? fmt::format(
+                            "accept both runs' parts with `sluice put {} {} "
+                            "--participant 0 --offset 0 /dev/null`, given no name, and then ",
+                            stream, staged.step)
+                      : "";
+  return fmt::format(
+      "To continue the run that began the step, {}use `sluice run --name {} -- COMMAND`. To put "
+      "the step anew, rewind first with `sluice rewind {} {}`. A second copy of a model needs a "
+      "stream of its own",
+      accept, ShellWord(staged.authors.run.name), stream, staged.step);
 }
 
 }  // namespace sluice::core

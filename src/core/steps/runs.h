@@ -1,60 +1,67 @@
-// A step has one run: two live copies of a model never fill one between them.
+// A step has one run. Names say which, and a process that was given none is a run by itself.
 //
-// A rank that is restarted makes the same calls as a rank of a second copy. Two things tell them
-// apart, and the second needs no names.
+// A run adds to another's step once it has repeated all of that, so that
+// whoever is refused leaves the step as its own run can finish it. Until then:
 //
-// 1. Their names differ. A launcher's counts only if the launch is large enough to have all of the
-//    step's ranks, since a model may be started in parts, and a rank restarted alone.
-// 2. The writer that it fenced is alive. The newcomer's puts wait until that one's lease lapses. If
-//    it is told of the fence first, the stream has a Clash. That outlasts the first copy, which
-//    ends only because it was fenced. A renewal proves nothing, since it may have been on its way.
+// | The part that it owes is of                     | Its put                                |
+// |-------------------------------------------------|----------------------------------------|
+// | The put's own rank, here or in an earlier step  | Is refused                             |
+// | A rank that the put's own process has open      | Is taken, lest it wait for itself. See |
+// |                                                 | repeats.h                              |
+// | Any other rank                                  | Waits for a while, and is then refused |
 //
-// | The put is from                            | The step has puts of             | The put   |
-// |--------------------------------------------|----------------------------------|-----------|
-// | A writer whose fenced one may be alive     | Others, or awaits other ranks    | Waits     |
-// | Any writer, while such a one may be alive  | Writers that may be another copy | Waits     |
-// | Any writer, in a clash                     | Writers that may be another copy | Conflict  |
-// | A named run                                | Another, which has a live writer | Waits     |
-// | A named run                                | Another, given by the user, that | Conflict  |
-// |                                            | has neither died nor been late   |           |
-//
-// A run that is let into another's step must still repeat that one's puts: see repeats.h.
-//
-// A script may be named after its batch job. That name counts only against other such names, since
-// a script may also put a rank for a program of any name.
+// An unnamed process fills its steps alone. It inherits another's, with no repeat, if it has opened
+// all the ranks that have parts there, and that one is dead. The proof is that a fenced writer's
+// lease lapses before it is told of the fence. A renewal proves nothing, since it may have been on
+// its way.
 #pragma once
 
 #include <string>
 
 #include "core/records/state.h"
+#include "core/steps/repeats.h"
 
 namespace sluice::core {
 
 [[nodiscard]] Status CheckRunName(const std::string& name);
 
 // For an open that is about to replace the rank's lease.
-void NoteSuccession(State& state, Stream& stream, const SetWriter& open);
-// Do nothing unless that writer is in `fenced`. One that has ended counts as dead.
-void NoteFencedDead(State& state, Stream& stream, Rank rank, Token token);
-void NoteFencedAlive(Stream& stream, Rank rank, Token token);
+void NoteSuccession(Stream& stream, const SetWriter& open);
+// Does nothing unless that writer is in `fenced`. One that has ended counts as dead.
+void NoteFateOfFenced(State& state, Stream& stream, Rank rank, Token token, bool alive);
 
-// For a put of the rank's owner, or one that takes no rank, that would add to the step.
-[[nodiscard]] Status CheckOneRun(const Stream& stream, const StagedStep& staged, Rank rank,
-                                 const Author& author);
-// Whether the put's writer took its rank from one that may be alive, and no names tell them apart.
-[[nodiscard]] bool MayBeNamelessCopy(const Stream& stream, const StagedStep& staged, Rank rank,
-                                     const Author& author);
-// For a step that has just become complete.
-[[nodiscard]] Mixing MixingOf(const Authors& authors);
-// The name of the put's run, or none if that does not count for the step.
-[[nodiscard]] std::string_view RunThatCounts(const Stream& stream, const StagedStep& staged,
-                                             Rank rank, const Author& author);
-// Before a new put of that run is noted.
-void ForgetJobsFor(StagedStep& staged, std::string_view run);
-// Once the put has added to the step.
-void NoteAuthor(State& state, const Stream& stream, StagedStep& staged, Rank rank,
-                const Author& author);
-// For a step that has just become complete.
-void EndClashIfWon(const State& state, Stream& stream, const StagedStep& complete);
+// What the rules need to know of a put's writer. Every commit makes one, so it copies no name.
+struct Putter {
+  Rank rank = 0;
+  std::string_view run;  // Empty for an unnamed script.
+  bool unnamed = false;
+  LogIndex opened_at = 0;  // 0 without a lease.
+
+  [[nodiscard]] bool unnamed_script() const { return unnamed && run.empty(); }
+};
+[[nodiscard]] Putter PutterOf(const Stream& stream, Rank rank, const Author& author);
+
+// Why a put may not add to a step.
+struct Objection {
+  Error refusal;
+  Timeout patience{};  // It is worth waiting so long, and anew whenever `progress` changes.
+  std::uint64_t progress = 0;
+
+  [[nodiscard]] Error WhileWaiting() const { return {Code::kNotYet, refusal.message}; }
+};
+// The step need not have been declared.
+[[nodiscard]] std::optional<Objection> ObjectionTo(const State& state, const Stream& stream,
+                                                   Step step, const Putter& putter, bool seals);
+
+// For a put that only repeats. A rank's seal comes after all its other puts.
+[[nodiscard]] Status CheckRepeat(const StagedStep& staged, const Putter& putter,
+                                 const RunsPart& part);
+
+// Just before a put that met no objection adds to the step.
+void NoteAuthor(State& state, StagedStep& staged, const Putter& putter);
+void NoteRepeat(State& state, StagedStep& staged, const Putter& putter, const RunsPart& part);
+
+// What to do about a step that a run has come to, and does not repeat.
+[[nodiscard]] std::string HowToGoOn(const StagedStep& staged);
 
 }  // namespace sluice::core

@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "core/steps/group_ranks.h"
-#include "core/steps/repeats.h"
+#include "core/steps/runs.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -390,26 +390,22 @@ Error WhyUnsealed(const State& state, const StagedStep& staged) {
             staged.step};
   }
   if (staged.repeats.awaited) {
-    return {
-        IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
-        fmt::format("{} has puts of two runs, and opens once {} has repeated those of {}; "
-                    "if its values differ, rewind the stream to this step and put it again. "
-                    "If the two are one model, accept each of those ranks' parts with `sluice "
-                    "put STREAM {} --participant RANK --offset 0 /dev/null`, and in future give "
-                    "its launches one $SLUICE_RUN",
-                    staged.Name(),
-                    staged.repeats.crashed.empty() ? "run " + Quoted(staged.authors.run.name)
-                                                   : "the later launch",
-                    missing, staged.step),
-        IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
+    return {IsOverdue(staged) ? Code::kIncomplete : Code::kNotYet,
+            fmt::format(
+                "{} has puts of two runs, and opens once the later has repeated those of {}. {}",
+                staged.Name(), missing, HowToGoOn(staged)),
+            IsOverdue(staged) ? std::optional(staged.step) : std::nullopt};
   }
   if (IsOverdue(staged)) {
-    return {Code::kIncomplete,
-            fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
-                        "restart what is missing, or release the step to give it up",
-                        staged.Name(), missing, staged.declaration().fill_timeout.count(),
-                        WhichAreSilent(stream, staged)),
-            staged.step};
+    const RunName& run = staged.authors.run;
+    return {
+        Code::kIncomplete,
+        fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
+                    "restart what is missing{}, or release the step to give it up",
+                    staged.Name(), missing, staged.declaration().fill_timeout.count(),
+                    WhichAreSilent(stream, staged),
+                    run.name.empty() || IsUntouched(staged) ? "" : " in run " + Quoted(run.name)),
+        staged.step};
   }
   return {Code::kNotYet,
           fmt::format("{} is still waiting for {}; try again later", staged.Name(), missing)};
@@ -419,14 +415,11 @@ Status CheckNoneStranded(const State& state, const Stream& stream, std::string_v
   if (!stream.closed()) return {};
   for (const Step step : stream.steps.unfinished) {
     const StagedStep& staged = state.steps.at(stream.steps.live.at(step));
-    if (!staged.repeats.awaited || staged.epoch != stream.epoch() ||
-        !IsSameRun(run, staged.authors.run.name)) {
-      continue;
-    }
+    if (!staged.repeats.awaited || staged.epoch != stream.epoch()) continue;
     // A rank that the run has yet to open may still repeat its part.
     const auto has_ended = [&](Rank rank) {
       const std::optional<WriterLease> writer = stream.writers.leases.Find(rank);
-      return writer && writer->state == Attachment::kClosed && IsSameRun(run, writer->run.name);
+      return writer && writer->state == Attachment::kClosed && writer->run.name == run;
     };
     if (std::ranges::any_of(staged.sealed.FirstAbsent(), has_ended)) {
       return Fail(Code::kConflict, "the stream has closed, but {}",

@@ -114,8 +114,9 @@ bool LacksLease(const Stream& stream, Rank rank) {
 
 std::string Describe(const WriterLease& writer) {
   if (writer.host.empty()) return "another writer";
-  return fmt::format("process {} on {}{}", writer.process, Quoted(writer.host),
-                     writer.run.name.empty() ? "" : ", of run " + Quoted(writer.run.name));
+  return fmt::format(
+      "process {} on {}{}", writer.process, Quoted(writer.host),
+      writer.run.unnamed || writer.run.name.empty() ? "" : ", of run " + Quoted(writer.run.name));
 }
 
 void DropLeases(Stream& stream) {

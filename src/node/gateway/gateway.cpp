@@ -234,7 +234,7 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room
   room.reset();
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->refusal && !grant->needs_body &&
-      !grant->repeat_only && !InOutage()) {
+      !grant->repeat_only && !grant->lease_dropped && !InOutage()) {
     begin.parcel->spent_ms += (self_.loop.Now() - arrived) / 1ms;
     const Destination granted =
         DestinationIn(*lookups_.FindLive(grant->generation), begin.participant);
@@ -256,7 +256,37 @@ wire::Grant Gateway::Committed(wire::Grant grant, Rank participant) const {
 std::optional<Destination> Gateway::GuessDestination(const wire::Begin& begin) {
   if (!begin.parcel || InOutage()) return std::nullopt;
   const std::optional<Destination> guess = forerunner_.Guess(begin);
-  return guess && lookups_.CheckAuthor(begin) ? guess : std::nullopt;
+  return guess && !lookups_.ObjectionTo(begin) ? guess : std::nullopt;
+}
+
+io::Coroutine<Status> Gateway::AwaitOwnRun(const wire::Begin& begin, Instant deadline,
+                                           OnHeld& on_held) {
+  constexpr Duration kLookEvery = 50ms;  // A repeat changes nothing that others sleep on.
+  std::optional<std::pair<Timeout, std::uint64_t>> last;
+  Instant since;
+  for (bool current = false;;) {
+    std::optional<core::Objection> objection = lookups_.ObjectionTo(begin);
+    if (!objection) co_return Status();
+    const Instant now = self_.loop.Now();
+    if (const std::pair terms(objection->patience, objection->progress); last != terms) {
+      last = terms;
+      since = now;
+      if (objection->patience > Timeout()) on_held(objection->WhileWaiting());
+    }
+    const bool is_patient = std::chrono::floor<Timeout>(now - since) < objection->patience;
+    if (is_patient && now < deadline) {
+      current = false;
+      auto moment = io::Sleep(self_.loop, std::min(kLookEvery, deadline - now));
+      co_await moment;
+    } else if (is_patient && objection->refusal.code != Code::kInvalidArgument) {
+      co_return Fail(objection->WhileWaiting());
+    } else if (std::exchange(current, true)) {
+      co_return Fail(std::move(objection->refusal));
+    } else {
+      auto synced = CatchUp();
+      co_await synced;
+    }
+  }
 }
 
 Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room,
@@ -271,15 +301,15 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
   const Instant began = self_.loop.Now();
   Instant advise_at = Instant::max();
   std::optional<bool> told_agreed;  // A put may wait for its step's declaration, and then for room.
-  for (bool asked_ledger = false, current = false;;) {
+  for (bool asked_ledger = false;;) {
     if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
         InOutage()) {
       drop_body();
     }
-    if (Status may = lookups_.CheckAuthor(begin); !may) {
-      if (IsRetryable(may.error().code) || std::exchange(current, true)) co_return may.error();
-      auto synced = CatchUp();
-      co_await synced;
+    if (lookups_.ObjectionTo(begin)) {
+      drop_body();
+      auto waiting = AwaitOwnRun(begin, deadline, on_held);
+      if (Status may = co_await waiting; !may) co_return std::move(may.error());
       continue;
     }
     // A stale grant is harmless, because the commit goes through the log.

@@ -88,6 +88,8 @@ class Gateway {
       Instant deadline);
   [[nodiscard]] std::optional<Destination> GuessDestination(const wire::Begin& begin);
   [[nodiscard]] wire::Grant Committed(wire::Grant grant, Rank participant) const;
+  // Ends once nothing speaks against the put's writer, or fails with what does.
+  io::Coroutine<Status> AwaitOwnRun(const wire::Begin& begin, Instant deadline, OnHeld& on_held);
   Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room, OnHeld& on_held);
   // Asks for a catalog that is not in the ledger, and ends when the caller should look again. It
   // fails if the call is to give up. `staged` need last only until this first waits.

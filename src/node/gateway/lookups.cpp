@@ -72,6 +72,15 @@ bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
          put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
+// Then it is for the ledger to judge.
+bool MayAddNothing(const core::StagedStep& staged, const wire::Begin& begin,
+                   const core::Putter& putter) {
+  if (staged.repeats.awaited || (putter.unnamed_script() && core::IsMixed(staged))) return true;
+  if (begin.outline) return NeedsNoBytes(staged, *begin.outline);
+  return !begin.declare.declaration &&
+         std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
+}
+
 }  // namespace
 
 Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Begin& begin) const {
@@ -81,21 +90,28 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Begin& begin)
                       });
 }
 
-Status Lookups::CheckAuthor(const wire::Begin& begin) const {
-  Status may;
+std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) const {
+  std::optional<core::Objection> objection;
   const Rank rank = begin.participant;
+  const Step step = begin.declare.step;
   const auto judge = [&](const core::Stream& stream) -> Result<const core::StagedStep*> {
-    may = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure);
-    const core::StagedStep* const staged = state_.FindLive(stream, begin.declare.step);
-    if (may && staged != nullptr && staged->epoch == begin.epoch && staged->sealed.Lacks(rank) &&
-        !staged->repeats.awaited) {
-      may = core::CheckOneRun(stream, *staged, rank, begin.author);
+    const core::StagedStep* const staged = state_.FindLive(stream, step);
+    const core::Putter putter = core::PutterOf(stream, rank, begin.author);
+    if (Status owns = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure); !owns) {
+      objection = {std::move(owns.error())};
+    } else if (staged != nullptr ? staged->epoch == begin.epoch && staged->sealed.Lacks(rank)
+                                 : !stream.history.freed.Has(step)) {
+      // Without its lease, only the commit tells the writer's run.
+      if (begin.author.tenure != 0 && putter.opened_at == 0) return staged;
+      objection = core::ObjectionTo(state_, stream, step, putter, /*seals=*/true);
+      if (objection && staged != nullptr && MayAddNothing(*staged, begin, putter))
+        objection.reset();
     }
     return staged;
   };
   // A writer of another epoch is refused for that.
   std::ignore = SearchStream(state_, begin.stream, begin.epoch, begin.life, {}, judge);
-  return may;
+  return objection;
 }
 
 Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,

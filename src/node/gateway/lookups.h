@@ -7,6 +7,7 @@
 #include "core/admission/waits.h"
 #include "core/cluster/disk_copies.h"
 #include "core/records/state.h"
+#include "core/steps/runs.h"
 #include "wire/control_messages.h"
 
 namespace sluice::node {
@@ -40,8 +41,8 @@ class Lookups {
                                           const core::StagedStep& staged) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;
 
-  // Fails if the put's writer is fenced, or of another run than its step.
-  [[nodiscard]] Status CheckAuthor(const wire::Begin& begin) const;
+  // If the put's writer is fenced, or its run may not add to the step.
+  [[nodiscard]] std::optional<core::Objection> ObjectionTo(const wire::Begin& begin) const;
   [[nodiscard]] std::optional<Step> StepToPinEarly(const wire::Open& open) const;
   // The answer to a Begin, if the step allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::StagedStep& staged,

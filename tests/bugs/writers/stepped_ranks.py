@@ -16,7 +16,7 @@ RANK = """
 """
 
 
-def start(lab: Lab, rank: int, **variables: int) -> subprocess.Popen[bytes]:
+def start(lab: Lab, rank: int, **variables: object) -> subprocess.Popen[bytes]:
     settings = [f"{name}={value}" for name, value in variables.items()]
     return lab.rank(RANK.format(rank=rank), "env", *settings)
 

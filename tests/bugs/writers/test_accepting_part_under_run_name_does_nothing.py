@@ -10,8 +10,8 @@ def test_accepting_part_under_run_name_does_nothing(lab: Lab, trigger: bool) -> 
     old.put(0, filled(1), halves)
     old.detach()
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
-    with cluster.connect().writer("s", 1, run="new") as new:
-        new.put(0, filled(1), halves, start=(1,))
+    new = [cluster.connect().writer("s", rank, run="new") for rank in range(2)]
+    new[1].put(0, filled(1), halves, start=(1,))
 
     env = {"SLUICE_RUN": "new"} if trigger else {}
     done = cluster.sluice("put", "s", 0, "--participant", 0, "--offset", 0, "/dev/null", env=env)

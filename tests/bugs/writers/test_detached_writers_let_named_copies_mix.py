@@ -26,7 +26,7 @@ def test_detached_writers_let_named_copies_mix(lab: Lab, trigger: bool) -> None:
     ranks = {
         (job, rank): lab.rank(
             RANK.format(rank=rank, value=job, detaches=trigger),
-            *("env", f"SLURM_JOB_ID={job}", "SLURM_STEP_ID=0", "SLURM_STEP_NUM_TASKS=2"),
+            *("env", f"SLUICE_RUN={job}"),
         )
         for job in (1, 2)
         for rank in (0, 1)

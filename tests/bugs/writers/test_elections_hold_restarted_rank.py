@@ -1,7 +1,7 @@
 """A restarted rank's put waits for its dead predecessor for as long as elections follow each other.
 
-Trigger: a rank is killed and started again at once, while the lead changes every second or two.
-Other puts go on meanwhile.
+Trigger: an unnamed program is killed and started again at once, while the lead changes every second
+or two. Other puts go on meanwhile.
 """
 
 import time
@@ -16,10 +16,14 @@ def test_elections_hold_restarted_rank(lab: Lab, trigger: bool) -> None:
     cluster.start_all()
     client = cluster.connect()
     halves = declaration(200, participants=2, fill_timeout=600)
-    first = client.writer("s", 0)
-    first.put(0, filled(100), halves)
-    old = lab.rank("writer = client.writer('s', 1); print(); input()")
-    put = client.writer("s", 1).start_put(0, filled(100), halves, start=(100,), timeout=None)
+    old = lab.rank("""
+        writer = client.writer("s", 0)
+        writer.put(0, filled(100), declaration(200, participants=2, fill_timeout=600))
+        print()
+        input()
+    """)
+    writers = [client.writer("s", rank) for rank in range(2)]
+    put = writers[1].start_put(0, filled(100), halves, start=(100,), timeout=None)
     old.kill()
 
     others, served = client.writer("other"), 0

@@ -28,7 +28,7 @@ RANK = """
 def test_late_rank_of_one_mpiexec_strands_step(
     lab: Lab, trigger: bool, pauses: bool, slurm_step: str
 ) -> None:
-    launch = "env", "SLURM_JOB_ID=3", f"SLURM_STEP_ID={slurm_step}", "PMI_SIZE=2"
+    launch = "env", "SLUICE_RUN=a", "SLURM_JOB_ID=3", f"SLURM_STEP_ID={slurm_step}", "PMI_SIZE=2"
     cluster = lab.up("--nodes", 3)
     early = lab.rank(RANK.format(rank=0), *launch)
     if trigger:

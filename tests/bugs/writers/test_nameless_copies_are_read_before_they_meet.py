@@ -1,8 +1,8 @@
-"""Copies that nothing names make the calls of one model, until one touches the other's rank."""
+"""Copies that nothing names make the calls of one model, so neither may put a part of a step."""
 
 import pytest
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 RANK = """
     with client.writer("s", {rank}) as writer:
@@ -10,7 +10,6 @@ RANK = """
 """
 
 
-@open_bug("nameless_copies_are_read_before_they_meet")
 @pytest.mark.parametrize("way", ["by hand", "unseen mpiexec", "script", "array"])
 def test_nameless_copies_are_read_before_they_meet(lab: Lab, trigger: bool, way: str) -> None:
     cluster = lab.up("--nodes", 3)
@@ -24,6 +23,6 @@ def test_nameless_copies_are_read_before_they_meet(lab: Lab, trigger: bool, way:
             cluster.sluice("put", "s", 0, *place, "-", stdin=bytes([copy]), env=env)
         else:
             lab.rank(RANK.format(rank=rank, copy=copy), "env", *launch)
-    got: list[int] = []
-    error_of(lambda: got.extend(cluster.connect().reader("s", "consumers").next()["bytes"][:]))
+    reader, got = cluster.connect().reader("s", "consumers", timeout=1), list[int]()
+    error_of(lambda: got.extend(reader.next()["bytes"][:]))
     expect(len(set(got)) < 2, f"the step has the values of copies {got}")

@@ -5,15 +5,11 @@ from stepped_ranks import put, start
 from lab import Lab, expect
 
 
-def srun(job: int, step: int = 0, tasks: int = 2) -> dict[str, int]:
-    return {"SLURM_JOB_ID": job, "SLURM_STEP_ID": step, "SLURM_STEP_NUM_TASKS": tasks}
-
-
 def test_old_clash_stops_restarted_rank(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3)
-    first = [start(lab, rank, **srun(1)) for rank in range(2)]
+    first = [start(lab, rank, SLUICE_RUN=1) for rank in range(2)]
     assert [put(rank, 0) for rank in first] == ["ok", "ok"]
-    second = [start(lab, rank, **srun(2)) for rank in range(2)]
+    second = [start(lab, rank, SLUICE_RUN=2) for rank in range(2)]
     if trigger:
         assert "Fenced" in put(first[0], 1)
     for rank in first:
@@ -22,6 +18,6 @@ def test_old_clash_stops_restarted_rank(lab: Lab, trigger: bool) -> None:
         assert [put(rank, step) for rank in second] == ["ok", "ok"]
     second[1].kill()
     second[1].wait()
-    second[1] = start(lab, 1, **srun(2, step=1, tasks=1))
+    second[1] = start(lab, 1, SLUICE_RUN=2)
     answers = [put(rank, 20) for rank in second]
     expect(answers == ["ok", "ok"], answers)

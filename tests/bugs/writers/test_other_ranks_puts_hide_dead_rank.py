@@ -3,12 +3,15 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import Lab, error_of, expect
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 2
 
 
+@pytest.mark.usefixtures("one_run")
 def test_other_ranks_puts_hide_dead_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     terms = ["--participants", 2, "--consumers", 1, "--fill-timeout", FILL_TIMEOUT]

@@ -25,7 +25,9 @@ def restart(lab: Lab, cluster: Cluster, *, settings: str = "") -> sluice.Writer:
     old.wait()
     cluster.await_status(lambda now: any(step["state"] == "incomplete" for step in now["buffers"]))
     other = cluster.connect().writer("s", 1, run="new")
+    held = cluster.connect().writer("s", 0, run="new")
     other.put(0, filled(1, 2), start=(1,))
+    held.detach()
     return other
 
 
@@ -63,7 +65,8 @@ def test_later_seal_adopts_dead_runs_part(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     other = restart(lab, cluster)
     rank = cluster.connect().writer("s", 0, run="new")
-    rank.put(1, filled(1, 2), declaration(2, participants=2), seal=trigger)
+    halves = declaration(2, participants=2)
+    assert "rewind" in str(error_of(lambda: rank.put(1, filled(1, 2), halves, seal=trigger)))
     expect_no_mixed_step(cluster)
     other.detach()
 

@@ -1,12 +1,11 @@
-"""Starting the ranks of a clash again clears it (docs/runs.md)."""
+"""Two copies that have met leave nothing that stops the next start."""
 
 from functools import partial
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("ranks_conflict_while_clash_is_restarted")
 def test_ranks_conflict_while_clash_is_restarted(lab: Lab, trigger: bool) -> None:
     """Both copies have ended. Two of the new ranks put before the third has opened."""
     cluster = lab.up("--nodes", 3)

@@ -26,10 +26,10 @@ def test_refused_rank_adopts_dead_runs_part(lab: Lab, trigger: bool, way: str) -
     halves = declaration(2, participants=2, fill_timeout=1, attrs={"job": job})
     new = [cluster.connect().writer("s", rank, run="new") for rank in range(2)]
     if trigger and way == "begins next step first":
-        new[0].put(1, filled(1, 2), halves, seal=False)
+        error_of(lambda: new[0].put(1, filled(1, 2), halves, seal=False))
     refusal = error_of(lambda: new[0].put(0, filled(1, 2), halves))
     assert isinstance(refusal, sluice.errors.ConflictError)
-    new[0].put(1, filled(1, 2), halves)
+    error_of(lambda: new[0].put(1, filled(1, 2), halves))
     error_of(lambda: new[1].put(0, filled(1, 2), start=(1,)))
 
     if cluster.status()["buffers"][0]["state"] == "ready":

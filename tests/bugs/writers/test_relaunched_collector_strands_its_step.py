@@ -2,7 +2,9 @@
 
 import sys
 
-from lab import Cluster, Lab, Outcome, declaration, expect, filled, open_bug, run
+from advice import run_to_continue
+
+from lab import Cluster, Lab, Outcome, declaration, error_of, expect, filled, run
 
 STAGE = """
 import os, sys, sluice
@@ -19,18 +21,18 @@ with client.writer("days") as writer:
 """
 
 
-def launch_twice(lab: Lab, *, named: bool) -> tuple[Cluster, Outcome]:
+def launch(step: int, name: str, *words: str) -> Outcome:
+    srun = {"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "1", "SLURM_STEP_ID": str(step)}
+    return run(sys.executable, "-c", STAGE, *words, env=srun | {"SLUICE_RUN": name})
+
+
+def crashed(lab: Lab, name: str) -> Cluster:
     cluster = lab.up()
     with cluster.connect().writer("hours") as model:
         for number in range(6):
             model.put(number, filled(1), declaration(1))
-
-    srun = {"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "1"}
-    srun |= {"SLUICE_RUN": "one"} if named else {}
-    assert run(sys.executable, "-c", STAGE, "crash", env=srun | {"SLURM_STEP_ID": "0"}).code == 1
-    second = run(sys.executable, "-c", STAGE, env=srun | {"SLURM_STEP_ID": "1"})
-    assert cluster.steps("hours") == []
-    return cluster, second
+    assert launch(0, name, "crash").code == 1
+    return cluster
 
 
 def expect_every_day(cluster: Cluster) -> None:
@@ -38,21 +40,33 @@ def expect_every_day(cluster: Cluster) -> None:
     expect(days == [2 * filled(1)["a"].tobytes()] * 3, days)
 
 
-@open_bug("relaunched_collector_strands_its_step")
-def test_relaunched_collector_strands_its_step(lab: Lab, trigger: bool) -> None:
-    cluster, _ = launch_twice(lab, named=not trigger)
+def test_relaunched_collector_strands_its_step(lab: Lab) -> None:
+    cluster = crashed(lab, "")
+    launch(1, "").must()
     states = [step["state"] for step in cluster.status()["buffers"]]
     expect(states == ["ready"] * 3, f"every hour is put and freed, and the days are {states}")
+    expect_every_day(cluster)
 
 
 def test_relaunched_collector_is_told_and_keeps_its_data(lab: Lab) -> None:
-    cluster, second = launch_twice(lab, named=False)
-    expect(second.code != 0 and "step 0 has puts of two runs" in second.err, second)
-    cluster.sluice("put", "days", 0, "--participant", 0, "--offset", 0, "/dev/null").must()
+    cluster = crashed(lab, "first")
+    launch(2, run_to_continue(launch(1, "second").err)).must()
     expect_every_day(cluster)
 
 
 def test_relaunched_collector_of_one_name_needs_no_operator(lab: Lab) -> None:
-    cluster, second = launch_twice(lab, named=True)
-    expect(second.code == 0, second)
+    cluster = crashed(lab, "one")
+    launch(1, "one").must()
     expect_every_day(cluster)
+
+
+def test_a_rank_that_repeats_only_its_seal_is_told(lab: Lab) -> None:
+    """It had released the input of its first put, and died before that of its last."""
+    client = lab.up("--nodes", 3).connect()
+    layout = declaration(3, participants=2)
+    first = client.writer("s", 0, run="first")
+    for place in range(2):
+        first.put(0, filled(1), layout, start=(place,), seal=place == 1)
+    second = client.writer("s", 0, run="second")
+    refusal = error_of(lambda: second.put(0, filled(1), layout, start=(1,)))
+    expect(run_to_continue(refusal) == "first", refusal)

@@ -5,10 +5,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from advice import run_to_continue
 
 import sluice
-from lab import Cluster, Lab, Outcome, declaration, error_of, expect, filled, open_bug, run
+from lab import Cluster, Lab, Outcome, declaration, error_of, expect, filled, run
 from lab.adios import ENVIRONMENT, PREFIX
+from lab.commands import SLUICE
 
 STAGE = """
 import os, sys, time, sluice
@@ -28,51 +30,34 @@ with client.writer("out", rank) as writer:
 """
 
 
-def launch_twice(lab: Lab, *, named: bool) -> tuple[Cluster, Outcome]:
-    """Gives how the second launch ended."""
+@pytest.mark.parametrize("told", [False, True])
+def test_relaunched_stage_strands_sealed_step(lab: Lab, told: bool) -> None:
+    """A launch under a new name fails, and the name that it is given lets the step be read."""
     mpiexec = PREFIX / "bin/mpiexec"
     if not mpiexec.exists():
         pytest.skip("there is no mpiexec")
     cluster = lab.up()
     client = cluster.connect()
     Path("stage.py").write_text(STAGE)
-    launch = [mpiexec, "--oversubscribe", "--bind-to", "none", "-n", 2, sys.executable, "stage.py"]
-    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)} | ({"SLUICE_RUN": "one"} if named else {})
+    stage = [mpiexec, "--oversubscribe", "--bind-to", "none", "-n", 2, sys.executable, "stage.py"]
     layout = sluice.Declaration([sluice.Array("a", "float64", 2)], consumers={"stage": 2})
 
+    def launch(naming: list[str], *words: str) -> Outcome:
+        env = ENVIRONMENT | {"TMPDIR": str(lab.folder)}
+        return run(SLUICE, "run", *naming, "--", *stage, *words, env=env)
+
+    naming = [] if told else ["--name", "one"]
     with client.writer("in") as model:
         model.put(0, {"a": np.array([1.0, 2.0])}, layout)
-        assert run(*launch, "crash", env=env).code != 0
-    second = run(*launch, env=env)
+        assert launch(naming, "crash").code != 0
+    if told:
+        second = launch([])
+        expect(second.code != 0, second)
+        naming = ["--name", run_to_continue(second.err)]
+    launch(naming).must()
     assert cluster.steps("in") == []
-    return cluster, second
-
-
-@open_bug("relaunched_stage_strands_sealed_step")
-def test_relaunched_stage_strands_sealed_step(lab: Lab, trigger: bool) -> None:
-    cluster, _ = launch_twice(lab, named=not trigger)
-    reader = cluster.connect().reader("out", "g", timeout=3 if trigger else 60)
-    error = error_of(reader.next)
-    expect(
-        error is None, f"both ranks have sealed, their input is freed, and a reader gets {error}"
-    )
-    assert reader.open(0)["a"][:].tolist() == [2, 4]
-
-
-def test_relaunched_stage_strands_step_in_silence(lab: Lab, trigger: bool) -> None:
-    """The stage is told, and the command that it is given lets the step be read."""
-    cluster, second = launch_twice(lab, named=not trigger)
-    if trigger:
-        advice = "sluice put STREAM 0 --participant RANK --offset 0 /dev/null"
-        expect(second.code != 0 and advice in second.err, second)
-        for rank in range(2):
-            cluster.sluice(
-                "put", "out", 0, "--participant", rank, "--offset", 0, "/dev/null"
-            ).must()
-    else:
-        second.must()
-    steps = cluster.connect().reader("out", "g")
-    assert [step.keep()["a"][:].tolist() for step in steps] == [[2, 4]]
+    read = [step.keep()["a"][:].tolist() for step in client.reader("out", "g")]
+    expect(read == [[2, 4]], read)
 
 
 @pytest.mark.parametrize("goes_on_first", [False, True])
@@ -98,11 +83,7 @@ def test_only_an_operator_accepts_a_dead_runs_part(
         if way == "close":
             new[0].close()
         elif way != "operator":
-            waits = way == "waiting put"
-            assert (
-                bool(error_of(lambda: new[0].put(1, filled(1), halves, timeout=2 if waits else 60)))
-                == waits
-            )
+            run_to_continue(error_of(lambda: new[0].put(1, filled(1), halves)))
 
     if goes_on_first:
         go_on()
@@ -126,9 +107,10 @@ def relaunch(lab: Lab) -> tuple[Cluster, sluice.Client, sluice.Writer]:
     old.reader("in", "consumers").next().release()
     crashed.detach()
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    writer = new.writer("s", run="new")
     with cluster.connect().writer("s", 1, run="new") as other:
         other.put(0, filled(1), halves, start=(1,))
-    return cluster, new, new.writer("s", run="new")
+    return cluster, new, writer
 
 
 @pytest.mark.parametrize("end", ["close", "any_of", "detach", "failed put", "unread"])
@@ -148,13 +130,19 @@ def test_no_end_of_a_writer_adopts(lab: Lab, end: str) -> None:
     assert cluster.status()["buffers"][0]["state"] == "ready"
 
 
-@open_bug("relaunched_stage_awaits_own_output")
-def test_relaunched_stage_awaits_own_output(lab: Lab, trigger: bool) -> None:
-    """Its next input comes only once the step is read. Until then, it may yet put other values."""
-    cluster, client, writer = relaunch(lab)
-    assert error_of(client.reader("in", "consumers", timeout=1).next)
-    if not trigger:
-        writer.put(0, filled(1))
+def test_relaunched_stage_awaits_own_output(lab: Lab) -> None:
+    """Rank 0 has put its part, and gets its next input only once the step is read."""
+    cluster = lab.up("--nodes", 3)
+    halves = declaration(2, participants=2, fill_timeout=0.2)
+    with cluster.connect().writer("s", 0, run="old") as crashed:
+        crashed.put(0, filled(1), halves)
+    lab.rank("writer = client.writer('s', 0, run='new'); print(); input()")
+
+    def put(name: str) -> None:
+        writer = cluster.connect().writer("s", 1, run=name)
+        writer.put(0, filled(1), halves, start=(1,), timeout=None)
+
+    put(run_to_continue(error_of(lambda: put("new"))))
     expect(cluster.status()["buffers"][0]["state"] == "ready", "the step does not open")
 
 
@@ -171,12 +159,13 @@ def test_only_the_close_that_strands_a_step_fails(lab: Lab, last: int) -> None:
     expect(isinstance(error_of(new[last].close), sluice.errors.ConflictError), "nobody is told")
 
 
-def test_a_rank_may_close_before_another_opens_to_repeat(lab: Lab) -> None:
+def test_a_rank_may_close_before_another_repeats(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
     halves = declaration(2, participants=2, fill_timeout=0.2)
-    for rank, name in [(0, "old"), (1, "new"), (0, "new")]:
-        with cluster.connect().writer("s", rank, run=name) as writer:
-            writer.put(0, filled(1), halves, start=(rank,))
-        if name == "old":
-            cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
+    with cluster.connect().writer("s", 0, run="old") as old:
+        old.put(0, filled(1), halves)
+    new = [cluster.connect().writer("s", rank, run="new") for rank in range(2)]
+    for rank in (1, 0):
+        new[rank].put(0, filled(1), halves, start=(rank,))
+        new[rank].close()
     assert cluster.status()["buffers"][0]["state"] == "ready"

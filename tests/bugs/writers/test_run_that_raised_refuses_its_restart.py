@@ -10,12 +10,12 @@ OLD_RANK = """
 """
 
 
-def test_run_that_raised_refuses_its_restart(lab: Lab, trigger: bool) -> None:
+def test_run_that_raised_refuses_its_restart(lab: Lab) -> None:
     cluster = lab.up()
     assert lab.rank(OLD_RANK).wait() == 1
 
-    ranks = [1] if trigger else [1, 0]
-    new = [cluster.connect().writer("s", rank, run="new") for rank in ranks]
     halves = declaration(2, participants=2, fill_timeout=600)
-    error = error_of(lambda: new[0].put(0, filled(1), halves, start=(1,)))
+    rest = cluster.connect().writer("s", 1, run="new").start_put(0, filled(1), halves, start=(1,))
+    cluster.connect().writer("s", 0, run="new").put(0, filled(1), halves)
+    error = error_of(rest.wait)
     expect(error is None, f"the first run has died, and its restart gets {error}")

@@ -9,8 +9,8 @@ from sluice.errors import FencedError
 def test_small_step_ends_clash_of_copies(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     ones, twos = ({"a": np.full(1, value, "uint8")} for value in (1, 2))
-    first = [cluster.connect().writer("s", rank) for rank in range(2)]
-    second = cluster.connect().writer("s", 0)
+    first = [cluster.connect().writer("s", rank, run="first") for rank in range(2)]
+    second = cluster.connect().writer("s", 0, run="second")
     assert isinstance(error_of(lambda: first[0].put(0, ones, declaration(1))), FencedError)
     if trigger:
         error_of(lambda: second.put(0, twos, declaration(1), timeout=4))
