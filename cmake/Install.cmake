@@ -21,7 +21,8 @@ install(TARGETS sluice RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS sluice_shared EXPORT Sluice RUNTIME_DEPENDENCY_SET needed
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${vendor_dir})
 install(DIRECTORY include/sluice TYPE INCLUDE)
-install(FILES ${PROJECT_BINARY_DIR}/fortran/sluice.f90 DESTINATION ${fortran_dir})
+install(FILES ${PROJECT_BINARY_DIR}/fortran/sluice.f90 bindings/fortran/sluice_mpi.f90
+        DESTINATION ${fortran_dir})
 
 # tl::expected is part of the C++ ABI, so users get the very header that the library was built with.
 find_file(SLUICE_EXPECTED_HEADER tl/expected.hpp REQUIRED)

@@ -86,5 +86,28 @@ We printed the descriptors that gfortran 12 and 16 pass, in the hope of refusing
 | `cells%d`, through `class(*)` | Under 12, a packed array at the cells' address. The program's own elements are wrong too |
 | `integer, pointer :: p(:) => a` | A null pointer, which by the standard is an absent `start`. The program's own `p(1)` is 0 |
 
-Each is what a right program passes for other values, so no check can tell. `test_gfortran_miscompiles_arguments` asserts
-that Sluice stores just what the program itself reads.
+The first two are what a right program passes for other values, so no check can tell. `test_gfortran_miscompiles_arguments`
+asserts that Sluice stores just what the program itself reads. We were wrong about the third.
+
+## The null pointer
+
+An optional argument cannot tell it from an absent one, but a required argument gets its descriptor. So the plan was to give
+`put` and `get` one form with `start` and one without, and to refuse a null address. A trial showed what that would break:
+a model's own wrapper, which passes on an optional `start` that is absent.
+
+| Passed to a required argument | gfortran 12 and 16 | flang 22 |
+|---|---|---|
+| An initialised pointer | Address, offset and span are 0 | Right |
+| `=> null()` | The same | No address |
+| An unallocated array | No address, and an offset of -1 | No address |
+| An absent array of assumed or explicit shape | No address, and a span of 4 | A crash, if its shape is assumed |
+| An absent array of assumed rank | No descriptor | A crash |
+
+So only gfortran gets the required form. The module has no preprocessor, but a kind may depend on `compiler_version()`:
+4-byte integers match the required form under gfortran and the optional one elsewhere, and the spare form takes 2-byte ones.
+Under gfortran the first two rows are refused, and the rest count as absent, as before. `every`, and the `start` and `count`
+of statistics, had the same fault and get the same forms.
+
+**Cost.** A pointer that is declared `=> null()` and never associated is refused under gfortran, though the standard makes it
+absent. `-Wall` may warn of a local `start` that is never allocated. The module takes 8.7 s to compile at `-O2`, where it took 7.2 s. A `shape` or `dims` that is such a pointer still counts as
+absent. The first declares a scalar, to which the put is refused, and the second leaves the axes unnamed.

@@ -23,7 +23,7 @@ def main(stream: str, *numbers: int) -> None:
     client = sluice.connect()
     if subscribes:
         client.subscribe(stream, "bench", max_lag=1)
-    reader = (client.worker if subscribes == 2 else client.reader)(stream, "bench")
+    reader = client.worker(stream, "bench") if subscribes == 2 else client.reader(stream, "bench")
     with client.writer(stream) as writer:
         for number in range(steps):
             for n, plane in enumerate(planes):

@@ -37,7 +37,7 @@ Patience StepFinder::Connect() const {
 }
 
 Reader StepFinder::OpenReader() const {
-  return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0));
+  return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0, {.ranks = 1}));
 }
 
 // Every rank does so, since only a reader that is opened afterwards states the group's size.

@@ -48,6 +48,15 @@ sluice_code sluice_connect_interruptible(const char* cluster_file, int64_t timeo
 
 void sluice_client_free(sluice_client* client) { Destroy(client); }
 
+sluice_code sluice_draw_run_name(char* name) {
+  return Guard([&] {
+    const std::size_t length =
+        DrawRunName().copy(Required(name, "place for the name"), SLUICE_RUN_NAME_BYTES - 1);
+    name[length] = '\0';
+    return Status();
+  });
+}
+
 sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
                                uint32_t participant, int64_t timeout_ms, sluice_writer** writer) {
   return sluice_open_writer_of_run(client, stream, participant, nullptr, nullptr, timeout_ms,
@@ -70,8 +79,17 @@ sluice_code sluice_open_writer_of_run(const sluice_client* client, const char* s
 
 sluice_code sluice_open_reader(const sluice_client* client, const char* stream, const char* group,
                                uint32_t rank, sluice_reader** reader) {
+  return sluice_open_reader_of_ranks(client, stream, group, rank, 0, reader);
+}
+
+sluice_code sluice_open_reader_of_ranks(const sluice_client* client, const char* stream,
+                                        const char* group, uint32_t rank, uint32_t ranks,
+                                        sluice_reader** reader) {
+  ReaderOptions options;
+  if (ranks > 0) options.ranks = ranks;
   return Create(reader, [&] {
-    return Unwrap(client).OpenReader(Required(stream, "stream"), Required(group, "group"), rank);
+    return Unwrap(client).OpenReader(Required(stream, "stream"), Required(group, "group"), rank,
+                                     options);
   });
 }
 

@@ -1,25 +1,45 @@
 # Joins the parts of the Fortran module into the one file that users compile.
 #
-# The lines between `!<` and `!>` are repeated for each element type, with @dtype@ and @type@ set.
-# If they mention @index@, they are also repeated for both kinds of index. Only the first kind is
-# @optional@, so that a call without indices matches just one procedure.
+# The lines between `!<` and `!>` are repeated for each of these that they mention:
+#   @dtype@             an element type, which is declared as @type@
+#   @start@, @other@    a form of an optional list of numbers: see sluice_arguments. It is declared
+#                       with the kind list_@start@ and with @start_optional@, and a statement that
+#                       uses it begins with @if_start@(NAME).
 set(dtypes int8 int16 int32 int64 float32 float64 complex64 complex128 bool)
 set(types "integer(c_int8_t)" "integer(c_int16_t)" "integer(c_int32_t)" "integer(c_int64_t)"
           "real(c_float)" "real(c_double)" "complex(c_float_complex)" "complex(c_double_complex)"
           "logical(c_bool)")
 
-function(sluice_repeat_for_types block result)
-  if(block MATCHES "@index@")
-    string(REPLACE "@index@" int32 narrow "${block}")
-    string(REPLACE "@optional@" ", optional" narrow "${narrow}")
-    string(REPLACE "@index@" int64 wide "${block}")
-    string(REPLACE "@optional@" "" block "${narrow}${wide}")
+function(sluice_repeat_for_forms block list)
+  set(text "${${block}}")
+  if(NOT text MATCHES "@${list}@")
+    return()
   endif()
   set(copies "")
-  foreach(dtype type IN ZIP_LISTS dtypes types)
-    string(CONFIGURE "${block}" copy @ONLY)
+  foreach(form ${ARGN})
+    string(REPLACE "@${list}@" ${form} copy "${text}")
+    if(form STREQUAL optional)
+      string(REPLACE "@${list}_optional@" ", optional" copy "${copy}")
+      string(REGEX REPLACE "@if_${list}@(\\([a-z]+\\))" "if (present\\1)" copy "${copy}")
+    else()
+      string(REGEX REPLACE "@${list}_optional@|@if_${list}@\\([a-z]+\\) " "" copy "${copy}")
+    endif()
     string(APPEND copies "${copy}")
   endforeach()
+  set(${block} "${copies}" PARENT_SCOPE)
+endfunction()
+
+function(sluice_repeat lines result)
+  sluice_repeat_for_forms(lines start optional required wide)
+  sluice_repeat_for_forms(lines other optional required)
+  set(copies "${lines}")
+  if(lines MATCHES "@dtype@")
+    set(copies "")
+    foreach(dtype type IN ZIP_LISTS dtypes types)
+      string(CONFIGURE "${lines}" copy @ONLY)
+      string(APPEND copies "${copy}")
+    endforeach()
+  endif()
   set(${result} "${copies}" PARENT_SCOPE)
 endfunction()
 
@@ -31,7 +51,7 @@ function(sluice_assemble output)
     string(APPEND text "\n${contents}")
   endforeach()
   while(text MATCHES " *!<\n(([^!]|![^>])*\n) *!>\n")
-    sluice_repeat_for_types("${CMAKE_MATCH_1}" copies)
+    sluice_repeat("${CMAKE_MATCH_1}" copies)
     string(REPLACE "${CMAKE_MATCH_0}" "${copies}" text "${text}")
   endwhile()
   # Under -fno-automatic, which old models need, any other procedure's locals would be static.

@@ -7,7 +7,7 @@ module sluice_c_api
   implicit none
   public
 
-  integer, parameter :: max_axes = 8
+  integer, parameter :: max_axes = 8, run_name_bytes = 21
 
   type, bind(c) :: c_array
     type(c_ptr) :: name = c_null_ptr
@@ -45,6 +45,13 @@ module sluice_c_api
     integer(c_int64_t) :: count = 0
     real(c_double) :: minimum = 0, maximum = 0, mean = 0
     integer(c_int64_t) :: integer_minimum = 0, integer_maximum = 0  ! Of an array of integers.
+  end type
+
+  ! Processes that open writers or readers together. Module sluice_mpi makes this of a communicator.
+  type, bind(c) :: sluice_ranks
+    integer(c_int32_t) :: rank = 0, size = 0
+    integer(c_int64_t) :: handle = 0
+    type(c_funptr) :: maximize = c_null_funptr
   end type
 
   type, bind(c) :: c_subscription
@@ -183,12 +190,34 @@ module sluice_c_api
       integer(c_int64_t), value :: timeout
       type(c_ptr), intent(out) :: writer
     end function
-    integer(c_int) function c_open_reader(client, stream, group, rank, reader) &
-        bind(c, name="sluice_open_reader")
+    integer(c_int) function c_open_writer_together(client, stream, ranks, run, first_step, &
+        timeout, writer) bind(c, name="sluice_open_writer_together")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), run(*)
+      type(sluice_ranks), value :: ranks
+      integer(c_int64_t), intent(in), optional :: first_step
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: writer
+    end function
+    integer(c_int) function c_draw_run_name(name) bind(c, name="sluice_draw_run_name")
+      import
+      character(c_char), intent(out) :: name(*)
+    end function
+    integer(c_int) function c_open_reader_together(client, stream, group, ranks, reader) &
+        bind(c, name="sluice_open_reader_together")
       import
       type(c_ptr), value :: client
       character(c_char), intent(in) :: stream(*), group(*)
-      integer(c_int32_t), value :: rank
+      type(sluice_ranks), value :: ranks
+      type(c_ptr), intent(out) :: reader
+    end function
+    integer(c_int) function c_open_reader(client, stream, group, rank, ranks, reader) &
+        bind(c, name="sluice_open_reader_of_ranks")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      integer(c_int32_t), value :: rank, ranks
       type(c_ptr), intent(out) :: reader
     end function
     integer(c_int) function c_open_worker(client, stream, group, stand_by, timeout, worker) &

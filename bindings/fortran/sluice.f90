@@ -5,7 +5,7 @@
 module sluice
   use sluice_arrays
   use sluice_attributes, only: sluice_attribute
-  use sluice_c_api, only: sluice_statistics
+  use sluice_c_api, only: sluice_ranks, sluice_statistics
   use sluice_handles
   use sluice_lists
   use sluice_pieces

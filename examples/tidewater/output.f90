@@ -1,8 +1,10 @@
 ! Hands the model's fields to Sluice. No other part of the model knows about staging.
 module output
   use grid
+  use mpi_f08, only: MPI_COMM_WORLD
   use ocean
   use sluice
+  use sluice_mpi
   implicit none
   private
   public :: open_output, write_output, close_output
@@ -31,7 +33,8 @@ contains
     call layout%add_consumers("analysis", readers, status); call check()
 
     call client%connect(status); call check()
-    call client%open_writer("ocean", me, writer, status); call check()
+    ! Rank 0 draws the run's name, which tells this launch from any other.
+    call client%open_writer("ocean", sluice_ranks_of(MPI_COMM_WORLD), writer, status); call check()
   end subroutine
 
   ! Land tiles have no rank, so they read as the fill value.

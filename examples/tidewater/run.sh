@@ -31,5 +31,5 @@ for ((rank = 0; rank < readers; rank++)); do
 done
 # Open MPI needs leave to run more ranks than there are cores.
 # Ranks that spin while they wait would starve each other on a busy machine.
-OMPI_MCA_rmaps_base_oversubscribe=1 OMPI_MCA_mpi_yield_when_idle=1 sluice run -- mpiexec -n 7 tidewater $readers
+OMPI_MCA_rmaps_base_oversubscribe=1 OMPI_MCA_mpi_yield_when_idle=1 mpiexec -n 7 tidewater $readers
 for process in "${analysis[@]}"; do wait "$process"; done

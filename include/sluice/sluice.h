@@ -228,6 +228,22 @@ sluice_code sluice_call_retry(sluice_call* call, int64_t timeout_ms);
 // Cancels the call if it is still running.
 void sluice_call_free(sluice_call* call);
 
+// ---- A job's ranks
+
+// Processes that open writers or readers together. sluice/mpi.h makes this of a communicator.
+typedef struct sluice_ranks {
+  uint32_t rank;
+  uint32_t size;
+  int64_t handle;
+  // Collective. Replaces each value by its greatest on any rank. False if that has failed.
+  bool (*maximize)(int64_t handle, int64_t* values, int count);
+} sluice_ranks;
+
+#define SLUICE_RUN_NAME_BYTES 21
+// Writes a name that no other run has, in that many bytes with its NUL. One process draws it, and
+// tells the others.
+sluice_code sluice_draw_run_name(char* name);
+
 // ---- Writing
 
 typedef struct sluice_writer sluice_writer;
@@ -236,12 +252,19 @@ typedef struct sluice_writer sluice_writer;
 // cancelled, the stream closes again, but those writers may have been fenced.
 sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
                                uint32_t participant, int64_t timeout_ms, sluice_writer** writer);
-// `run` names this copy of the model. NULL or empty: $SLUICE_RUN, or else the launcher's name.
+// `run` names this copy of the model. NULL or empty: $SLUICE_RUN, which `sluice run` sets.
 // `first_step` points to the number of the stream's very first step, or is NULL.
 sluice_code sluice_open_writer_of_run(const sluice_client* client, const char* stream,
                                       uint32_t participant, const char* run,
                                       const uint64_t* first_step, int64_t timeout_ms,
                                       sluice_writer** writer);
+
+// Collective, also on a rank whose client is NULL. Either all succeed, or all get the same error.
+// The run's name is the one that any rank was given, or else one that rank 0 draws.
+sluice_code sluice_open_writer_together(const sluice_client* client, const char* stream,
+                                        sluice_ranks ranks, const char* run,
+                                        const uint64_t* first_step, int64_t timeout_ms,
+                                        sluice_writer** writer);
 
 // Flags of a put.
 enum {
@@ -287,6 +310,14 @@ typedef struct sluice_reader sluice_reader;
 
 sluice_code sluice_open_reader(const sluice_client* client, const char* stream, const char* group,
                                uint32_t rank, sluice_reader** reader);
+// `ranks` is the size of its group, as this reader's job has it. 0: it does not say.
+sluice_code sluice_open_reader_of_ranks(const sluice_client* client, const char* stream,
+                                        const char* group, uint32_t rank, uint32_t ranks,
+                                        sluice_reader** reader);
+// Collective, as sluice_open_writer_together is. The ranks are the whole group.
+sluice_code sluice_open_reader_together(const sluice_client* client, const char* stream,
+                                        const char* group, sluice_ranks ranks,
+                                        sluice_reader** reader);
 void sluice_reader_free(sluice_reader* reader);
 
 // Waits until every participant has sealed step `number`.

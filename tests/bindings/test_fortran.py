@@ -77,6 +77,7 @@ def build(
         "precision",
         "thin",
         "buffered",
+        "null_lists",
     ],
 )
 @pytest.mark.usefixtures("cluster")

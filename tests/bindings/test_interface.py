@@ -10,13 +10,14 @@ LIBRARY = BUILD / "lib/libsluice.so"
 C_HEADER = (ROOT / "include/sluice/sluice.h").read_text()
 PUBLIC_CPP = re.compile(
     r"sluice::((Client|Writer|Reader|Observer|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
-    r"|IndexList::(Of|size)|Version|CodeName|StateName|SizeOf|DTypeName)"
+    r"|IndexList::(Of|size)|Version|DrawRunName|Open(Writer|Reader)Together"
+    r"|CodeName|StateName|SizeOf|DTypeName)"
 )
 
 
 def exported() -> set[str]:
     names = run("nm", "--dynamic", "--defined-only", "--demangle", "-j", LIBRARY).splitlines()
-    return {re.split(r"[(@]", name)[0] for name in names if not name.startswith("SLUICE_")}
+    return {re.split(r"[(@[]", name)[0] for name in names if not name.startswith("SLUICE_")}
 
 
 def test_it_exports_the_c_header_and_public_cpp_and_nothing_else() -> None:

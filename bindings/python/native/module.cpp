@@ -8,6 +8,7 @@
 
 #include "calls.h"
 #include "client/archive_calls.h"
+#include "client/run_variables.h"
 #include "convert.h"
 #include "packing/conversion.h"
 #include "packing/marks.h"
@@ -235,9 +236,11 @@ void BindClient(const py::module_& module) {
                           options, ToTimeout(timeout));
            })
       .def("open_reader",
-           [](const Client& self, Arg stream, Arg group, Arg rank) {
+           [](const Client& self, Arg stream, Arg group, Arg rank, Arg ranks) {
+             ReaderOptions options;
+             if (!ranks.is_none()) options.ranks = ToUint32(ranks, "ranks");
              return Await(&Client::OpenReader, self, ToText(stream, "a stream"),
-                          ToText(group, "a group"), ToUint32(rank, "a rank"), ReaderOptions{});
+                          ToText(group, "a group"), ToUint32(rank, "a rank"), options);
            })
       .def("open_worker",
            [](const Client& self, Arg stream, Arg group, bool stand_by, Arg timeout) {
@@ -311,6 +314,8 @@ py::bytes MarksAsRead(const Declaration& of_one_array,
 
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
+  module.def("draw_run_name", &DrawRunName);
+  module.def("run_name_in_environment", [] { return FromText(client::RunNameInEnvironment()); });
   module.def("nearest_bfloat16", [](double value) -> float { return Bfloat16(value); });
   module.def("marks_as_read", &MarksAsRead);
   module.def("check_timeout",

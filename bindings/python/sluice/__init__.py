@@ -18,6 +18,7 @@ from ._observer import Observer
 from ._reader import Reader, Worker
 from ._statistics import Statistics
 from ._step import Step
+from ._together import draw_run_name
 from ._variable import Variable
 from ._writer import PendingPut, Writer
 from .errors import SluiceError
@@ -42,6 +43,7 @@ __all__ = [
     "Worker",
     "Writer",
     "connect",
+    "draw_run_name",
     "errors",
     "status",
 ]

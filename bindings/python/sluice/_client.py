@@ -5,6 +5,8 @@ from __future__ import annotations
 import os
 import sys
 from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from . import _native
@@ -13,16 +15,25 @@ from ._handle import Handle
 from ._model import DEFAULT_TIMEOUT, Declaration, compiled
 from ._observer import Observer
 from ._reader import Reader, Worker
+from ._together import Communicator, agree_on_name, on_all
 from ._workers import Origin
 from ._writer import Writer
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, SluiceError
 from .status import ClusterStatus, Subscription
 
 
 def connect(
-    cluster: str | os.PathLike[str] | None = None, *, timeout: float | None = DEFAULT_TIMEOUT
+    cluster: str | os.PathLike[str] | None = None,
+    *,
+    timeout: float | None = DEFAULT_TIMEOUT,
+    comm: Communicator | None = None,
 ) -> Client:
-    """Connects through a cluster file, by default $SLUICE_CLUSTER. It need not exist yet."""
+    """Connects through a cluster file, by default $SLUICE_CLUSTER. It need not exist yet.
+
+    With `comm` it is collective: if any rank fails, all raise, so that none is left waiting.
+    """
+    if comm is not None:
+        return on_all(comm, lambda: connect(cluster, timeout=timeout))
     file = os.fsdecode(cluster) if cluster else os.environ.get("SLUICE_CLUSTER", "")
     native = _native.Client(os.fsencode(file), timeout)
     return Client(native, os.fsencode(Path(file).absolute()))
@@ -67,19 +78,64 @@ class Client:
         """Joins a stream as one of its producers. `timeout` is for joining: puts have their own.
 
         It fences the rank's earlier writers for good, and reopens a closed stream. `run` names this
-        copy of the model: by default $SLUICE_RUN, or the launcher's name. `first_step` is the
+        copy of the model: by default $SLUICE_RUN, which `sluice run` sets. `first_step` is the
         stream's very first step, which tells a new stream from a lost one after a disaster.
         """
         native = self._handle.get().open_writer(stream, participant, run, first_step, timeout)
         return Writer(Handle(native, f"writer {participant} of stream '{stream}'"), participant)
 
+    def writer_together(
+        self,
+        stream: str,
+        comm: Communicator,
+        *,
+        run: str | None = None,
+        first_step: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Writer:
+        """Collective. Each of the communicator's ranks is that participant, or else all raise.
+
+        The run's name is the one that any rank was given, or else one that rank 0 draws.
+        """
+        on_all(comm, self._handle.get)  # An open fences, so none is made until all are ready.
+        name = agree_on_name(comm, run)
+
+        def detach(writer: Writer) -> None:
+            with suppress(SluiceError):
+                writer.detach(timeout=timeout)
+
+        opening = partial(self.writer, run=name, first_step=first_step, timeout=timeout)
+        return on_all(comm, lambda: opening(stream, comm.rank), detach)
+
     def reader(
-        self, stream: str, group: str, rank: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
+        self,
+        stream: str,
+        group: str,
+        rank: int = 0,
+        *,
+        ranks: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
     ) -> Reader:
-        """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits."""
-        native = self._handle.get().open_reader(stream, group, rank)
+        """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits.
+
+        `ranks` is the size of the group, as this reader's job has it.
+        """
+        native = self._handle.get().open_reader(stream, group, rank, ranks)
         handle = Handle(native, f"reader {group}/{rank} of stream '{stream}'")
         return Reader(handle, Origin(*self._cluster, stream), timeout)
+
+    def reader_together(
+        self,
+        stream: str,
+        group: str,
+        comm: Communicator,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Reader:
+        """Collective. The communicator's ranks are the whole group. All succeed, or all raise."""
+        return on_all(
+            comm, lambda: self.reader(stream, group, comm.rank, ranks=comm.size, timeout=timeout)
+        )
 
     def worker(
         self,

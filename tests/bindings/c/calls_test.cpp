@@ -11,6 +11,15 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
+TEST_F(CApiTest, DrawsWholeNamesThatDiffer) {
+  std::array<char, SLUICE_RUN_NAME_BYTES> one{};
+  std::array<char, SLUICE_RUN_NAME_BYTES> other{};
+  Must(sluice_draw_run_name(one.data()));
+  Must(sluice_draw_run_name(other.data()));
+  EXPECT_NE(one, other);
+  EXPECT_EQ(std::string_view(one.data()).size(), DrawRunName().size());
+}
+
 TEST_F(CApiTest, PutsAnInteriorAndGetsItReversed) {
   Begin();
   const std::array<std::uint64_t, 2> shape{2, 2};

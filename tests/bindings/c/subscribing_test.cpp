@@ -37,6 +37,13 @@ TEST_F(CApiTest, SubscribesAndIsToldWhatItSkipped) {
                       SLUICE_INVALID_ARGUMENT, "list of arrays"));
 }
 
+TEST_F(CApiTest, AReaderGivesItsGroupsSize) {
+  Begin();
+  EXPECT_TRUE(Returns(sluice_open_reader_of_ranks(client_, "ocean", "g", 2, 2, reader_.Out()),
+                      SLUICE_INVALID_ARGUMENT, "ranks=2"));
+  Must(sluice_open_reader_of_ranks(client_, "ocean", "g", 2, 3, reader_.Out()));
+}
+
 TEST_F(CApiTest, AWorkerAmongOtherReadersTakesADroppedStep) {
   Begin();
   DeclareBytes("a", 1);

@@ -21,6 +21,14 @@ program mistakes
   padded = "ocean"
   call begin(padded)
   call client%open_reader("ocean", "analysis    ", 0, reader, status); call ok()
+  block
+    character(24) :: one, other
+    call sluice_draw_run_name(one(:19), status)
+    call refused(sluice_invalid_argument, "20 characters")
+    call sluice_draw_run_name(one, status); call ok()
+    call sluice_draw_run_name(other, status); call ok()
+    call expect(len_trim(one) == 20 .and. one /= other, "drawn names differ")
+  end block
   call layout%set_array("t", sluice_float32, status, [4, -3])
   call refused(sluice_invalid_argument, "negative")
   call layout%set_array("t", sluice_float32, status, [4, 3], fill=0d0)

@@ -18,7 +18,9 @@ program subscribed
                         begins_at=first); call ok()
   call expect(first == 0, "it takes the backlog")
 
-  call client%open_reader("subscribed", "monitor", 0, reader, status); call ok()
+  call client%open_reader("subscribed", "monitor", 1, reader, status, ranks=1)
+  call refused(sluice_invalid_argument, "ranks=1")
+  call client%open_reader("subscribed", "monitor", 0, reader, status, ranks=1); call ok()
   call reader%skipped(ranges, status); call ok()
   call expect(size(ranges, 2) == 1 .and. all(ranges(:, 1) == [2, 4, 2]), "2 and 4 are untold")
   call open_next()

@@ -1,5 +1,5 @@
-! Puts 1 and 2 from index 2 on, in the way that its argument names. It prints the two values and the
-! start as it reads them itself.
+! Puts 1 and 2 from index 2 on, in the way that its argument names. It prints the two values as it
+! reads them itself.
 program miscompiled
   use, intrinsic :: iso_fortran_env
   use sluice
@@ -7,10 +7,8 @@ program miscompiled
   type :: cell
     real(real64) :: salt, depth
   end type
-  type(cell), target :: cells(2)
+  type(cell), target :: cells(3)
   real(real64), pointer :: depth(:), section(:)
-  integer, target, save :: second(1) = [2]
-  integer, pointer :: initialised(:) => second
   type(sluice_client) :: client
   type(sluice_writer) :: writer
   type(sluice_declaration) :: layout
@@ -18,7 +16,7 @@ program miscompiled
   character(16) :: way
 
   cells%salt = 35
-  cells%depth = [1, 2]
+  cells%depth = [0, 1, 2]
   call layout%create(1, status); call check()
   call layout%set_array("a", sluice_float64, status, shape=[3], fill=0.0_real64); call check()
   call client%connect(status); call check()
@@ -27,17 +25,14 @@ program miscompiled
   select case (way)
   case ("section")
     depth => cells%depth
-    section => depth(1:2)
-    print *, section(1), section(2), 2
+    section => depth(2:3)
+    print *, section(1), section(2)
     call writer%put(0, "a", section, status, declaration=layout, start=[2])
   case ("class")
-    call put_any(cells%depth)
-  case ("start")
-    print *, 1, 2, merge(2, 1, associated(initialised, second))
-    call writer%put(0, "a", [1.0_real64, 2.0_real64], status, declaration=layout, start=initialised)
+    call put_any(cells(2:)%depth)
   case default
-    print *, 1, 2, 2
-    call writer%put(0, "a", cells%depth, status, declaration=layout, start=second)
+    print *, 1, 2
+    call writer%put(0, "a", cells(2:)%depth, status, declaration=layout, start=[2])
   end select
   call check()
 contains
@@ -45,7 +40,7 @@ contains
     class(*), intent(in) :: values(:)
     select type (values)
     type is (real(real64))
-      print *, values(1), values(2), 2
+      print *, values(1), values(2)
       call writer%put(0, "a", values, status, declaration=layout, start=[2])
     end select
   end subroutine
