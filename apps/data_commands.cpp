@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "client/run_names.h"
 #include "connection.h"
 #include "data_files.h"
 #include "extracts.h"
@@ -112,6 +113,13 @@ class Put {
   }
 
   Status Run() {
+    if (more_to_come_ && client::RunNameOfProcess(options_.run).unnamed) {
+      return Fail(
+          Code::kInvalidArgument,
+          "stream {} step {} needs a run's name, since another command is to seal it. Start "
+          "the script that makes these puts with `sluice run -- COMMAND`",
+          Quoted(stream_), step_);
+    }
     std::vector<InputFile> inputs;
     for (const std::string& file : files_) {
       const auto input = InputFile::Open(file);

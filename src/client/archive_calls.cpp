@@ -163,7 +163,7 @@ Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch e
 
 Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank participant,
                                               const WriterOptions& options, Timeout timeout) const {
-  const WriterTerms terms{RunNameOfScript(options.run), options.first_step};
+  const WriterTerms terms{RunNameOfProcess(options.run), options.first_step};
   const auto open = [&](Session& session, Tries& tries) {
     return session.OpenWithoutLease(tries, stream, participant, terms);
   };

@@ -20,18 +20,13 @@ std::uint64_t DrawNumber() {
 
 std::string DrawRunName() { return fmt::format("run-{:016x}", DrawNumber()); }
 
-core::RunName client::RunNameOfScript(const std::string& given) {
-  const std::string name = given.empty() ? RunNameInEnvironment() : given;
-  return {name, name.empty()};
-}
-
 // A child of fork() is another process. The name is short enough to take no block of the ledger's.
 core::RunName client::RunNameOfProcess(const std::string& given) {
   static const std::uint64_t drawn = DrawNumber();
   constexpr std::uint64_t kNames = std::uint64_t{1} << 40;
-  core::RunName run = RunNameOfScript(given);
-  if (run.unnamed) run.name = fmt::format("lone-{:010x}", (drawn + ::getpid()) % kNames);
-  return run;
+  const std::string name = given.empty() ? RunNameInEnvironment() : given;
+  if (!name.empty()) return {name};
+  return {fmt::format("lone-{:010x}", (drawn + ::getpid()) % kNames), true};
 }
 
 }  // namespace sluice

@@ -9,7 +9,5 @@ namespace sluice::client {
 
 // `given`, or else the environment's, or else one that only this process has.
 [[nodiscard]] core::RunName RunNameOfProcess(const std::string& given);
-// The same, but an unnamed script's is empty, since it makes one put and no other.
-[[nodiscard]] core::RunName RunNameOfScript(const std::string& given);
 
 }  // namespace sluice::client

@@ -52,7 +52,7 @@ class Admission : public FlowTest {
   Status PutAsAScript(const FlowSpec& spec, Step step, Rank rank) {
     const Flow own = NewFlow(spec);
     return Must(client::ArchiveCalls(own.client())
-                    .OpenWithoutLease(spec.stream, rank, {}, kPatience))
+                    .OpenWithoutLease(spec.stream, rank, {.run = "flow"}, kPatience))
         .Put(step, spec.declaration(), Slice::Produced(spec, step, rank).Sources(),
              {.timeout = kPatience});
   }

@@ -338,7 +338,7 @@ RunsPart PartOf(const Commit& commit, std::optional<std::uint32_t> put) {
 
 // An operator's empty seal says that the parts of a mixed step belong together. It seals nothing.
 bool Accepts(const Putter& putter, const Commit& commit, const StagedStep& staged) {
-  return putter.unnamed_script() && commit.seal && !commit.layout && IsMixed(staged);
+  return putter.unnamed_script && commit.seal && !commit.layout && IsMixed(staged);
 }
 
 Status AcceptParts(StreamContext& context, StagedStep& staged, Rank rank) {
@@ -357,7 +357,7 @@ Status AcceptParts(StreamContext& context, StagedStep& staged, Rank rank) {
 Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
                    const Putter& putter, std::optional<std::uint32_t> put) {
   const Stream& stream = context.stream;
-  if (staged.complete() || staged.epoch != stream.epoch() || putter.unnamed_script()) return {};
+  if (staged.complete() || staged.epoch != stream.epoch()) return {};
   const RunsPart part = PartOf(commit, put);
   if (Status whole = CheckRepeat(staged, putter, part); !whole) return whole;
   if (IsLastRepeat(staged, putter.run, part)) {
@@ -422,7 +422,7 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     return Fail(
         Conflict(staged, commit.participant, "belongs to a later attempt than the step does"));
   }
-  if (auto objection = ObjectionTo(state, context.stream, commit.step, putter, commit.seal)) {
+  if (auto objection = ObjectionTo(state, context.stream, commit.step, putter)) {
     return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
   }
   if (!staged.room.reservation) return GaveRoomAway(staged);

@@ -58,8 +58,8 @@ bool HasOpenedEveryPart(const Stream& stream, const StagedStep& staged, const Pu
 }
 
 bool MayInherit(const StagedStep& staged, const Putter& putter) {
-  return putter.unnamed && staged.authors.run.unnamed && !staged.authors.rivalled &&
-         !IsMixed(staged);
+  return putter.unnamed && !putter.unnamed_script && staged.authors.run.unnamed &&
+         !staged.authors.rivalled && !IsMixed(staged);
 }
 
 bool IsOneProcess(const WriterLease& one, const WriterLease& other) {
@@ -198,14 +198,14 @@ void NoteFateOfFenced(State& state, Stream& stream, Rank rank, Token token, bool
 Putter PutterOf(const Stream& stream, Rank rank, const Author& author) {
   const auto [page, entry] = stream.writers.leases.Locate(rank);
   if (author.tenure == 0 || entry == nullptr || entry->token == Token{}) {
-    return {rank, author.run, author.unnamed};
+    return {rank, author.run, author.unnamed, author.unnamed && author.tenure == 0};
   }
   const RunName& run = page->runs[entry->run];
-  return {rank, run.name, run.unnamed, entry->opened_at};
+  return {rank, run.name, run.unnamed, /*unnamed_script=*/false, entry->opened_at};
 }
 
 std::optional<Objection> ObjectionTo(const State& state, const Stream& stream, Step step,
-                                     const Putter& putter, bool seals) {
+                                     const Putter& putter) {
   // Scripts take no ranks, so those of several runs may each fill their own steps of one stream.
   if (putter.opened_at != 0) {
     if (auto skip = ObjectionToSkip(state, stream, step, putter)) return skip;
@@ -213,8 +213,8 @@ std::optional<Objection> ObjectionTo(const State& state, const Stream& stream, S
   const StagedStep* const staged = state.FindLive(stream, step);
   if (staged == nullptr) return std::nullopt;
   const bool has_one_rank = staged->declaration().participants == 1;
-  if (putter.unnamed_script()) {
-    if (has_one_rank && seals && IsUntouched(*staged)) return std::nullopt;
+  if (putter.unnamed_script) {
+    if (has_one_rank && (IsUntouched(*staged) || HasAll(*staged, putter.run))) return std::nullopt;
     return NeedsName(*staged, "this command puts only a part of it");
   }
   if (IsUntouched(*staged)) {
@@ -245,6 +245,7 @@ void NoteAuthor(State& state, StagedStep& staged, const Putter& putter) {
 
 // A repeat does not take the step from a run that may yet finish it.
 void NoteRepeat(State& state, StagedStep& staged, const Putter& putter, const RunsPart& part) {
+  if (putter.unnamed_script && staged.declaration().participants > 1) return;
   if (putter.run != staged.authors.run.name) CountRunsApart(staged);
   NoteRunHas(state, staged, putter.run, part);
   if (IsMixed(staged) && HasAll(staged, putter.run)) HandOver(state, staged, putter);

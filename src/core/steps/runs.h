@@ -33,11 +33,10 @@ void NoteFateOfFenced(State& state, Stream& stream, Rank rank, Token token, bool
 // What the rules need to know of a put's writer. Every commit makes one, so it copies no name.
 struct Putter {
   Rank rank = 0;
-  std::string_view run;  // Empty for an unnamed script.
+  std::string_view run;
   bool unnamed = false;
+  bool unnamed_script = false;
   LogIndex opened_at = 0;  // 0 without a lease.
-
-  [[nodiscard]] bool unnamed_script() const { return unnamed && run.empty(); }
 };
 [[nodiscard]] Putter PutterOf(const Stream& stream, Rank rank, const Author& author);
 
@@ -51,7 +50,7 @@ struct Objection {
 };
 // The step need not have been declared.
 [[nodiscard]] std::optional<Objection> ObjectionTo(const State& state, const Stream& stream,
-                                                   Step step, const Putter& putter, bool seals);
+                                                   Step step, const Putter& putter);
 
 // For a put that only repeats. A rank's seal comes after all its other puts.
 [[nodiscard]] Status CheckRepeat(const StagedStep& staged, const Putter& putter,

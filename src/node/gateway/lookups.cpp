@@ -75,7 +75,7 @@ bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
 // Then it is for the ledger to judge.
 bool MayAddNothing(const core::StagedStep& staged, const wire::Begin& begin,
                    const core::Putter& putter) {
-  if (staged.repeats.awaited || (putter.unnamed_script() && core::IsMixed(staged))) return true;
+  if (staged.repeats.awaited || (putter.unnamed_script && core::IsMixed(staged))) return true;
   if (begin.outline) return NeedsNoBytes(staged, *begin.outline);
   return !begin.declare.declaration &&
          std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
@@ -103,7 +103,7 @@ std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) co
                                  : !stream.history.freed.Has(step)) {
       // Without its lease, only the commit tells the writer's run.
       if (begin.author.tenure != 0 && putter.opened_at == 0) return staged;
-      objection = core::ObjectionTo(state_, stream, step, putter, /*seals=*/true);
+      objection = core::ObjectionTo(state_, stream, step, putter);
       if (objection && staged != nullptr && MayAddNothing(*staged, begin, putter))
         objection.reset();
     }

@@ -1,5 +1,7 @@
 """A program that fills its steps alone needs no name, and goes on where it has died."""
 
+from pathlib import Path
+
 import pytest
 
 from lab import Lab, declaration, error_of, expect, filled
@@ -68,3 +70,16 @@ def test_an_unnamed_script_puts_only_whole_steps(
         "put", "s", 0, "--participant", 0, "--offset", 0, *options, "-", stdin=b"x"
     )
     expect(put.code == 0 if alone else "sluice run -- COMMAND" in put.err, put)
+
+
+@pytest.mark.parametrize("cut_short", [False, True])
+def test_an_unnamed_script_puts_a_file(lab: Lab, cut_short: bool) -> None:
+    """It seals by a second put, once it has seen that the file is unchanged."""
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("declare", "s", 0, "--bytes", 1, "--participants", 1, "--consumers", 1).must()
+    Path("file").write_bytes(b"x")
+    put = "put", "s", 0, "--participant", 0, "--offset", 0, "file"
+    if cut_short:
+        cluster.sluice(*put, "--no-seal", "--run", "killed").must()
+    outcome = cluster.sluice(*put)
+    expect(outcome.code == 0 and cluster.gives(0, b"x"), outcome)
