@@ -57,6 +57,7 @@ struct StateHash {
   std::uint64_t hash = 0;
   std::uint64_t voters = 0;
   Standing standing = Standing::kOwn;
+  NodeId shares_with = kNoNode;  // It began as a copy, and only that node's state has confirmed it.
 };
 
 // See core/recovery/disputes.h.

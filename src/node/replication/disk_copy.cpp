@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
@@ -14,7 +13,8 @@
 namespace sluice::node {
 namespace {
 
-// The first record is the owner, and the second a snapshot. Each later one is some encoded entries.
+// The first record is a Head, and the second a snapshot. Then each append is a record of encoded
+// entries, and another Head.
 constexpr std::size_t kFirstEntries = 2;
 constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 5};
 // Each record is a Note, and the last one counts.
@@ -36,6 +36,24 @@ Duration RefreshDelay(const core::Overview& state, std::size_t place) {
   return kWritePeriod + place * (kTurn + kTurnPerMiB * (state.replicated_bytes() / kMiB));
 }
 
+struct Head {
+  std::uint64_t owner = 0;
+  StandingNote::Mark mark{};
+};
+
+// Up to format 4 there was one, with only the owner.
+std::optional<Head> LastHeadOf(const io::RecordFile& file) {
+  const std::size_t records = file.payloads.size();
+  if (records < kFirstEntries) return std::nullopt;
+  if (file.outdated) {
+    const auto owner = Decode<std::uint64_t>(file.payloads[0]);
+    return owner ? std::optional(Head{*owner}) : std::nullopt;
+  }
+  const std::size_t last = records < kFirstEntries + 2 ? 0 : records - 1 - records % 2;
+  const auto head = Decode<Head>(file.payloads[last]);
+  return head ? std::optional(*head) : std::nullopt;
+}
+
 Bytes BegunRecord() {
   Bytes record;
   std::ignore = io::BeginRecord(record);
@@ -47,8 +65,8 @@ Status Replay(const io::RecordFile& file, core::Ledger& ledger) {
   if (const Result<bool> restored = ledger.Restore(file.payloads[1]); !restored) {
     return Fail(restored.error());
   }
-  for (const ByteView payload : std::views::drop(file.payloads, kFirstEntries)) {
-    for (codec::Reader entries(payload); entries.ok() && !entries.Finished();) {
+  for (std::size_t at = kFirstEntries; at < file.payloads.size(); at += file.outdated ? 1 : 2) {
+    for (codec::Reader entries(file.payloads[at]); entries.ok() && !entries.Finished();) {
       std::ignore = ledger.ApplyEntry(entries.View(), {});
     }
   }
@@ -134,10 +152,10 @@ Status DiskCopy::Load() {
 Status DiskCopy::LoadCopy() {
   const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kFormat);
   if (!file) return Fail(file.error());
-  const bool own =
-      file->payloads.size() >= kFirstEntries && Decode<std::uint64_t>(file->payloads[0]) == owner_;
-  has_file_ = own && !file->outdated;
-  if (!own) return {};
+  const std::optional<Head> head = LastHeadOf(*file);
+  if (!head || head->owner != owner_) return {};
+  has_file_ = !file->outdated;
+  mark_ = mark_in_file_ = head->mark;
   return Replay(*file, ledger_).map([this] {
     file_through_ = state_.index;
     loaded_ = core::LandmarkOnDisk(state_);
@@ -202,7 +220,8 @@ void DiskCopy::Tick(bool votes) {
   keeping_up_ = votes || now - satisfied_at_ > kStepInAfter + place * kStepInLaterPerNode;
   const bool too_large = !core::CouldReplay(state_, largest_in_file_);
   if (!keeping_up_ || too_large) StopFollowing();
-  if (writing_ || (note_.through >= state_.disk_due && !too_large)) fresh_at_ = now;
+  const bool is_marked = mark_in_file_ == mark_;
+  if (writing_ || (note_.through >= state_.disk_due && !too_large && is_marked)) fresh_at_ = now;
   const bool stale = now - fresh_at_ > RefreshDelay(state_, place);
   const bool behind =
       !has_file_ || is_damaged_ || fails_ || stale || (votes && written_ < state_.index);
@@ -266,6 +285,7 @@ void DiskCopy::Write(io::Task then) {
   if (copies) {
     bytes = whole ? WholeFile() : TakeEntries();
     unwritten_ = BegunRecord();
+    mark_in_file_ = mark_;
   }
   const bool keeps = copies && (file_is_given_up_ || !core::HasPassed(state_, loaded_) ||
                                 (state_.kept_files && file_through_ < state_.kept_files->since));
@@ -285,13 +305,14 @@ void DiskCopy::Write(io::Task then) {
 
 Bytes DiskCopy::TakeEntries() {
   Bytes record = std::move(*unwritten_);
-  room_for_entries_ -= std::min(room_for_entries_, record.size());
   io::EndRecord(0, record);
+  record = WithRecord(std::move(record), Head{owner_, mark_});
+  room_for_entries_ -= std::min(room_for_entries_, record.size());
   return record;
 }
 
 Bytes DiskCopy::WholeFile() {
-  Bytes front = WithRecord(io::StartRecordFile(kFormat), owner_);
+  Bytes front = WithRecord(io::StartRecordFile(kFormat), Head{owner_, mark_});
   const std::size_t snapshot_at = io::BeginRecord(front);
   // In place, since the ledger's memory has no room for a second copy.
   Bytes file = ledger_.Snapshot();

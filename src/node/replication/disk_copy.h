@@ -21,6 +21,7 @@
 #include "node/replication/place_in_line.h"
 #include "node/replication/proposer.h"
 #include "node/replication/read_back.h"
+#include "node/replication/standing_note.h"
 
 namespace sluice::node {
 
@@ -46,6 +47,10 @@ class DiskCopy {
   // See consensus::Host.
   [[nodiscard]] consensus::Disk disk() const { return note_.disk; }
   void Pledge(std::uint64_t ballot);
+
+  // What the file said of its state when it was loaded, or is to say from now on.
+  [[nodiscard]] StandingNote::Mark mark() const { return mark_; }
+  void SetMark(StandingNote::Mark mark) { mark_ = mark; }
 
   // After the ledger has applied an entry, or jumped to a snapshot.
   void OnApplied(ByteView entry);
@@ -112,6 +117,8 @@ class DiskCopy {
 
   Note note_;                 // The last that was synced.
   std::uint64_t ballot_ = 0;  // For the next one.
+  StandingNote::Mark mark_;
+  StandingNote::Mark mark_in_file_;  // Or in the one that is being written.
   bool has_file_ = false;
   LogIndex file_through_ = 0;  // How far the file goes, whichever process wrote it.
   core::Landmark loaded_;      // What the file knew to be on disk, until this process replaces it.

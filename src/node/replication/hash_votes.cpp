@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
+#include <vector>
+
+#include "consensus/voters.h"
 
 namespace sluice::node {
 
@@ -16,17 +20,41 @@ bool HasSkipped(const core::StateHash& vote) {
   return vote.standing == core::StateHash::Standing::kSkipped;
 }
 
+// Nodes that would all have any damage that is older than their copies.
+using Kin = std::set<NodeId>;
+
+void AddWitness(const core::StateHash& vote, std::vector<Kin>& kins) {
+  Kin kin{vote.node, vote.shares_with};
+  kin.erase(kNoNode);
+  std::erase_if(kins, [&](const Kin& other) {
+    if (!other.contains(vote.node) && !other.contains(vote.shares_with)) return false;
+    kin.insert(other.begin(), other.end());
+    return true;
+  });
+  kins.push_back(std::move(kin));
+}
+
 // For each hash that a vote stands up for. States that have skipped entries differ from all others,
 // however sound. So only the first of them stands, and only if no whole one does.
 std::map<std::uint64_t, std::size_t> CountWitnesses(std::span<const core::StateHash> votes) {
   bool one_stands = std::ranges::any_of(
       votes, [](const core::StateHash& vote) { return IsWitness(vote) && !HasSkipped(vote); });
+  std::map<std::uint64_t, std::vector<Kin>> kins;
   std::map<std::uint64_t, std::size_t> witnesses;
   for (const core::StateHash& vote : votes) {
-    if (HasSkipped(vote) && std::exchange(one_stands, true)) continue;
-    if (vote.hash != kNoHash) witnesses[vote.hash] += IsWitness(vote) ? 1 : 0;
+    if (vote.hash == kNoHash || (HasSkipped(vote) && std::exchange(one_stands, true))) continue;
+    if (IsWitness(vote)) AddWitness(vote, kins[vote.hash]);
+    witnesses[vote.hash] = kins[vote.hash].size();
   }
   return witnesses;
+}
+
+// Where all are copies, as after a salvage, the first stands for what they have in common.
+NodeId FirstWith(std::uint64_t hash, std::span<const core::StateHash> votes) {
+  const auto rank = [&](const core::StateHash& vote) {
+    return std::pair(vote.hash != hash, !IsWitness(vote));
+  };
+  return std::ranges::min(votes, {}, rank).node;
 }
 
 }  // namespace
@@ -48,9 +76,15 @@ HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over, std::
   if (std::ranges::count(std::views::values(witnesses), most) > 1 || (contested && most < 2)) {
     return {.tied = true};
   }
-  if (most > voters / 2 || votes.size() >= voters) return {hash};
-  if (over && (most >= 2 || votes.size() + dead >= voters)) return {hash};
-  return {};
+  const auto stands_by_it = [right = hash](const core::StateHash& vote) {
+    return IsWitness(vote) && !HasSkipped(vote) && vote.hash == right;
+  };
+  const std::size_t whatever_source = std::ranges::count_if(votes, stands_by_it);
+  const bool decided = std::max(most, whatever_source) > voters / 2 || votes.size() >= voters ||
+                       (over && (most >= 2 || votes.size() + dead >= voters));
+  if (!decided) return {};
+  if (most >= 2 || votes.size() >= std::max(voters, consensus::kSmallSet)) return {hash};
+  return {.right_hash = hash, .rests_on = FirstWith(hash, votes)};
 }
 
 }  // namespace sluice::node

@@ -36,8 +36,18 @@ ReplicaChecker::ReplicaChecker(const Self& self, core::Ledger& ledger, Peers& pe
 Status ReplicaChecker::Load() {
   return note_.Load().map([this](const StandingNote::Facts& noted) {
     standing_ = noted;
+    const StandingNote::Mark mark = disk_copy_.mark();
+    if (noted.origin == Origin::kOwn || mark.origin == Origin::kCopied)
+      standing_.origin = mark.origin;
+    shares_with_ = mark.shares_with;
     if (!standing_.parties.empty()) tie_.emplace();
   });
+}
+
+void ReplicaChecker::KeepStanding() {
+  if (is_copy()) shares_with_ = kNoNode;
+  note_.Keep(standing_);
+  disk_copy_.SetMark({standing_.origin, shares_with_});
 }
 
 // If the other is the odd one, it goes on differing until it has reloaded. That must not keep this
@@ -87,7 +97,7 @@ void ReplicaChecker::OnApplied(const core::Applied& applied) {
   unchecked_ = unchecked_ || applied.had_commands;
   for (const core::StateHash& vote : applied.hashes) Count(vote);
   if (!applied.hash) return;
-  Judge(true);
+  if (round_ && !round_->has_verdict) Judge(true);
   round_ = {ledger_.state().index, *applied.hash};
   unchecked_ = false;
   Vote();
@@ -102,13 +112,14 @@ void ReplicaChecker::Vote() {
 void ReplicaChecker::OnCopied() {
   if (ledger_.state().index == consensus::kGenesisIndex) return;  // Every replica begins so.
   standing_.origin = Origin::kCopied;
-  note_.Keep(standing_);
+  KeepStanding();
+  round_.reset();  // Its verdict would be on a state that the replica no longer has.
   if (tie_) doubted_at_ = ledger_.state().index;  // It may have jumped over the verdict.
 }
 
 void ReplicaChecker::OnSkipped() {
   standing_.origin = Origin::kSkipped;
-  note_.Keep(standing_);
+  KeepStanding();
 }
 
 void ReplicaChecker::OnTied() {
@@ -126,8 +137,12 @@ core::StateHash ReplicaChecker::VoteIn(const Round& round) const {
   const bool yields = disputed || reloading() || (tie_ && tie_->waived && tie_->has_witness);
   const Standing own = standing_.origin == Origin::kSkipped ? Standing::kSkipped : Standing::kOwn;
   const Standing undisputed = is_copy() ? Standing::kCopied : own;
-  return {self_.id(), round.index, is_copy() && yields ? kNoHash : round.own_hash, voters_,
-          disputed ? Standing::kDisputed : undisputed};
+  return {self_.id(),
+          round.index,
+          is_copy() && yields ? kNoHash : round.own_hash,
+          voters_,
+          disputed ? Standing::kDisputed : undisputed,
+          shares_with_};
 }
 
 void ReplicaChecker::Count(const core::StateHash& vote) {
@@ -142,14 +157,22 @@ void ReplicaChecker::Count(const core::StateHash& vote) {
 void ReplicaChecker::Judge(bool over) {
   if (!round_) return;
   const auto dead = std::ranges::count(ledger_.state().nodes, NodeState::kDead, &core::Node::state);
-  const auto [right_hash, tied] = JudgeHashes(round_->votes, over, dead);
+  const auto [right_hash, tied, rests_on] = JudgeHashes(round_->votes, over, dead);
   if (tied) NoteTie();
   if (!right_hash) return;
+  // One witness ends a dispute only by an operator's word.
+  const bool is_final = rests_on == kNoNode || disputed();
+  round_->has_verdict = true;
+  if (!is_final && right_hash != round_->own_hash && !is_copy()) {
+    doubted_at_ = ledger_.state().index;  // Until it has a vote to set against that witness.
+    return;
+  }
+  if (is_final || is_copy()) shares_with_ = is_final || rests_on == self_.id() ? kNoNode : rests_on;
   if (doubted_at_ < round_->index) doubted_at_.reset();
   tie_.reset();
   sources_.clear();
   standing_ = {right_hash == round_->own_hash ? Origin::kOwn : Origin::kCopied};
-  note_.Keep(standing_);
+  KeepStanding();
   if (disputed() && voters_ > 0) proposer_.Propose(core::EndDispute{ledger_.state().index});
   if (is_copy()) {
     spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
@@ -158,7 +181,7 @@ void ReplicaChecker::Judge(bool over) {
       if (vote.hash == right_hash) sources_.push_back(vote.node);
     }
   }
-  round_.reset();
+  if (is_final) round_.reset();
 }
 
 void ReplicaChecker::NoteTie() {
@@ -168,7 +191,8 @@ void ReplicaChecker::NoteTie() {
     for (const core::StateHash& vote : round_->votes) {
       if (vote.hash != kNoHash) standing_.parties.insert(vote.node);
     }
-    note_.Keep(standing_);
+    CompareWithSource();
+    KeepStanding();
   }
   const core::Overview& state = ledger_.state();
   const std::size_t running = std::ranges::count_if(
@@ -177,6 +201,17 @@ void ReplicaChecker::NoteTie() {
   if (round_->votes.size() >= std::min(voters, running) &&
       !std::exchange(tie_->all_voted_at, state.map_version)) {
     spdlog::error("{}", Awaiting());
+  }
+}
+
+// If they differ, that has come about since the copy. If they agree, one speaks for both.
+void ReplicaChecker::CompareWithSource() {
+  const auto source = std::ranges::find(round_->votes, shares_with_, &core::StateHash::node);
+  if (source == round_->votes.end() || !IsWitness(*source)) return;
+  if (source->hash != round_->own_hash) {
+    shares_with_ = kNoNode;
+  } else if (source->shares_with != self_.id() || source->node < self_.id()) {
+    standing_.origin = Origin::kCopied;
   }
 }
 
@@ -218,7 +253,7 @@ void ReplicaChecker::Receive(const wire::Consent& consent) {
   }
   tie_->waived = true;
   standing_.parties.clear();
-  note_.Keep(standing_);
+  KeepStanding();
 }
 
 // The copy may be too far behind the feed, and is then read again once it has caught up.
@@ -235,7 +270,7 @@ void ReplicaChecker::OnReread(const Result<std::shared_ptr<const core::Ledger>>&
 void ReplicaChecker::Tick(bool leads, std::size_t voters) {
   voters_ = voters;
   Vote();
-  note_.Keep(standing_);
+  KeepStanding();
   const Instant now = self_.loop.Now();
   const core::Overview& state = ledger_.state();
   if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
@@ -247,8 +282,9 @@ void ReplicaChecker::Tick(bool leads, std::size_t voters) {
     tie_->replay = Tie::Replay::kUnderWay;
     disk_copy_.Reread(lifetime_.Guard(std::bind_front(&ReplicaChecker::OnReread, this)));
   }
+  const bool is_open = round_ && !round_->has_verdict;
   const bool wanted =
-      doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_ || disputed()));
+      doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || is_open || disputed()));
   if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
 }
 
@@ -286,7 +322,7 @@ void ReplicaChecker::EndReload(bool gone_back) {
     doubted_at_.reset();
     tie_.reset();
     standing_ = {Origin::kCopied};
-    note_.Keep(standing_);
+    KeepStanding();
   }
   unchecked_ = true;
   on_reloaded_(gone_back);

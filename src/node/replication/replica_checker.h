@@ -10,6 +10,9 @@
 // Only two witnesses or an operator end a tie. Silence does not, and restarts forget nothing of it.
 // Until then no witness gives up its state, however far it falls behind.
 //
+// While a voter is dead, one witness and its copies may agree and go on. But they count as one
+// until a second witness or every voter has agreed too, and no other witness yields to them.
+//
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
 //
@@ -81,6 +84,8 @@ class ReplicaChecker {
     std::uint64_t own_hash = 0;
     std::vector<core::StateHash> votes{};
     bool has_voted = false;
+    bool has_verdict =
+        false;  // One that rests on a single source, so that later votes still count.
   };
 
   struct Tie {
@@ -101,6 +106,8 @@ class ReplicaChecker {
   void Count(const core::StateHash& vote);
   void Judge(bool over);
   void NoteTie();
+  void CompareWithSource();
+  void KeepStanding();
   [[nodiscard]] core::StateHash VoteIn(const Round& round) const;
   void OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy);
   // Takes the snapshot, and applies the feed's newer entries to it. False if it cannot.
@@ -120,6 +127,7 @@ class ReplicaChecker {
   bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::optional<Tie> tie_;
   StandingNote::Facts standing_;        // Since the last verdict.
+  NodeId shares_with_ = kNoNode;        // As in core::StateHash.
   std::optional<Instant> disputed_at_;  // The last moment at which it was.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.

@@ -19,6 +19,13 @@ class StandingNote {
     kSkipped,  // It has kept its state, and done without some entries of a dispute.
   };
 
+  // What a copy of the ledger on disk says of its own state, since a write of the note may fail.
+  struct Mark {
+    Origin origin = Origin::kOwn;
+    NodeId shares_with = kNoNode;  // As in core::StateHash.
+    bool operator==(const Mark&) const = default;
+  };
+
   struct Facts {
     Origin origin = Origin::kOwn;
     std::set<NodeId> parties{};  // The voters that were seen to differ.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import Lab, Nodes, eventually, expect, open_bug
+from lab import Lab, Nodes, eventually, expect
 from lab.ties import await_tie, damage
 
 
@@ -57,7 +57,6 @@ def test_fault_during_tie_spreads_damage(lab: Lab, odd: int) -> None:
     assert eventually(lambda: b"ocdan" not in copies[odd].read_bytes())
 
 
-@open_bug("copy_without_its_note_breaks_tie")
 def test_copy_without_its_note_breaks_tie(lab: Lab, trigger: bool) -> None:
     """The third voter restarts without the note that says that its ledger is a copy."""
     cluster, copies = tie(lab, 0)

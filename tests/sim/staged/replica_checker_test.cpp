@@ -3,6 +3,7 @@
 
 #include "base/periods.h"
 #include "node/replication/hash_votes.h"
+#include "node/replication/standing_note.h"
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -178,6 +179,15 @@ TEST_P(Tie, IsNotSettledByARestartOfTheThirdAsSoonAsItHasCopied) {
   ExpectTheOperatorToSettleIt();
 }
 
+TEST_P(Tie, IsNotSettledByARestartOfTheThirdWithoutItsNote) {
+  TieAndCopy();
+  users_.cluster.Kill(third_);
+  test::Must(third_.disk.ledger.Remove(node::StandingNote::kName));
+  users_.cluster.Start(third_);
+  ExpectNoAnswersFrom({&odd_, &sound_, &third_});
+  ExpectTheOperatorToSettleIt();
+}
+
 TEST_P(Tie, IsNotForgottenWhenTheOthersRestartWithoutTheSoundNode) {
   TieAndCopy();
   users_.cluster.Kill(sound_);
@@ -244,6 +254,63 @@ TEST_P(Tie, IsNotSettledByConsentWhileEveryPartyRuns) {
                               Code::kUnavailable, "stop the node whose memory has failed"));
   sound_.process->Pause();
   ExpectNoAnswersFrom({&odd_, &third_});
+}
+
+// The third voter has copied the odd one, and the two have agreed while the sound one was dead.
+class CopyOfOne : public Tie {
+ protected:
+  // The third falls so far behind that only a snapshot helps it.
+  void SetUp() override {
+    user_.emplace(users_.world, users_.cluster, "user");
+    const User::WriterPtr writer = user_->OpenWriter("backlog");
+    third_.process->Pause();
+    const User::ReaderPtr reader = User::OpenReader("backlog");
+    for (Step step = 0; step < kStepsMissed; ++step) {
+      user_->Put(writer, step);
+      user_->Release(test::Must(user_->Wait(user_->StartOpen(reader))));
+    }
+    user_->Close(writer);
+    users_.Pass(10s);
+    sound_.process->Pause();
+  }
+  void LetTheTwoGoOn() {
+    third_.process->Resume();
+    users_.Pass(20s);
+    ASSERT_TRUE(Answers(odd_) && Answers(third_));
+    ASSERT_EQ(Damaged(third_), Damaged(odd_));
+  }
+
+  static constexpr Step kStepsMissed = 5000;
+};
+
+INSTANTIATE_TEST_SUITE_P(Places, CopyOfOne, testing::Range<NodeId>(0, 6));
+
+TEST_P(CopyOfOne, DoesNotOutvoteTheSoundVoterWhenThatReturns) {
+  Damage();
+  LetTheTwoGoOn();
+  sound_.process->Resume();
+  users_.Pass(10s);
+  EXPECT_FALSE(Damaged(sound_));
+  if (Damaged(odd_)) ExpectTheOperatorToSettleIt();
+  ExpectMended({&odd_, &sound_, &third_});
+}
+
+TEST_P(CopyOfOne, IsStillAWitnessOfLaterDamage) {
+  LetTheTwoGoOn();
+  Damage();
+  Compare();
+  ExpectMended({&odd_, &third_});
+}
+
+TEST(HashVotes, ACopyThatOnlyItsSourceHasConfirmedIsNoSecondWitness) {
+  using Standing = core::StateHash::Standing;
+  std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kOwn}, {1, 1, 7, 3, Standing::kCopied}};
+  EXPECT_EQ(node::JudgeHashes(votes, true, 1).rests_on, 0);
+  votes[1] = {1, 1, 7, 3, Standing::kOwn, 0};
+  votes.push_back({2, 1, 8, 3, Standing::kOwn});
+  EXPECT_TRUE(node::JudgeHashes(votes, true, 0).tied);
+  votes[1].hash = 8;
+  EXPECT_EQ(node::JudgeHashes(votes, true, 0).right_hash, 8);
 }
 
 TEST(HashVotes, OneWitnessDoesNotOutvoteACopyOfAnotherState) {
