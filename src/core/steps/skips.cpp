@@ -182,7 +182,7 @@ void SkipForAll(State& state, Stream& stream, StagedStep& staged) {
 
 bool BeginningMustLast(const StagedStep& staged, const std::string& group) {
   const std::optional<std::size_t> place = FindGroup(staged, group);
-  return staged.lasting() && place && staged.holders.groups[*place].may_skip;
+  return staged.lasting() && place && !staged.holders.groups[*place].subscriber.empty();
 }
 
 void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {

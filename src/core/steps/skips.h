@@ -27,7 +27,7 @@ bool SkipAfter(State& state, const std::string& name, const Error& refusal);
 void SkipForAll(State& state, Stream& stream, StagedStep& staged);
 
 // Whether an open waits until the disks know that the step is begun. A reboot would otherwise let
-// the group skip it.
+// the group skip it, even one that asks for a max_lag only afterwards.
 [[nodiscard]] bool BeginningMustLast(const StagedStep& staged, const std::string& group);
 // Some rank of the group may have the complete step from now on.
 void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group);

@@ -40,6 +40,18 @@ TEST_P(SubscriptionsTest, StepsThatWaitForOneGoToFlashAndOutlastIt) {
   ExpectKept(evicted);
 }
 
+TEST_P(SubscriptionsTest, AStepThatWasOpenAtARebootIsNotSkippedUnderLaterTerms) {
+  Start(3);
+  Must(Subscribe("s"));
+  for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+  const Step opened = *Evicted().begin();
+  user().session().Abandon(*Must(Open(opened)));
+  Reboot(All());
+  world().RunFor(20s);
+  Must(Subscribe("s", {.max_lag = 1}));
+  EXPECT_TRUE(Ok(Read(opened)));
+}
+
 TEST_P(SubscriptionsTest, TheFirstIsToldOfStepsThatWereLostWhileTheyWaited) {
   Start(3);
   for (const Step step : {0, 1}) Must(Put(step));
