@@ -1,7 +1,5 @@
 # deleted_record_stops_next_start
 
-**Open.** Nothing is lost: `--discard` starts the node, and every durable step was then read.
-
 **Found by** a model, testing folders, and shown by another.
 
 **How it shows.** A running node's `node.json` is deleted, and the cluster stays protected. After a power cut the node refuses to start, and asks for
@@ -9,7 +7,9 @@
 
 **Cause.** The watch looks only at whether the path still leads to the folder. A folder with spill files and no record looks like a mistyped one.
 
-**What would fix it.** The node could write its record again. That was not built, since it would race whoever is deleting the whole folder, as
-`sluice down` does.
+**Fix.** The node writes its record again once that has been gone for a second, while its lock and its copy of the ledger are still there. Whoever is
+deleting the whole folder has taken those by then.
 
-**Test.** `test_deleted_record_stops_next_start`, which is expected to fail.
+**Test.** `test_deleted_record_stops_next_start`.
+
+**Cost.** A power cut within that second still needs `--discard`.

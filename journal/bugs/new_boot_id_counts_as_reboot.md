@@ -1,7 +1,5 @@
 # new_boot_id_counts_as_reboot
 
-**Open.** Steps in memory are lost, and consumers are told.
-
 **Found by** a model, trying [a lead](../leads-sites.md). It was first kept as a limit, which another rejected.
 
 **How it shows.** Nodes run in containers that keep their memory folder, but get a new `boot_id` at each start. After all are killed at once, a step
@@ -10,7 +8,10 @@ in memory gives `data_lost`, as after a reboot. It outlives kills of one node at
 **Cause.** `NoteBoot` in `src/node/replication/boot_note.cpp` removes a log that another boot did not finish with, since on a disk it may lack its last
 entries.
 
-**What would fix it.** In a memory file system a reboot takes the whole log, so one that is still there could be kept, as the arena is. That was not
-tried. A memory folder that was copied back has another boot's id too, and its log may be old.
+**Fix.** The note also names the log's very folder in its memory file system. A log that is still in that folder has seen no reboot, and is kept. One
+that was copied back is in another. See [what proves a reboot](../proof-of-a-reboot.md).
 
-**Test.** `test_new_boot_id_counts_as_reboot`, which is expected to fail.
+**Test.** `test_new_boot_id_counts_as_reboot`, and `test_log_that_is_copied_back_after_a_reboot_is_not_trusted` for the other side.
+
+**Cost.** None. A log that 0.5.0 left when it was killed names no folder, and still goes with a new boot id. So does one in a sandbox that hides its
+file system's kind.

@@ -1,7 +1,5 @@
 # private_shm_counts_as_reboot
 
-**Open.** The loss is reported, and durable steps stay.
-
 **Found by** a model, by reading, and shown by another.
 
 **How it shows.** Three nodes were stopped, and started where their memory folder was covered, as in a container with a `/dev/shm` of its own. They
@@ -10,7 +8,10 @@ lost.
 
 **Cause.** A node records no mount for its memory, and takes an absent arena for a reboot.
 
-**What would fix it.** It could wait if the boot is the same and the mount another. But a container that restarts with a new `/dev/shm` looks the
-same, has really lost its memory, and must start with no operator. Nothing was built.
+**Fix.** A node records the boot and the file system of the memory that it serves from. With the same boot and another file system, it tells a salvage
+so, and that waits. See [what proves a reboot](../proof-of-a-reboot.md).
 
-**Test.** `test_private_shm_counts_as_reboot`, which is expected to fail.
+**Test.** `test_private_shm_counts_as_reboot` and its neighbours in `test_containers.py`, and `UnseenMemoryTest`.
+
+**Cost.** If most containers are killed and really lose their memory, the cluster now needs `--accept-loss-after`, or an operator. Nodes with no vote
+stop nothing: if more of them than the parity covers start without their memory, gets report `data_lost` until that is back.

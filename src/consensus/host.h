@@ -38,12 +38,14 @@ using Disks = std::map<NodeId, ShownDisk>;
 // What the ledger cannot go on without, unless the host accepts the loss.
 struct Lack {
   std::set<NodeId> silent{};
-  std::set<NodeId> disks{};  // With those of the silent. Empty if the parity covers them all.
+  std::set<NodeId> disks{};     // With those of the silent. Empty if the parity covers them all.
+  std::set<NodeId> memories{};  // They may still have logs. Empty while disks are lacking.
 
-  [[nodiscard]] bool empty() const { return silent.empty() && disks.empty(); }
+  [[nodiscard]] bool empty() const { return silent.empty() && disks.empty() && memories.empty(); }
   [[nodiscard]] std::set<NodeId> Nodes() const {
     std::set<NodeId> nodes = silent;
     nodes.insert(disks.begin(), disks.end());
+    nodes.insert(memories.begin(), memories.end());
     return nodes;
   }
 };
@@ -95,6 +97,10 @@ class Host {
   // See Lack::disks.
   [[nodiscard]] virtual std::set<NodeId> MissingDisks(const Disks& /*disks*/,
                                                       const std::set<NodeId>& /*silent*/) const {
+    return {};
+  }
+  // The nodes whose memory is only out of their sight, if a salvage would give up anything in it.
+  [[nodiscard]] virtual std::set<NodeId> MissingMemories(const Disks& /*disks*/) const {
     return {};
   }
   [[nodiscard]] virtual bool Accepts(const Lack& /*lack*/) const { return false; }

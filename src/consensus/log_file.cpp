@@ -25,7 +25,6 @@ Status LogFile::Load() {
     Status marked = directory_.Read(kOverflowMarkName, 0, {});
     if (!marked && marked.error().code != Code::kDataLost) return marked;
     overflows_ = marked.has_value();
-    if (!overflows_) std::ignore = overflow_->Remove(kName);
   }
   const Result<io::RecordFile> file = io::ReadRecordFile(place(), kFormat);
   if (!file) return Fail(file.error());
@@ -40,6 +39,7 @@ Status LogFile::Load() {
       !log_.empty()) {
     state_bytes_ = state.size();
     host_.Restore(state);
+    RemoveOldOverflow();
   } else {
     log_ = {};
     term_ = 0;
@@ -185,6 +185,7 @@ bool LogFile::WriteWhole(const Record& record, Entries entries) {
 // The mark changes once the new file is whole, and before the old one goes.
 Status LogFile::Store(ByteView contents) {
   Status written = directory_.Write(kName, contents);
+  if (written && log_.empty()) RemoveOldOverflow();
   if (overflow_ == nullptr ||
       (written ? !overflows_ : written.error().code != Code::kBackpressure)) {
     return written;
@@ -198,6 +199,11 @@ Status LogFile::Store(ByteView contents) {
     overflows_ = !written;
     std::ignore = (overflows_ ? directory_ : *overflow_).Remove(kName);
   });
+}
+
+// Not before there is another log, since its mark may be in a folder that is only out of sight.
+void LogFile::RemoveOldOverflow() {
+  if (overflow_ != nullptr && !overflows_) std::ignore = overflow_->Remove(kName);
 }
 
 void LogFile::MarkSaved() {

@@ -74,6 +74,7 @@ class LogFile {
   [[nodiscard]] bool WriteWhole(const Record& record, Entries entries);
   [[nodiscard]] Status Store(ByteView contents);
   [[nodiscard]] io::Directory& place() const { return overflows_ ? *overflow_ : directory_; }
+  void RemoveOldOverflow();
   void MarkSaved();
 
   io::Directory& directory_;

@@ -74,6 +74,7 @@ Disks Salvage::DisksHeard() const {
 bool Salvage::Accepted(std::set<NodeId> silent) {
   lack_.disks = host_.MissingDisks(DisksHeard(), silent);
   lack_.silent = std::move(silent);
+  lack_.memories = lack_.disks.empty() ? host_.MissingMemories(DisksHeard()) : std::set<NodeId>();
   return lack_.empty() || host_.Accepts(lack_);
 }
 

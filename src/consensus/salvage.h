@@ -8,8 +8,9 @@
 // A state may be so old that those it calls dead have returned and gone on. So they are asked too,
 // and get a while to answer. They are awaited for good if nobody else would know of their return.
 //
-// If more disks are missing than the host can do without, it waits, and asks for no grant. The host
-// may accept their loss, and that of silent nodes as long as most answer.
+// If more disks are missing than the host can do without, or a log may only be out of sight, it
+// waits, and asks for no grant. The host may accept their loss, and that of silent nodes as long as
+// most answer.
 //
 // Enough of the grants must be on disk first. Another reboot would otherwise start a second era at
 // the same index, and a node that had kept its power would take the one's entries for the other's.

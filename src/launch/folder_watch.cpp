@@ -233,10 +233,11 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
   paths_.state.CatchUp(*next, record);
   next->starts = std::max(next->starts, record.starts) + 1;
   next->flash_starts = std::max(next->flash_starts, record.flash_starts);
-  next->bars_earlier_releases |= record.bars_earlier_releases;
+  next->format = std::max(next->format, record.format);
   next->moved_in_running = true;
   next->memory = record.memory;
   next->memory_folder = record.memory_folder;
+  next->memory_site = record.memory_site;
   return paths_.state.Create().and_then([&] { return paths_.state.Write(*next); });
 }
 

@@ -31,12 +31,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, st
 
 namespace launch {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemorySite, boot, device, root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
     cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
     logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
     succeeded, unrelated, flash_mount, missing_flash, left_nothing, starts, flash_starts, home_root,
-    flash_root, flash_mark, moved_in_running)
+    flash_root, flash_mark, moved_in_running, memory_site)
 
 namespace {
 
@@ -51,6 +52,7 @@ constexpr const char* kMemoryNoteName = "note.json";
 constexpr const char* kLockName = "node.lock";
 constexpr const char* kHiddenLockName = "process.lock";  // kLockName is then a folder.
 constexpr std::string_view kNodePrefix = "node-";
+constexpr std::uint32_t kUnnumberedFormat = 5;  // That of release 0.5.0.
 
 using FileLock = struct flock;
 constexpr FileLock kWholeFile{.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -91,8 +93,12 @@ fs::path RecordNoteFor(const fs::path& cluster_file, NodeId node) {
 // and spares only a node of another machine. None starts in the folder of another id.
 nlohmann::json DocumentOf(const NodeRecord& record) {
   nlohmann::json document = record;
-  if (record.bars_earlier_releases) {
-    document["ran_on"] = {{"machine", record.machine}, {"as_node", record.id}};
+  if (record.format != 0) {
+    // Release 0.5.0 checks no format either, but needs the key "machine".
+    const bool is_numbered = record.format > kUnnumberedFormat;
+    document["ran_on"] = {{is_numbered ? "host" : "machine", record.machine},
+                          {"as_node", record.id}};
+    if (is_numbered) document["format"] = record.format;
     document["machine"] = "a later release of Sluice";
     document["id"] = kNoNode;
     return document;
@@ -106,17 +112,23 @@ nlohmann::json DocumentOf(const NodeRecord& record) {
 }
 
 Result<NodeRecord> ReadRecordFile(const fs::path& path) {
-  const auto interpret = [](const nlohmann::json& document) {
+  const auto interpret = [](const nlohmann::json& document) -> Result<NodeRecord> {
+    const auto format = document.value("format", kUnnumberedFormat);
+    if (format > kRecordFormat) {
+      return Fail(Code::kDenied, "it has format {}, from a later release; this one reads format {}",
+                  format, kRecordFormat);
+    }
     auto record = document.get<NodeRecord>();
     // Without either, the file is somebody else's.
     const nlohmann::json& ran_on = document.at(document.contains("ran_on") ? "ran_on" : "machine");
-    record.bars_earlier_releases = ran_on.is_object();
-    (ran_on.is_object() ? ran_on.at("machine") : ran_on).get_to(record.machine);
+    record.format = ran_on.is_object() ? format : 0;
+    (ran_on.is_object() ? ran_on.at(format > kUnnumberedFormat ? "host" : "machine") : ran_on)
+        .get_to(record.machine);
     if (ran_on.is_object()) ran_on.at("as_node").get_to(record.id);
     if (record.home.ends_with('/')) record.home = fs::path(record.home).parent_path();
     // Release 0.4.0 named only one.
     if (const auto ended = document.value("ended_empty", FoundingId{0})) record.unrelated = {ended};
-    return Result<NodeRecord>(std::move(record));
+    return record;
   };
   return wire::ReadJson(path, interpret, wire::Trust::kOwn);
 }
@@ -327,6 +339,13 @@ Status NodeFolder::Write(const NodeRecord& record) const {
     ::unlink(running.c_str());
   }
   return WriteRecordFile(file, record);
+}
+
+bool NodeFolder::LacksOnlyItsRecord() const {
+  std::error_code unreadable;
+  return !fs::exists(path_ / kRecordName, unreadable) && !unreadable &&
+         (io::IsOwn(path_ / kLockName) || io::IsOwn(path_ / kHiddenLockName)) &&
+         io::IsOwn(ledger_folder() / node::DiskCopy::kName);
 }
 
 Status NodeFolder::WriteArrival(const NodeRecord& record) const {

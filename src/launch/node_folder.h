@@ -12,6 +12,7 @@
 #include "base/striping.h"
 #include "io/descriptor.h"
 #include "launch/data_folder.h"
+#include "launch/memory_site.h"
 #include "node/holdings.h"
 #include "wire/cluster_file.h"
 
@@ -19,6 +20,8 @@ namespace sluice::launch {
 
 using wire::kClusterFileName;
 inline constexpr const char* kLocalFileName = "local.json";  // What `sluice up` was asked for.
+
+inline constexpr std::uint32_t kRecordFormat = 6;
 
 // A field that the file lacks keeps its default.
 struct NodeRecord {
@@ -46,7 +49,8 @@ struct NodeRecord {
   std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
-  std::string signed_on;  // As in DataFolder::WasSignedOn, of that folder.
+  std::string signed_on;   // As in DataFolder::WasSignedOn, of that folder.
+  MemorySite memory_site;  // Of the last that it served from, unless that was meant to go.
   std::string flash_folder;
   std::string flash_mount;              // As from MountPointOf, of that folder,
   std::string flash_root;               // and from MountRootOf.
@@ -61,8 +65,8 @@ struct NodeRecord {
   bool left_nothing = false;
   bool moved_in_running = false;  // To this folder, and so it has left word in the one before.
   bool logs_to_file = false;
-  // Its data may be this release's. Until then the release that wrote it can still go on from it.
-  bool bars_earlier_releases = false;
+  // Of the newest release whose data it may have, or 0 before 0.5.0. It keeps out all before that.
+  std::uint32_t format = 0;
   node::Holdings holdings;
 
   // Whether its ledger has given that founding up, and so knows what becomes of its files.
@@ -133,6 +137,8 @@ class NodeFolder {
   // kUnavailable if no node has started here. Data folders inside this one move with it.
   [[nodiscard]] Result<NodeRecord> Read() const;
   [[nodiscard]] Status Write(const NodeRecord& record) const;
+  // The record is gone, but not the lock, so the whole folder has not been cleared.
+  [[nodiscard]] bool LacksOnlyItsRecord() const;
   // What a node writes instead while its run is being founded and the record is another run's.
   [[nodiscard]] Result<NodeRecord> ReadArrival() const;
   [[nodiscard]] Status WriteArrival(const NodeRecord& record) const;

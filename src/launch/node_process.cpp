@@ -46,6 +46,8 @@ using node::Daemon;
 
 // How long a node waits for devices on which it left nothing.
 constexpr Duration kWaitForEmptyDevices = 20s;
+// Whoever has deleted a node's record may be about to delete the rest.
+constexpr Duration kWaitForClearing = 1s;
 
 fs::path WithoutLastSlash(const fs::path& folder) {
   return (fs::absolute(folder) / "").parent_path();
@@ -101,8 +103,7 @@ class NodeProcess {
 
   Status Save() {
     // Release 0.1.0 would replace any run in a shared folder whose record it can read.
-    if (Meets() && record_.bars_earlier_releases && IsAtHome())
-      folder_.HideLockFromEarlierReleases();
+    if (Meets() && record_.format != 0 && IsAtHome()) folder_.HideLockFromEarlierReleases();
     if (Status written = IsAtHome() ? folder_.Write(record_) : Status(); !written) return written;
     if (!OwnsClusterFile() && !spares_notes_) WriteRecordNote(record_);
     return {};
@@ -161,8 +162,19 @@ class NodeProcess {
     record_.logs_to_file |= options_.log_to_file;
     if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
     stopped_before_ = record_.stopped || record_.memory_folder.empty();
+    unseen_memory_ = FindUnseenMemory();
     spares_notes_ = options_.unreleased == Unreleased::kRefuse && LastServedFromAnotherFolder();
     return {};
+  }
+
+  // A folder that was moved brings its note along, and one that has only stood in has none.
+  [[nodiscard]] node::UnseenMemory FindUnseenMemory() {
+    if (record_.discarded || options_.unreleased == Unreleased::kDiscard) record_.memory_site = {};
+    if (!record_.memory_site.IsHiddenFrom(record_.memory_folder) ||
+        ReadMemoryNote(record_.memory_folder)) {
+      return node::UnseenMemory::kNone;
+    }
+    return record_.stopped ? node::UnseenMemory::kAfterStop : node::UnseenMemory::kAfterCrash;
   }
 
   [[nodiscard]] bool LastServedFromAnotherFolder() const {
@@ -497,6 +509,7 @@ class NodeProcess {
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     config.past = Notes().Recall(record_, options_.run);
     config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
+    config.past.unseen_memory = unseen_memory_;
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
     config.flash_has_leftovers = DataFolder{record_.flash_folder}.MayHaveLeftovers();
     config.state_dir = folder_.path();
@@ -533,6 +546,7 @@ class NodeProcess {
         [this] {
           const std::scoped_lock lock(record_mutex_);
           GiveUpEmptyDevicesIfDue();
+          RestoreRecordIfDue();
           return record_;
         },
         [this] { RenameFlash(); });
@@ -602,7 +616,9 @@ class NodeProcess {
     }
     record_.founding = founding;
     record_.left_nothing = spares_notes_ = false;
-    record_.bars_earlier_releases = true;
+    record_.format = kRecordFormat;
+    record_.memory_site =
+        options_.discard_on_exit ? MemorySite() : MemorySite::Of(record_.memory_folder);
     // Its host has rebooted in a cluster that goes on, so this is no new job.
     if (!kept_memory_) empty_devices_due_.reset();
     if (record_.folder_id == 0) record_.folder_id = RandomId();
@@ -630,6 +646,14 @@ class NodeProcess {
     if (!tenancy_ && hides_copy) folder_.SetLedgerAside(record_.founding);
     if (!record_.FindsItsFlash()) record_.flash_mount.clear();
     if (!tenancy_) record_.home_mount.clear();
+  }
+
+  void RestoreRecordIfDue() {
+    const Instant now = std::chrono::steady_clock::now();
+    if (!IsAtHome() || !folder_.LacksOnlyItsRecord()) return record_due_.reset();
+    if (now < record_due_.emplace(record_due_.value_or(now + kWaitForClearing))) return;
+    record_due_.reset();
+    SaveOrWarn();
   }
 
   void ForgetMissingFlash() {
@@ -696,9 +720,11 @@ class NodeProcess {
   // This folder may be one that was given up, so the notes stay another's until it has served.
   bool spares_notes_ = false;
   bool kept_memory_ = false;
+  node::UnseenMemory unseen_memory_ = node::UnseenMemory::kNone;
   bool has_flash_folder_ = false;  // It was there at this start.
   std::uint64_t flash_mark_ = RandomId();
   std::optional<Instant> empty_devices_due_;
+  std::optional<Instant> record_due_;  // To be written again, since it was deleted.
   fs::path flash_place_;
   GuardedDirectory* flash_ = nullptr;  // The daemon's.
   node::Holdings held_before_;

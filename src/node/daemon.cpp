@@ -197,7 +197,7 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, const MemoryShare
   const std::uint64_t arena_bytes = shares.arena_bytes;
   auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
   if (!log) return Fail(log.error());
-  if (Status noted = NoteBoot(**log, ArenaIn(folder)); !noted) return noted;
+  if (Status noted = NoteBoot(**log, folder / "log", ArenaIn(folder)); !noted) return noted;
   const Result<std::uint64_t> kept = ArenaBytes(folder);
   if (!kept) return Fail(kept.error());
   if (*kept == 0 && !held.arena)

@@ -116,6 +116,7 @@ class StagingNode final : public Node {
     self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
     replica_.NoteFolder(config.past);
     noted_on_disk_ = config.past.on_disk;
+    if (config.past.unseen_memory != UnseenMemory::kNone) in_unseen_memory_ = state().founding();
     if (!config.can_note_folder) disk_copy_.NoteNothingOutside();
     if (config.flash_has_leftovers) keeper_.AttestNothingFound();
     folder_in_memory_ = config.folder_in_memory;
@@ -340,6 +341,8 @@ class StagingNode final : public Node {
   // Not before it follows a leader, since its folder may be of a founding that was given up.
   void NoteFounding() {
     const FoundingId founding = state().founding();
+    // A leader may have no quorum left, and a salvage would then need to hear of that memory.
+    if (founding == in_unseen_memory_ && state().FindNode(self_.receipt()) == nullptr) return;
     if (!feed_.Current() || founding == 0 || std::exchange(noted_, founding) == founding) return;
     replica_.NoteServing();
     if (io_.on_founded)
@@ -567,6 +570,7 @@ class StagingNode final : public Node {
   std::string folder_in_memory_;
   bool flash_shares_disk_ = false;
   FoundingId noted_ = 0;
+  FoundingId in_unseen_memory_ = 0;              // As in Past, if it has any.
   std::optional<core::Landmark> noted_on_disk_;  // Until the ledger counts on this node's disk.
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;

@@ -106,6 +106,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
   node::Past recalled = past;
   if (machine.noted != 0) recalled = {.foundings = {machine.noted}, .last_served = machine.noted};
   recalled.on_disk = machine.noted_on_disk;
+  recalled.unseen_memory = machine.unseen_memory;
   return {
       .id = machine.id,
       .cluster = file_,

@@ -42,8 +42,9 @@ struct Machine {
   std::uint32_t arena_flips = 0;  // Each may spoil one record.
   // To read, since it started. Its store may then not know yet of all that it holds.
   bool flash_has_failed = false;
-  bool disk_is_absent = false;  // For its next start.
-  bool gone = false;            // Never to be started again.
+  bool disk_is_absent = false;                                   // For its next start.
+  node::UnseenMemory unseen_memory = node::UnseenMemory::kNone;  // Likewise.
+  bool gone = false;                                             // Never to be started again.
   Paths paths{};
   Paths paths_at_start{};
   bool misses_flash = false;  // It has a new flash folder, and steps may still need the old one.

@@ -7,6 +7,7 @@
 
 #include "consensus/host.h"
 #include "core/ledger.h"
+#include "node/replication/past.h"
 
 namespace sluice::node {
 
@@ -22,6 +23,7 @@ struct Lineage {
   FoundingId last_served = 0;
   core::Landmark landmark;
   HashedState witnessed{};  // Empty if its state is a copy of another's.
+  UnseenMemory unseen_memory = UnseenMemory::kNone;
 };
 
 [[nodiscard]] Lineage LineageOf(const consensus::ShownDisk& disk);

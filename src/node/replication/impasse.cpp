@@ -16,9 +16,9 @@ constexpr Duration kAnnouncementLasts = 4 * kAnnouncementPeriod;
 constexpr Duration kConsentLasts = 5s;  // Its command repeats it more often.
 constexpr std::size_t kMostFoldersNamed = 8;
 
-// The nodes that run, and have answered without their disks.
+// The nodes that run, and have answered without their disks or their memory.
 std::set<NodeId> WithoutFolders(const consensus::Lack& lack) {
-  std::set<NodeId> nodes = lack.disks;
+  std::set<NodeId> nodes = lack.Nodes();
   for (const NodeId node : lack.silent) nodes.erase(node);
   return nodes;
 }
@@ -51,7 +51,7 @@ void Impasse::Tick(const consensus::Lack& lack, const std::string& awaiting, boo
     return;
   }
   const Instant now = self_.loop.Now();
-  const std::set<NodeId> missing = lack.silent.empty() ? lack.disks : std::set<NodeId>();
+  const std::set<NodeId> missing = lack.silent.empty() ? lack.Nodes() : std::set<NodeId>();
   if (std::exchange(missing_, missing) != missing) missing_since_ = now;
   if (WithoutFolders(lack).empty()) return;
   if (announcements_.Due(now, kAnnouncementPeriod)) TellEveryNode(awaiting);
@@ -93,7 +93,7 @@ LossAtStake Impasse::AtStake(const consensus::Lack& lack) const {
 bool Impasse::Accepts(const consensus::Lack& lack) const {
   const Instant now = self_.loop.Now();
   const std::optional<Timeout>& patience = self_.cluster.accept_loss_after;
-  if (patience && lack.silent.empty() && lack.disks == missing_ &&
+  if (patience && lack.silent.empty() && lack.Nodes() == missing_ &&
       std::chrono::floor<Timeout>(now - missing_since_) >= *patience) {
     return true;
   }
@@ -109,6 +109,14 @@ std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting)
   for (const NodeId id : WithoutFolders(lack)) {
     nodes.push_back(id < state_.nodes.size() ? state_.nodes[id].info : core::NodeInfo());
     nodes.back().id = id;
+  }
+  if (lack.silent.empty() && !lack.memories.empty()) {
+    for (core::NodeInfo& node : nodes) node.state_dir.clear();
+    return fmt::format(
+        "the memory folders of {} are on other file systems than before, though those hosts have "
+        "not rebooted, so nothing is served or deleted until they have their own again. Give each "
+        "container its earlier /dev/shm, or correct --memory-dir. {}",
+        NameFolders(nodes), HowToAccept(LossAtStake::kStepsInMemory));
   }
   if (lack.silent.empty() && state_.withheld) {
     return fmt::format(
@@ -141,14 +149,16 @@ std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting)
 }
 
 std::string Impasse::WayOut(LossAtStake loss) const {
+  return "Mount them, or correct --state-dir. " + HowToAccept(loss);
+}
+
+std::string Impasse::HowToAccept(LossAtStake loss) const {
   const std::optional<Timeout>& patience = self_.cluster.accept_loss_after;
-  return fmt::format(
-      "Mount them, or correct --state-dir. If they are gone for good, `sluice recover "
-      "--accept-loss` gives up {}{}",
-      InWords(loss),
-      patience ? fmt::format(", as the cluster does by itself after {:g} s",
-                             std::chrono::duration<double>(*patience).count())
-               : "");
+  return fmt::format("If they are gone for good, `sluice recover --accept-loss` gives up {}{}",
+                     InWords(loss),
+                     patience ? fmt::format(", as the cluster does by itself after {:g} s",
+                                            std::chrono::duration<double>(*patience).count())
+                              : "");
 }
 
 std::string Impasse::Heard() const {

@@ -41,6 +41,7 @@ class Impasse {
   [[nodiscard]] std::string Heard() const;
 
  private:
+  [[nodiscard]] std::string HowToAccept(LossAtStake loss) const;
   void TellEveryNode(const std::string& awaiting);
 
   const Self& self_;
@@ -49,7 +50,7 @@ class Impasse {
 
   wire::Consent consent_;     // An operator's last,
   Instant consented_at_;      // and when it came.
-  std::set<NodeId> missing_;  // The disks that are lacking, if every node answers,
+  std::set<NodeId> missing_;  // The folders that are lacking, if every node answers,
   Instant missing_since_;     // and since when both have been so.
   std::string heard_;
   Instant heard_at_;

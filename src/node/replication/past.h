@@ -11,6 +11,13 @@
 
 namespace sluice::node {
 
+// Whether the node's memory may still be on its host, where this process cannot see it.
+enum class UnseenMemory : std::uint8_t {
+  kNone,
+  kAfterStop,  // Its last process stopped in good order.
+  kAfterCrash,
+};
+
 struct Past {
   // The records that would be in `foundings` cannot be missing or out of date, since whatever
   // starts this node has made the cluster file too.
@@ -25,6 +32,7 @@ struct Past {
   bool is_new_job = false;     // So the nodes that joined the last one need not start again.
   // The nodes that the cluster file lacks, but whose notes beside it show that they have joined.
   std::map<FoundingId, std::map<NodeId, Address>> unlisted{};
+  UnseenMemory unseen_memory = UnseenMemory::kNone;
 };
 
 }  // namespace sluice::node

@@ -109,6 +109,7 @@ void Replica::NoteFolder(const Past& past) {
       past.last_served == state().founding() && !core::HasPassed(state(), past.on_disk);
   folder_ = {state().founding(), past.last_served,
              replaced ? past.on_disk : core::LandmarkOnDisk(state())};
+  folder_->unseen_memory = past.unseen_memory;
   if (!hooks_.is_copy()) folder_->witnessed = choice_.Hashed();
   if (state().index == 0 || !past.unlisted.contains(state().founding())) return;
   for (const auto& [node, address] : past.unlisted.at(state().founding())) {
@@ -159,6 +160,19 @@ std::set<NodeId> Replica::MissingDisks(const consensus::Disks& disks,
     can_go_on = false;
   }
   return can_go_on ? std::set<NodeId>() : missing;
+}
+
+// After a crash, the copies on disk may lack the last steps.
+std::set<NodeId> Replica::MissingMemories(const consensus::Disks& disks) const {
+  const auto lasts = [](const auto& entry) { return entry.second.lasting(); };
+  const bool all_last = !ledger_.migrating() && std::ranges::all_of(state().steps, lasts);
+  std::set<NodeId> missing;
+  for (const auto& [node, disk] : disks) {
+    const UnseenMemory unseen = LineageOf(disk).unseen_memory;
+    if (unseen == UnseenMemory::kAfterCrash || (unseen == UnseenMemory::kAfterStop && !all_last))
+      missing.insert(node);
+  }
+  return missing;
 }
 
 // Nothing vouches for such a salvage, so it puts in doubt whatever only the stand-ins knew.

@@ -62,6 +62,7 @@ class Replica final : public consensus::Host {
   [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
   [[nodiscard]] std::set<NodeId> MissingDisks(const consensus::Disks& disks,
                                               const std::set<NodeId>& silent) const override;
+  [[nodiscard]] std::set<NodeId> MissingMemories(const consensus::Disks& disks) const override;
   [[nodiscard]] bool Accepts(const consensus::Lack& lack) const override {
     return impasse_.Accepts(lack);
   }

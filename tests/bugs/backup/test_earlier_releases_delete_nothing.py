@@ -10,7 +10,7 @@ from lab import SLUICE, THREE, Cluster, Lab, expect, release, run
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 @pytest.mark.parametrize("layout", ["shared", "own"])
 def test_earlier_releases_delete_nothing(lab: Lab, version: str, layout: str) -> None:
     old = release(version) / "bin/sluice"

@@ -1,11 +1,9 @@
-"""A running node's `node.json` is deleted. The cluster stays protected, but after a reboot the node
-starts only with --discard."""
+"""A running node's `node.json` is deleted. It still starts after a reboot."""
 
-from lab import THREE, Lab, eventually, expect, open_bug
+from lab import THREE, Lab, eventually, expect
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("deleted_record_stops_next_start")
 def test_deleted_record_stops_next_start(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()
@@ -13,7 +11,7 @@ def test_deleted_record_stops_next_start(lab: Lab, trigger: bool) -> None:
     record = cluster.state_folder(0) / "node.json"
     if trigger:
         record.unlink()
-    eventually(record.exists, 3)
+    eventually(record.exists, 10)
 
     cluster.power_off(*THREE)
     for node in THREE:

@@ -10,30 +10,6 @@ from lab.flash import FLASH, put_backlog, unreadable
 from lab.site import init, start_on_host
 
 
-@open_bug("private_shm_counts_as_reboot")
-def test_private_shm_counts_as_reboot(lab: Lab, trigger: bool) -> None:
-    """The nodes' memory is still on their hosts, but one start does not see it."""
-    cluster = lab.nodes(3)
-    cluster.start_all()
-    cluster.put(0, b"kept")
-    cluster.stop()
-    covered = [cluster.memory_folder(node) for node in THREE if trigger]
-    for folder in covered:
-        run("mount", "-t", "tmpfs", "private", folder).must()
-    for node in THREE:
-        cluster.start(node)
-    cluster.reaches(lambda now: now["protected"], 15)
-
-    cluster.stop()
-    for folder in covered:
-        run("umount", folder).must()
-    for node in THREE:
-        cluster.start(node)
-    cluster.await_status(lambda now: now["quorum"])
-    got = cluster.get(0)
-    expect(got.out == b"kept", got)
-
-
 @open_bug("renamed_host_refuses_after_reboot")
 def test_renamed_host_refuses_after_reboot(lab: Lab, trigger: bool) -> None:
     cluster, log = init(lab, [f"127.1.0.{node + 1}" for node in THREE]), lab.folder / "nodes.log"
