@@ -251,8 +251,10 @@ Script Nemesis::AwaitSalvage(Victims wiped) {
       return std::ranges::count(wiped, node, &Machine::id) > 0 ||
              std::ranges::count(status.nodes, node, &NodeStatus::id) == 0;
     };
+    // As the manual says, the operator consents only to a loss that the status has named.
     waits = hosts.size() > checker_.disks_covered() && !plan_.accept_loss_after &&
-            status.missing_nodes.size() > 1 && std::ranges::all_of(status.missing_nodes, is_wiped);
+            status.loss_at_stake != LossAtStake::kNothing && status.missing_nodes.size() > 1 &&
+            std::ranges::all_of(status.missing_nodes, is_wiped);
     return status.has_quorum || waits;
   };
   checker_.AllowAcceptedLoss(hosts.size() > checker_.disks_covered() && plan_.accept_loss_after);

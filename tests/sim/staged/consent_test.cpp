@@ -66,6 +66,25 @@ TEST_P(ConsentTest, RestsOnAStatusThatHearsRunningNodesWhichAreListedAsDead) {
   }
 }
 
+TEST_P(ConsentTest, ThatBeganBeforeAnyLossWasNamedIsRefused) {
+  const Steps evicted = StartWithBacklog(5);
+  CutPower(All());
+  const std::array disks{std::exchange(machine(1).disk, cluster().BlankDisk()),
+                         std::exchange(machine(2).disk, cluster().BlankDisk())};
+  PowerUp({0, 1, 2});
+  world().RunFor(10s);
+  ASSERT_EQ(user().GetStatus().loss_at_stake, LossAtStake::kNothing);
+  const auto consent = user().Start(User::kPatience, &client::Session::AcceptLoss);
+  world().RunFor(2s);
+  PowerUp({3, 4});
+  EXPECT_TRUE(FailsWith(user().Wait(consent), Code::kConflict, "more is at stake"));
+
+  CutPower({1, 2});
+  for (const NodeId node : {1, 2}) machine(node).disk = disks.at(node - 1);
+  PowerUp();
+  ExpectKept(evicted);
+}
+
 TEST_P(ConsentTest, InAdvanceCountsOnlyUnbrokenTime) {
   const Steps evicted = StartWithBacklogOnDisk(5);
   cluster().AcceptLossAfter(30s);

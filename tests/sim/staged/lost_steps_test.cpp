@@ -135,6 +135,35 @@ TEST_P(LostStepsTest, WhatOneNodeWroteOffIsRebuiltIfTheOtherReturnsBeforeItDoes)
   ExpectProtected(MislayFilesUntil(written_off, {3}));
 }
 
+TEST_P(LostStepsTest, ANewRunCannotSealOverALostPutOfTheLast) {
+  Start(5);
+  const std::vector<std::uint32_t> values = ValuesOf(0);
+  const Declaration declaration{
+      .arrays = {{"a", DType::kUint32, {2 * values_}}}, .consumers = groups_, .fill_timeout = 2s};
+  const auto put_half = [&](std::uint64_t half) {
+    client::PutCall put{0,
+                        client::Schema::Of(declaration).value(),
+                        {{"a", {{half * values_}, {values_}}, DType::kUint32, values.data()}}};
+    put.seal = half == 1;
+    return user().Wait(user().Start(User::kPatience, &client::Session::Put, writer_, put));
+  };
+  writer_ = user().OpenWriter("s", 0, {{"first"}});
+  Must(put_half(0));
+  user_.reset();
+  for (const NodeId node : {2, 3, 4}) cluster().Kill(machine(node));
+  for (const NodeId node : {2, 3, 4}) machine(node).disk.arena = cluster().BlankDisk().arena;
+  PowerUp();
+  world().RunFor(30s);
+
+  user_.emplace(world(), cluster(), "next");
+  writer_ = user().OpenWriter("s", 0, {{"second"}});
+  EXPECT_TRUE(FailsWith(put_half(0), Code::kDataLost, "rewind"));
+  std::ignore = put_half(1);
+  EXPECT_TRUE(FailsWith(Open(0), Code::kIncomplete));
+  RestartModelAt(0);
+  EXPECT_TRUE(Ok(Read(0)));
+}
+
 TEST_P(LostStepsTest, ShortGetsThatAreRepeatedFindAllLostLists) {
   Start(5);
   constexpr std::int64_t kPuts = 400;
