@@ -30,6 +30,14 @@ has offered that loss, and then takes the refusal for an error. The refusal is r
 In 42010172 a subscriber opened a step just before all hosts lost power, and then changed its terms. The salvage had lost the open, so the step was
 skipped, and the subscriber was told so. Seed 30028197 of the last soak was the same.
 
+All three were settled for 0.6.0. The two that still failed were replayed, with only the simulator changed, and then passed.
+
+| Seed | Outcome | Staged test |
+|---|---|---|
+| 42010172 | [A bug](bugs/later_max_lag_skips_opened_step.md), now fixed | `AStepThatWasOpenAtARebootIsNotSkippedUnderLaterTerms` |
+| 42022802 | The simulator's operator now waits until the status names a loss, as the manual says | `ThatBeganBeforeAnyLossWasNamedIsRefused` |
+| 42061693 | The check still demands the bytes. It excuses the seal only while the ledger awaits a repeat that was refused as lost. The close then rightly fails, and the producer aborts that step | `ANewRunCannotSealOverALostPutOfTheLast` |
+
 ## Thousands of ranks
 
 These ran once each at 9f55ec09, with `sluice bench`. In each, one rank was late and the analysis fell behind. Every value was right, and nothing was

@@ -463,9 +463,11 @@ void Checker::CheckStep(const StepHistory& step, const core::StagedStep& staged)
         staged.contents.placements[put].striping.bytes - table;
   }
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
-    const auto [attempted, acknowledged] = step.producers[rank];
+    const auto [attempted, acknowledged, repeat_was_refused] = step.producers[rank];
+    // A new run's seal counts only once that run has repeated the last one's puts.
+    const bool sealed = staged.sealed.Has(rank) || (repeat_was_refused && staged.repeats.awaited);
     report_.Require(recorded[rank] >= BytesPut(stream, rank, acknowledged) &&
-                        (acknowledged < stream.puts_per_rank || staged.sealed.Has(rank)),
+                        (acknowledged < stream.puts_per_rank || sealed),
                     "promise 2: {} lacks an acknowledged put of rank {}", name, rank);
     report_.Require(recorded[rank] <= BytesPut(stream, rank, attempted),
                     "promise 3: {} holds more of rank {} than it put", name, rank);

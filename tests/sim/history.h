@@ -15,6 +15,7 @@ struct StepHistory {
   struct Producer {
     std::uint32_t attempted = 0;  // puts
     std::uint32_t acknowledged = 0;
+    bool repeat_was_refused = false;  // As lost. That put is counted as acknowledged.
   };
   struct Group {
     std::set<Rank> releasing;  // Have asked, whatever the answer.

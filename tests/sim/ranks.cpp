@@ -135,8 +135,29 @@ Script Producer::Run() {
     return session().EndWriter(a, *writer, core::Attachment::kClosed);
   };
   const Status closed = co_await caller().Insist<void>("close", close);
+  if (!closed && closed.error().code == Code::kConflict) {
+    const bool explained = co_await AbortWhatItCouldNotRepeat();
+    if (explained) co_return {};
+  }
   Expect(closed);
   co_return {};
+}
+
+// A new run cannot finish a step in which the last one's put is lost, and its close says so.
+io::Coroutine<bool> Producer::AbortWhatItCouldNotRepeat() {
+  bool found = false;
+  for (Step step = 0; step < stream().steps; ++step) {
+    const auto& producers = HistoryOf(step).producers;
+    if (std::ranges::none_of(producers, &StepHistory::Producer::repeat_was_refused)) continue;
+    stage().report.Count("reached: a lost put could not be repeated", address());
+    found = HistoryOf(step).aborting = true;
+    const auto abort = [&](Tries& a) {
+      return session().Administer(a, stream().name, wire::Abort{step});
+    };
+    const Status aborted = co_await caller().Insist<void>("abort", abort);
+    Expect(aborted);
+  }
+  co_return found;
 }
 
 // The caller repeats them one by one, which is where their errors are judged.
@@ -199,6 +220,7 @@ io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t p
   if (!result && result.error().code == Code::kDataLost &&
       !stage().history.BeforeSalvage(stream().name, NameOf(step).epoch)) {
     HistoryOf(step).reported_lost = true;
+    HistoryOf(step).producers[rank()].repeat_was_refused = true;
     std::uint32_t& acknowledged = HistoryOf(step).producers[rank()].acknowledged;
     acknowledged = std::max(acknowledged, put + 1);
     co_return Status();

@@ -74,6 +74,7 @@ class Producer final : public RankProcess {
   Script Run() override;
   core::RunName DrawRunName();
   io::Coroutine<Result<WriterPtr>> Attach(client::WriterTerms terms);
+  io::Coroutine<bool> AbortWhatItCouldNotRepeat();
   Script TryFenced(WriterPtr fenced, Step step);
   // One try at each of the step's puts, with no wait for one before the next.
   Script TryAllPuts(WriterPtr writer, Step step);
