@@ -156,3 +156,9 @@ def test_the_benchmark_of_index_lists_runs() -> None:
     table = run(sys.executable, "-B", script, "--build", BUILD, "--case", "quick", "--rounds", 1)
     for language in ("cpp", "c", "fortran", "python"):
         assert f"| quick | {language} |" in table
+
+
+@pytest.mark.usefixtures("cluster")
+def test_the_mesh_examples_ranks_are_refused_without_a_name() -> None:
+    with pytest.raises(AssertionError, match="`sluice run -- COMMAND`"):
+        run("sh", "-ec", "mesh_cpp; mesh_c")

@@ -22,9 +22,9 @@ NAMESPACES = ["unshare", "--net", "--uts", "--mount-proc", "--pid", "--kill-chil
 ENDED = {"COMPLETED", "FAILED", "CANCELLED", "NODE_FAIL", "TIMEOUT"}
 AWAIT_GO = "until [ -e go ]; do sleep 0.1; done"
 PRETEND_SSH = """while [[ $1 == -* ]]; do shift; done
-outer=$(<"{folder}/$1.pid") && shift
+host=$1 outer=$(<"{folder}/$1.pid") && shift
 exec nsenter --target $(</proc/$outer/task/$outer/children) --all --wdns="{folder}" \\
-  env -i HOME="{folder}" PATH="{path}" sh -c "$*" """
+  env -i TMPDIR="/run/$host" HOME="{folder}" PATH="{path}" sh -c "$*" """
 
 
 def await_that(what: str, holds: Callable[[], object]) -> None:
@@ -50,6 +50,8 @@ def use_ssh(monkeypatch: pytest.MonkeyPatch) -> None:
     ssh = write_script("ssh", PRETEND_SSH.format(folder=Path.cwd(), path=os.environ["PATH"]))
     for variable in ("OMPI_MCA_plm_rsh_agent", "PRTE_MCA_plm_ssh_agent", "HYDRA_LAUNCHER_EXEC"):
         monkeypatch.setenv(variable, ssh)
+    # Open MPI names its temporary files by pids, which repeat from host to host.
+    monkeypatch.setenv("TMPDIR", "/run")
     # Only the login host sees the others' processes.
     for variable in ("OMPI_MCA_plm_rsh_no_tree_spawn", "PRTE_MCA_plm_ssh_no_tree_spawn"):
         monkeypatch.setenv(variable, "1")

@@ -1,43 +1,39 @@
 """Two live copies of a model use one stream name, or one copy is started or restarted in parts."""
 
-import subprocess
 from collections.abc import Callable
-from functools import partial
+from typing import TypeAlias
 
 import numpy as np
 import pytest
 
 import sluice
-from lab import Cluster, Lab, error_of, expect, refusal_of
+from lab import SLUICE, Cluster, Lab, expect, refusal_of
 
-Environment = dict[str, object]
+Launcher: TypeAlias = list[object]  # The words before a rank's command.
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("sst", "float64", (8,))], participants=2, consumers={"analysis": 1}
 )
+NEEDS_A_NAME = "`sluice run -- COMMAND`"
 
 
-def srun(step: int, tasks: int) -> Environment:
-    return {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": step, "SLURM_STEP_NUM_TASKS": tasks}
+def named(name: object) -> Launcher:
+    return [SLUICE, "run", "--name", name, "--"]
 
 
-# The variables of a member's processes, where those tell the members apart.
-NAMED: dict[str, Callable[[int], Environment]] = {
-    "variable": lambda member: {"SLUICE_RUN": f"member {member}", **srun(0, 4)},
-    "steps of one job": lambda member: srun(member, 2),
-    "jobs": lambda member: {"SLURM_JOB_ID": member},
-    "open mpi": lambda member: {
-        "PMIX_NAMESPACE": f"prterun-c1-{member}@1",
-        "OMPI_COMM_WORLD_SIZE": 2,
-        **srun(0, 1),
-    },
-    "flux": lambda member: {"FLUX_JOB_ID": f"ƒ{member}", "FLUX_JOB_SIZE": 2, **srun(0, 1)},
-    "pals": lambda member: {"PBS_JOBID": "7.pbs", "PALS_APID": member},
-    "pbs": lambda member: {"PBS_JOBID": f"{member}.pbs", "PMI_SIZE": 2},
-}
-UNNAMED: dict[str, Callable[[int], Environment]] = {
-    "by hand": lambda _: {},
-    "one launch for both": lambda _: srun(0, 4),
+def srun(step: int, tasks: int = 2) -> Launcher:
+    return ["env", "SLURM_JOB_ID=7", f"SLURM_STEP_ID={step}", f"SLURM_STEP_NUM_TASKS={tasks}"]
+
+
+# How each member's ranks are started. A launcher's own variables are no name.
+MEMBERS: dict[str, Callable[[int], Launcher]] = {
+    "named": named,
+    "by hand": lambda _: [],
+    "steps of one job": srun,
+    "open mpi": lambda member: ["env", f"PMIX_NAMESPACE={member}", "OMPI_COMM_WORLD_SIZE=2"],
+    "flux": lambda member: ["env", f"FLUX_JOB_ID={member}", "FLUX_JOB_SIZE=2"],
+    "pals": lambda member: ["env", "PBS_JOBID=7.pbs", f"PALS_APID={member}"],
+    "pbs": lambda member: ["env", f"PBS_JOBID={member}.pbs", "PMI_SIZE=2"],
 }
 
 # "o12" opens rank 2 of member 1, counting from 1, and "p12" puts it.
@@ -49,16 +45,40 @@ ORDERS = [
 ]
 LATE_OPENS = "o11 p11 o22 p22 o12 p12 o21 p21"
 
+RANK = """
+    layout = sluice.Declaration(
+        [sluice.Array("sst", "float64", (8,))], participants=2, consumers={{"analysis": 1}}
+    )
+    writer = client.writer("ocean", {rank})
+    print("open")
+    for value in sys.stdin:
+        try:
+            writer.put(0, {{"sst": np.full(4, float(value))}}, layout, start=(4 * {rank},))
+            print()
+        except sluice.SluiceError as error:
+            print(type(error).__name__, error)
+"""
 
-def writer_in(cluster: Cluster, environment: Environment, rank: int) -> sluice.Writer:
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in environment.items():
-            patch.setenv(name, str(value))
-        return cluster.connect().writer("ocean", rank)
 
+class Rank:
+    """A process that has opened its writer."""
 
-def put(writer: sluice.Writer, rank: int, value: float, timeout: float = 30) -> None:
-    writer.put(0, {"sst": np.full(4, float(value))}, LAYOUT, start=(4 * rank,), timeout=timeout)
+    def __init__(self, lab: Lab, launcher: Launcher, rank: int) -> None:
+        self.process = lab.rank(RANK.format(rank=rank), *launcher)
+
+    def begin_put(self, value: int) -> None:
+        self.process.stdin.write(b"%d\n" % value)
+        self.process.stdin.flush()
+
+    def refusal(self) -> str:
+        """Empty if the put has succeeded."""
+        line = self.process.stdout.readline()
+        assert line, "the rank has died"
+        return line.decode().strip()
+
+    def put(self, value: int) -> str:
+        self.begin_put(value)
+        return self.refusal()
 
 
 def values_of(cluster: Cluster) -> set[float]:
@@ -71,145 +91,93 @@ def values_of(cluster: Cluster) -> set[float]:
 
 @pytest.mark.parametrize(
     ("launcher", "order"),
-    [(launcher, order) for launcher in (*UNNAMED, "variable") for order in ORDERS]
-    + [(launcher, LATE_OPENS) for launcher in NAMED],
+    [(launcher, order) for launcher in ("named", "by hand") for order in ORDERS]
+    + [(launcher, LATE_OPENS) for launcher in MEMBERS],
 )
 def test_two_members_mix_in_one_step(lab: Lab, launcher: str, order: str) -> None:
     cluster = lab.up()
-    writers: dict[str, sluice.Writer] = {}
-    errors = []
+    ranks: dict[str, Rank] = {}
+    refusals = ""
     for call in order.split():
         member, rank = int(call[1]), int(call[2]) - 1
         if call[0] == "o":
-            writers[call[1:]] = writer_in(cluster, (NAMED | UNNAMED)[launcher](member), rank)
-            continue
-        if error := refusal_of(partial(put, writers[call[1:]], rank, member, timeout=1)):
-            errors.append(str(error))
-    expect(len(values_of(cluster)) < 2, errors)
-    expect(any("process " in error for error in errors), errors)
+            ranks[call[1:]] = Rank(lab, MEMBERS[launcher](member), rank)
+        else:
+            refusals += ranks[call[1:]].put(member)
+    expect(len(values_of(cluster)) < 2, refusals)
+    expect(refusals, "neither member is told")
+    expect((NEEDS_A_NAME in refusals) == (launcher != "named"), refusals)
 
 
-RANK = """
-    layout = sluice.Declaration(
-        [sluice.Array("sst", "float64", (8,))], participants=2, consumers={{"analysis": 1}}
-    )
-    writer = client.writer("ocean", {rank})
-    print("open")
-    input()
-    writer.put(0, {{"sst": np.full(4, 1.0)}}, layout, start=(4 * {rank},))
-    print("put")
-    input()
-"""
-
-
-def start_rank(lab: Lab, environment: Environment, rank: int) -> subprocess.Popen[bytes]:
-    variables = [f"{name}={value}" for name, value in environment.items()]
-    return lab.rank(RANK.format(rank=rank), "env", *variables)
-
-
-def let_put(rank: subprocess.Popen[bytes]) -> None:
-    assert rank.stdin
-    assert rank.stdout
-    rank.stdin.write(b"\n")
-    rank.stdin.flush()
-    rank.stdout.readline()
-
-
-@pytest.mark.parametrize("launcher", ["by hand", "steps of one job"])
-def test_a_fence_does_not_make_the_first_member_look_dead(lab: Lab, launcher: str) -> None:
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_fence_does_not_hand_the_step_to_the_second_member(lab: Lab, restarts: int) -> None:
     cluster = lab.up()
-    environment = (NAMED | UNNAMED)[launcher]
-    first = [start_rank(lab, environment(1), rank) for rank in range(2)]
-    let_put(first[0])
-    second = writer_in(cluster, environment(2), 1)
-    let_put(first[1])
-    assert first[1].wait() == 1, "it is fenced"
-    first[0].kill()  # As MPI would.
-    refusal = error_of(lambda: put(second, 1, 2))
-    expect(isinstance(refusal, sluice.errors.ConflictError), refusal)
-    expect(f"process {first[1].pid} " in str(refusal), refusal)
-    expect(not values_of(cluster), "the step is complete")
-
-
-def test_a_second_member_that_is_restarted_still_waits_for_the_first(lab: Lab) -> None:
-    cluster = lab.up()
-    first = [start_rank(lab, {}, rank) for rank in range(2)]
-    let_put(first[0])
-    second = start_rank(lab, {}, 1)
-    again = writer_in(cluster, {}, 1)
-    second.kill()
-    refusal = error_of(lambda: put(again, 1, 2, timeout=8))
-    expect(isinstance(refusal, sluice.errors.NotYetError), values_of(cluster))
-    let_put(first[1])
-    assert first[1].wait() == 1, "it is fenced"
-    refusal = error_of(lambda: put(again, 1, 2))
-    expect(isinstance(refusal, sluice.errors.ConflictError), refusal)
+    first = [Rank(lab, named("first"), rank) for rank in range(2)]
+    assert not first[0].put(1)
+    *earlier, second = (Rank(lab, named("second"), 1) for _ in range(1 + restarts))
+    assert "FencedError" in first[1].put(1)
+    for rank in (*first, *earlier):
+        rank.process.kill()  # As MPI would.
+    refusal = second.put(2)
+    expect("ConflictError" in refusal and "--name 'first' --" in refusal, refusal)
     expect(not values_of(cluster), "the step is complete")
 
 
 def test_a_rank_that_is_restarted_many_times_finishes_its_step(lab: Lab) -> None:
     cluster = lab.up()
-    let_put(start_rank(lab, {}, 0))
-    earlier = [start_rank(lab, {}, 1) for _ in range(4)]
-    last = writer_in(cluster, {}, 1)
-    for process in earlier:
-        process.kill()
-    put(last, 1, 1)
-    expect(values_of(cluster) == {1}, cluster.status())
+    assert not Rank(lab, named("a"), 0).put(1)
+    *earlier, last = (Rank(lab, named("a"), 1) for _ in range(5))
+    for rank in earlier:
+        rank.process.kill()
+    expect(not last.put(1) and values_of(cluster) == {1}, cluster.status())
 
 
 def test_a_client_that_takes_its_rank_back_does_not_wait_for_itself(lab: Lab) -> None:
     cluster = lab.up()
-    client = cluster.connect()
+    client, half = cluster.connect(), {"sst": np.ones(4)}
     writers = [client.writer("ocean", rank) for rank in range(2)]
-    put(writers[0], 0, 1)
-    writer_in(cluster, {}, 1).detach()
-    put(client.writer("ocean", 1), 1, 1, timeout=10)
+    writers[0].put(0, half, LAYOUT, start=(0,))
+    cluster.connect().writer("ocean", 1).detach()
+    client.writer("ocean", 1).put(0, half, LAYOUT, start=(4,), timeout=10)
     expect(values_of(cluster) == {1}, cluster.status())
 
 
-@pytest.mark.parametrize(
-    ("first", "again", "restarted"),
-    [
-        ({}, {}, [1]),
-        (srun(0, 2), srun(1, 1), [1]),
-        (srun(0, 2), srun(1, 2), [0, 1]),
-        ({"SLUICE_RUN": "a"}, {"SLUICE_RUN": "a"}, [1]),
-        ({"SLUICE_RUN": "a"}, {"SLUICE_RUN": "b"}, [0, 1]),
-    ],
-)
-def test_a_restarted_rank_finishes_its_step(
-    lab: Lab, first: Environment, again: Environment, restarted: list[int]
-) -> None:
+@pytest.mark.parametrize(("name", "restarted"), [("a", [1]), ("a", [0, 1]), ("b", [0, 1])])
+def test_a_restarted_rank_finishes_its_step(lab: Lab, name: str, restarted: list[int]) -> None:
     cluster = lab.up()
-    ranks = [start_rank(lab, first, rank) for rank in range(2)]
-    let_put(ranks[0])
+    ranks = [Rank(lab, named("a"), rank) for rank in range(2)]
+    assert not ranks[0].put(1)
     for rank in restarted:
-        ranks[rank].kill()
-    for rank, writer in {rank: writer_in(cluster, again, rank) for rank in restarted}.items():
-        put(writer, rank, 1, timeout=20)
-    expect(values_of(cluster) == {1}, cluster.status())
+        ranks[rank].process.kill()
+    again = [Rank(lab, named(name), rank) for rank in restarted]
+    for process in reversed(again):
+        process.begin_put(1)
+    refusals = [process.refusal() for process in again]
+    expect(not any(refusals) and values_of(cluster) == {1}, refusals)
 
 
-@pytest.mark.parametrize(
-    "parts",
-    [
-        (srun(0, 1), srun(1, 1)),
-        [{"SLURM_JOB_ID": job, "SLURM_ARRAY_JOB_ID": 7} for job in (7, 8)],
-        ({"SLURM_JOB_ID": 7, "PMI_SIZE": 2}, srun(3, 1) | {"PMI_SIZE": 2}),
-        [srun(step, 64) | {"SLUICE_RUN": "a"} for step in range(2)],
-    ],
-)
-def test_one_model_may_be_launched_in_parts(lab: Lab, parts: list[Environment]) -> None:
+@pytest.mark.parametrize("launcher", [[], srun(1, 1)])
+def test_a_rank_that_is_restarted_without_its_name_is_told(lab: Lab, launcher: Launcher) -> None:
     cluster = lab.up()
-    writers = [writer_in(cluster, part, rank) for rank, part in enumerate(parts)]
-    for rank, writer in enumerate(writers):
-        put(writer, rank, 1, timeout=5)
-    expect(values_of(cluster) == {1}, cluster.status())
+    assert not Rank(lab, named("a"), 0).put(1)
+    refusal = Rank(lab, launcher, 1).put(1)
+    expect("sluice run" in refusal and not values_of(cluster), refusal)
+    expect(not Rank(lab, named("a"), 1).put(1) and values_of(cluster) == {1}, cluster.status())
+
+
+@pytest.mark.parametrize("name", [named("a"), []])
+def test_one_model_may_be_launched_in_parts(lab: Lab, name: Launcher) -> None:
+    cluster = lab.up()
+    ranks = [Rank(lab, [*name, *srun(rank, 1)], rank) for rank in range(2)]
+    refusals = "".join(rank.put(1) for rank in ranks)
+    if name:
+        expect(not refusals and values_of(cluster) == {1}, refusals)
+    else:
+        expect(NEEDS_A_NAME in refusals and not values_of(cluster), refusals)
 
 
 def test_two_scripts_mix_in_one_step(lab: Lab) -> None:
-    """The second may finish the step only once the first is overdue, by repeating its put."""
+    """The second may finish the step only by repeating the first one's put."""
     cluster = lab.up()
     shape = "--bytes", 2, "--participants", 2, "--consumers", 1, "--fill-timeout", "5s"
     cluster.sluice("declare", "s", 0, *shape).must()
@@ -221,6 +189,7 @@ def test_two_scripts_mix_in_one_step(lab: Lab) -> None:
     assert script("a", 0) == 0
     expect(script("b", 1) == 1, "the step has taken a second run")
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "incomplete")
-    expect(script("b", 1) == 0, "a restarted script is refused")
+    expect(script("b", 1) == 1, "an overdue step has taken a second run")
     expect(cluster.status()["buffers"][0]["state"] != "ready", "the step has two runs")
-    expect(script("b", 0) == 0 and cluster.gives(0, b"xx"), "it cannot finish its step")
+    expect(script("b", 0) == script("b", 1) == 0, "a restarted script is refused")
+    expect(cluster.gives(0, b"xx"), "it cannot finish its step")
