@@ -107,13 +107,13 @@ def test_nodes_of_another_version_are_refused_with_both_named(
 
 @pytest.fixture
 def cgroup() -> Iterator[Path]:
-    """A group of 512 MiB inside this process's own, whose limits therefore still apply."""
+    """A service's group of 512 MiB inside this process's own, whose limits still apply."""
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own = dict(line.split(":", 2)[1:] for line in lines)
     controller, limit = (
         ("memory", "memory.limit_in_bytes") if "memory" in own else ("", "memory.max")
     )
-    group = Path(f"/sys/fs/cgroup/{controller}{own[controller]}/sluice-test-{os.getpid()}")
+    group = Path(f"/sys/fs/cgroup/{controller}{own[controller]}/sluice-{os.getpid()}.service")
     with contextlib.ExitStack() as stack:
         try:
             group.mkdir()
