@@ -190,11 +190,10 @@ class Import {
     CLI::Option* const restore = app.add_flag(
         "--restore", choices_.restore,
         "Take rewound steps too, and rewind a stream to the first step that the cluster has lost");
-    app.add_option(
-           "--of-attempt", choices_.attempt,
-           "Take each stream's rewound steps of this attempt, though a later one has gone on")
+    app.add_option("--of-attempt", choices_.attempt,
+                   "Take STREAM's rewound steps of this attempt, though a later one has gone on")
         ->transform(Number(0, UINT32_MAX))
-        ->needs(restore);
+        ->needs(restore, "STREAM");
   }
 
   Status Run() {

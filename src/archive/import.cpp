@@ -205,6 +205,14 @@ class StreamImport {
            fmt::format("the folder lacks {} of the lost steps, from step {} on. Restart the model "
                        "there, or its consumers are told of the loss",
                        verdicts_.unsaved.Count(), *first)});
+    } else if (verdicts_.unknown_from) {
+      shortfall_.Note(
+          fmt::format("stream {} may not have been restored whole", Quoted(name_)),
+          {Code::kDataLost,
+           fmt::format("an earlier release salvaged it, and kept no list of the lost steps. If the "
+                       "model had put any from step {} on, restart it there, or its consumers are "
+                       "told of the loss",
+                       *verdicts_.unknown_from)});
     }
   }
 
@@ -261,16 +269,29 @@ class StreamImport {
       return !record.history.freed.Has(step) &&
              (entry == saved_.steps.end() || !entry->second.fingerprint);
     });
-    const bool is_let_off = choices_.skip_gaps || saved_.cluster == context_.cluster;
+    record.ancestors = AncestorsAfterImport(saved_);
     std::vector<Step> steps;
-    Step owed_end = 0;
     for (Place place = saved_.steps.begin(); !IsPastLast(place); ++place) {
       steps.push_back(place->first);
-      if (place->second.fingerprint && !is_let_off) owed_end = place->first + 1;
     }
     return {SourceOf(saved_), core::PortableRecord(record),
-            std::move(steps), is_let_off,
-            owed_end,         choices_.keep_open && context_.options.part.Leads()};
+            std::move(steps), IsLetOff(),
+            OwedEnd(),        choices_.keep_open && context_.options.part.Leads()};
+  }
+
+  [[nodiscard]] bool IsLetOff() const {
+    return choices_.skip_gaps || saved_.cluster == context_.cluster;
+  }
+
+  // As in wire::ImportStream.
+  [[nodiscard]] Step OwedEnd() const {
+    if (IsLetOff()) return 0;
+    auto end = verdicts_.discarded ? saved_.steps.lower_bound(verdicts_.discarded->first)
+                                   : saved_.steps.end();
+    while (end != saved_.steps.begin()) {
+      if ((--end)->second.fingerprint) return end->first + 1;
+    }
+    return 0;
   }
 
   Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
@@ -281,7 +302,7 @@ class StreamImport {
     return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
         .map([&](std::unique_ptr<StepImport> made) {
           step = std::move(made);
-          step->Foresee(sizes_.largest_after.at(place->first));
+          step->Foresee(sizes_.largest_after.at(place->first), OwedEnd());
           if (verdicts_.for_observers == place->first) step->PutForObservers();
         });
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/receipts.h"
+#include "archive/record_json.h"
 #include "archive/rewound_steps.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
@@ -49,8 +50,15 @@ bool IsAWriters(const Lineage& lineage, Step step) {
 }  // namespace
 
 std::uint64_t SourceOf(const Index::Stream& saved) {
-  const Checksum cluster = ChecksumOf(as_bytes(std::span(saved.cluster)));
-  return saved.landmark.index == 0 ? 0 : HashOf(cluster, saved.epoch);
+  return saved.landmark.index == 0 ? 0 : HashOf(ChecksumOfText(saved.cluster), saved.epoch);
+}
+
+std::vector<core::Ancestor> AncestorsAfterImport(const Index::Stream& saved) {
+  std::vector<core::Ancestor> ancestors = saved.record.ancestors;
+  if (ancestors.size() == core::kMostAncestors) ancestors.erase(ancestors.begin());
+  ancestors.push_back(
+      {ChecksumOfText(saved.cluster), saved.life, saved.record.epochs.attempt, saved.written_from});
+  return ancestors;
 }
 
 Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name) {

@@ -12,6 +12,9 @@ namespace sluice::archive {
 // As in wire::ImportStream.
 [[nodiscard]] std::uint64_t SourceOf(const Index::Stream& saved);
 
+// Those of a stream that takes the saved record for its own.
+[[nodiscard]] std::vector<core::Ancestor> AncestorsAfterImport(const Index::Stream& saved);
+
 struct StreamNow {
   wire::StreamImage image;
   core::Stream record;

@@ -155,7 +155,8 @@ Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
           {"steps", Each(stream.steps, EntryJson)},
           {"rewound", Each(stream.rewound, RewoundJson)},
           {"released", Each(stream.released, EntryJson)},
-          {"life", OptionalJson(stream.life)}};
+          {"life", OptionalJson(stream.life)},
+          {"written_from", OptionalJson(stream.written_from)}};
 }
 
 core::Stream StreamRecordFrom(const Json& json) {
@@ -182,6 +183,7 @@ Index::Stream StreamFrom(const Json& json) {
   }
   stream.epoch = json.at("epoch");
   stream.life = OptionalFrom<core::Life>(json, "life");
+  stream.written_from = OptionalFrom<Step>(json, "written_from");
   if (json.contains("rewound")) stream.rewound = Each(json["rewound"], RewoundFrom);
   for (const Json& step : json.value("released", Json::array())) {
     const Index::Entry& entry = stream.released[step.at("step")] = EntryFrom(step);

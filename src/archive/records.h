@@ -47,6 +47,7 @@ struct Index {
     std::optional<core::Life> life{};  // None if it had no steps, or before format 5.
     // Saved steps that consumers have released since. A rewind makes them due again.
     std::map<Step, Entry> released{};
+    std::optional<Step> written_from{};  // As in core::Beginning. None before format 6.
   };
   struct Dormant {
     std::string cluster;

@@ -6,6 +6,7 @@
 #include "archive/lineage.h"
 #include "archive/rewound_steps.h"
 #include "base/text.h"
+#include "launch/readiness.h"
 
 namespace sluice::archive {
 namespace {
@@ -36,6 +37,26 @@ bool WasFreedUnread(const core::Stream& record, Step step) {
 // Whether the stream's attempts go on from those of the saved record.
 bool SharesHistory(const Lineage& lineage) {
   return lineage.saved.cluster == lineage.context.cluster || lineage.BeganIn();
+}
+
+// The rewind will fence the stream's writers, so none may be running.
+Result<StreamNow> LookWithoutWriters(const StepImport::Context& context, const std::string& name,
+                                     const Verdicts& verdicts) {
+  Result<StreamNow> now = LookAtStream(context, name);
+  if (!now || !now->image.has_live_writer || verdicts.is_closed) return now;
+  const Timeout patience = context.options.patience;
+  const auto await_answer = [&]() -> Status {
+    now = LookAtStream(context, name);
+    if (!now) return Fail(now.error());
+    if (!now->image.calls_writers) return {};
+    return Fail(Code::kNotYet, "its writer may still run: stop the model, or give a longer --wait");
+  };
+  const Status answered =
+      context.calls.Import(name, now->image.epoch, wire::CallWriters{}, patience)
+          .and_then([&](core::Epoch) { return launch::Retry(patience, await_answer); });
+  if (!answered) return Fail(answered.error());
+  if (!now.value().image.has_live_writer || now->image.writers_are_silent) return now;
+  return Fail(Code::kConflict, "it has a writer that is running: stop the model");
 }
 
 struct Discards {
@@ -102,7 +123,7 @@ std::vector<Step> ReleasedAndRewound(const Lineage& lineage) {
 Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
                              const Index::Stream& saved, const Verdicts& verdicts,
                              std::optional<Step> lost, bool skips_gaps) {
-  Result<StreamNow> now = LookAtStream(context, name);
+  Result<StreamNow> now = LookWithoutWriters(context, name, verdicts);
   if (!now) return Fail(now.error());
   const std::optional<Step> first = lost ? lost : FirstMissing(saved, *now);
   if (!first) return Fail(Code::kConflict, "it lacks none of the folder's steps");
@@ -115,12 +136,6 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
   std::set<Step> gone;
   // Reading the files takes long, so the stream is looked at again afterwards.
   for (;;) {
-    if (now->image.has_live_writer && !verdicts.is_closed) {
-      return Fail(Code::kConflict,
-                  "it has a writer: stop the model. One that was killed counts until its fill "
-                  "timeout is over, unless you run `sluice close`. Then give --keep-open if the "
-                  "model is to go on, and start again the consumers that the close has ended");
-    }
     Result<Discards> discarded = Discarded({context, name, saved, *now}, *first);
     if (!discarded) return Fail(discarded.error());
     gone = std::move(discarded->gone);
@@ -154,7 +169,7 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
       damaged.insert(step.step);
     }
     if (checked.size() == before) break;
-    now = LookAtStream(context, name);
+    now = LookWithoutWriters(context, name, verdicts);
     if (!now) return Fail(now.error());
   }
   for (auto step = verdicts.unsaved.FirstFrom(*first);

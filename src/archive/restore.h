@@ -11,7 +11,7 @@ namespace sluice::archive {
 [[nodiscard]] std::vector<Step> ReleasedAndRewound(const Lineage& lineage);
 
 // Rewinds the stream to `lost`, or else to the first saved step that the cluster neither has nor
-// has freed, and gives that step. It refuses while an open stream has a writer, and unless the
+// has freed, and gives that step. It refuses while an open stream's writer runs, and unless the
 // folder has a sound copy of every step that the rewind would discard. If it `skips_gaps`, the
 // folder may lack those that are lost or freed, or have damaged copies of them.
 [[nodiscard]] Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,

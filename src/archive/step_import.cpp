@@ -57,6 +57,7 @@ Status StepImport::SendDeclaration() const {
                           declaration_, entry_.releases,       largest_to_come_};
   import.export_may_fit = context_.export_may_fit;
   import.for_observers = is_for_observers_;
+  import.owed_end = owed_end_;
   return context_.calls.Read({stream_, step_}, options_.patience)
       .and_then([&](const wire::StreamImage& image) {
         for (const wire::StepImage& step : image.steps) {

@@ -46,8 +46,12 @@ class StepImport {
   StepImport(Context& context, const std::string& stream, core::Epoch epoch, Step step,
              const Index::Entry& entry, Manifest manifest);
 
-  // Has the cluster keep room for the stream's later steps, from this one's declaration on.
-  void Foresee(core::StepSize largest) { largest_to_come_ = largest; }
+  // Has the cluster keep room for the stream's later steps, and await them, from this one's
+  // declaration on.
+  void Foresee(core::StepSize largest, Step owed_end) {
+    largest_to_come_ = largest;
+    owed_end_ = owed_end;
+  }
   // Names the export, if the cluster has had all its earlier steps.
   void Follow(std::uint64_t source) { source_ = source; }
   // As in wire::ImportStep.
@@ -92,6 +96,7 @@ class StepImport {
   const Declaration declaration_;    // The importers' own.
   std::optional<Pulse::Beat> beat_;  // Once it is declared.
   core::StepSize largest_to_come_;
+  Step owed_end_ = 0;
   std::uint64_t source_ = 0;
   bool declared_to_fit_ = false;  // The export's verdict when it was last declared.
   bool is_for_observers_ = false;

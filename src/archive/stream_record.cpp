@@ -74,6 +74,7 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   if (!image.record.empty()) {
     saved.record = std::move(*record);
     saved.epoch = image.epoch;
+    saved.written_from = image.written_from;
     // The record lacks those that began to wait under release 0.4.0.
     for (const wire::StepImage& step : image.steps) {
       if (step.awaits_subscriber) saved.record.subscriptions.waiting.Add(step.step);
@@ -91,10 +92,11 @@ Status CheckNoLoss(const Index::Stream& saved) {
   const std::optional<Step> gap = saved.record.gaps.ahead.FirstFrom(0);
   const std::vector<core::PastRewind>& rewinds = saved.record.epochs.rewinds;
   if (gap && (rewinds.empty() || !rewinds.back().was_followed)) {
-    return Fail(Code::kDataLost,
-                "step {} was lost, and no restore has brought it back. Restart the model there, or "
-                "its consumers are told of the loss",
-                *gap);
+    return Fail(
+        Code::kDataLost,
+        "step {} was lost{}, and no restore has brought it back. Restart the model there, or "
+        "its consumers are told of the loss",
+        *gap, saved.record.gaps.doubted.Has(*gap) ? " if it was ever put" : "");
   }
   if (!core::HasUntoldLoss(saved.record)) return {};
   const core::Loss& loss = saved.record.loss.value();

@@ -101,6 +101,13 @@ core::StepSet UnsavedSteps(const Lineage& lineage, const core::Loss& loss) {
   return unsaved;
 }
 
+// What the folder shows to have been released before the loss is not in doubt.
+Step FirstUnknown(const Lineage& lineage, const core::Loss& loss) {
+  const Index::Stream& saved = lineage.saved;
+  const Step end = saved.steps.empty() ? 0 : saved.steps.rbegin()->first + 1;
+  return std::max({loss.first, end, saved.record.End()});
+}
+
 }  // namespace
 
 Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
@@ -128,7 +135,11 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   verdicts.was_reopened = is_salvaged && !loss->was_closed && lineage.saved.record.closed() &&
                           !lineage.now.record.news.groups_lost_in;
   if (is_salvaged) verdicts.unsaved = UnsavedSteps(lineage, *loss);
+  if (is_salvaged && loss->lacks_list) verdicts.unknown_from = FirstUnknown(lineage, *loss);
   core::StepSet gaps = lineage.now.record.gaps.ahead;
+  const core::StepSet& doubted = lineage.now.record.gaps.doubted;
+  for (auto step = doubted.FirstFrom(0); step; step = doubted.FirstFrom(*step + 1))
+    gaps.Erase(*step);
   for (const auto& [step, entry] : lineage.saved.steps) {
     if (entry.fingerprint) gaps.Erase(step);
   }

@@ -24,6 +24,8 @@ struct Verdicts {
   std::optional<Step> for_observers{};  // It stayed only for them, and the cluster has lost it.
   std::optional<Lineage::Mixture> mixture{};
   core::StepSet unsaved{};  // The cluster has lost these, and the folder does not have them either.
+  // It may have had steps from here on that neither has, and only the model knows.
+  std::optional<Step> unknown_from{};
   bool was_reopened = false;  // Since the export had it closed, and before a salvage.
   bool was_closed = false;    // When the cluster lost steps, all of which the folder brings back.
   bool began_with_folder = false;  // An earlier import has given the stream its record.

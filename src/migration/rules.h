@@ -21,7 +21,9 @@ using StateRule = void (*)(const old::core::State& was, core::State& state);
 
 void NameRuns(const old::core::State& was, core::State& state);
 
-inline const std::initializer_list<StreamRule> kStreamRules{};
+void NoteUnlistedLoss(const old::core::Stream& was, core::Stream& stream);
+
+inline const std::initializer_list<StreamRule> kStreamRules{NoteUnlistedLoss};
 inline const std::initializer_list<StateRule> kStateRules{NameRuns};
 
 }  // namespace sluice::migration

@@ -99,6 +99,7 @@ struct ImportStep {
   std::optional<Generation> known_as{};
   bool export_may_fit = false;  // All of it at once, as it did in the cluster that it is from.
   bool for_observers = false;   // It is the stream's `lost_to_observers`, if that is still missed.
+  Step owed_end = 0;  // As in ImportStream, which leaves it to the steps if it may be refused.
 };
 
 // It does nothing unless an import is still filling that very step.
@@ -121,8 +122,18 @@ struct CloseImported {
   Step end = 0;
 };
 
+// Before a restore's rewind fences the stream's writers: asks the leader whether any still runs.
+// One that was killed counts as live until its fill timeout is over.
+struct CallWriters {};
+// From the leader.
+struct EndRollCall {
+  LogIndex called_at = 0;
+  bool any_runs = false;
+};
+
 struct Import {
-  using Action = std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported>;
+  using Action = std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported,
+                              CallWriters, EndRollCall>;
   Action action;
 };
 

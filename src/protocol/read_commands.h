@@ -70,14 +70,14 @@ struct Confirm {
   std::optional<Step> lost_from{};  // And that steps from there on were lost as its era began.
   // If set, it confirms instead what a Postpone had recorded by that entry.
   std::optional<LogIndex> postponed_by{};
-  std::uint32_t ranks = 0;                   // Of that other process's job, if it says.
-  std::optional<std::uint64_t> gaps_told{};  // As in the Outcome that came with `lost_from`.
+  std::uint32_t ranks = 0;      // Of that other process's job, if it says.
+  std::uint64_t gaps_told = 0;  // As in the Outcome that came with `lost_from`.
 };
 // The same news has been shown to the consumer's program, another process of which will confirm it.
 struct Postpone {
   Consumer consumer;
   std::optional<Step> lost_from{};
-  std::optional<std::uint64_t> gaps_told{};
+  std::uint64_t gaps_told = 0;
 };
 
 }  // namespace sluice::core

@@ -115,12 +115,12 @@ struct Confirm {
   std::optional<Step> lost_from{};
   std::optional<LogIndex> postponed_by{};
   std::uint32_t ranks = 0;
-  std::optional<std::uint64_t> gaps_told{};
+  std::uint64_t gaps_told = 0;
 };
 struct Postpone {
   core::Consumer consumer;
   std::optional<Step> lost_from{};
-  std::optional<std::uint64_t> gaps_told{};
+  std::uint64_t gaps_told = 0;
 };
 
 // From either, or from an operator.
@@ -191,6 +191,7 @@ struct ImportStep {
   std::optional<Generation> known_as{};
   bool export_may_fit = false;
   bool for_observers = false;
+  Step owed_end = 0;
 };
 struct ContinueImport {
   Step step = 0;
@@ -205,8 +206,10 @@ struct MissStep {
 struct CloseImported {
   Step end = 0;
 };
+struct CallWriters {};
 struct Import {
-  using Action = std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported>;
+  using Action =
+      std::variant<ImportStream, ImportStep, ContinueImport, MissStep, CloseImported, CallWriters>;
   Action action;
 };
 

@@ -52,6 +52,8 @@ struct StreamImage {
   Bytes record{};           // See core/streams/portable.h. Empty if the stream is unused.
   std::vector<StepImage> steps{};
   bool has_live_writer = false;
+  bool calls_writers = false;       // See core::CallWriters. The leader has yet to answer,
+  bool writers_are_silent = false;  // or it has heard none, and nothing has been written since.
   // If the one step that was asked for is of the export that began the stream: as in StreamOrigin.
   std::uint64_t import_source = 0;
   Step imported_to = 0;

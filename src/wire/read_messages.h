@@ -39,7 +39,7 @@ struct Open {
   std::optional<Step> known_to{};  // See core/streams/read_marks.h.
   std::set<Step> dropped{};        // Those of a worker's `next_after` that it has let go of.
   Timeout dropped_for{};           // Since it last did so.
-  std::optional<std::uint64_t> gaps_told{};  // As in the Outcome that came with `lost_from`.
+  std::uint64_t gaps_told = 0;     // As in the Outcome that came with `lost_from`.
 };
 // For so long a client's gets rely on what came with an open. Then one more round trip is nothing.
 inline constexpr Duration kForeseenLasts = 20ms;

@@ -224,6 +224,8 @@ Script ImportARewoundStream() {
           On(Import{ContinueImport{1, 2}}, 1),
           On(Import{MissStep{1, 2, true}}, 1),
           On(Import{CloseImported{3}}, 1),
+          On(Import{CallWriters{}}, 1),
+          On(Import{EndRollCall{1, true}}, 1),
           On(Rewind{1, Token{1}}, 1)};
 }
 

@@ -84,6 +84,9 @@ void Strip(Stream& stream) {
   stream.writers.taken_at = 0;
   stream.newest.declared_at = stream.newest.expected_bytes = stream.metadata_bytes = 0;
   stream.late = {};
+  stream.roll_call = {};
+  if (stream.loss) stream.loss->kept = {};
+  stream.ancestors = std::vector<Ancestor>();
   stream.disk = {.out_of_order_at = std::min<LogIndex>(stream.disk.out_of_order_at, 1)};
 }
 

@@ -216,7 +216,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
       stream.writers.former.detached.notes() + stream.writers.former.closed.notes() +
       stream.history.given_up.size() + stream.history.aborted.size() +
       stream.epochs.rewinds.size() + stream.gaps.ahead.notes() + stream.gaps.passed.notes() +
-      stream.writers.lost.size() + stream.writers.missed.size() + stream.ending.reopeners.size() +
+      stream.gaps.doubted.notes() + stream.ancestors.size() + stream.writers.lost.size() +
+      stream.writers.missed.size() + stream.ending.reopeners.size() +
       stream.lists.checked_cuts.size() + stream.history.rewound_aborts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
@@ -226,7 +227,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
            stream.writers.former.tenures.runs.size() * kRunOfRanks;
   bytes += stream.readers.withdrawn.last.size() * kNote;
   if (stream.loss)
-    bytes += stream.loss->dropped.notes() * kNote + stream.loss->earlier_for.size() * kNamedNote;
+    bytes += (stream.loss->dropped.notes() + stream.loss->kept.notes()) * kNote +
+             stream.loss->earlier_for.size() * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   if (const auto& note = stream.parting_note) bytes += Cost(Block(note->size()), note->size());

@@ -46,6 +46,7 @@ void Stream::NoteDeclaration(const StagedStep& staged) {
 void Stream::ForgetWriters() {
   writers = {.opens_from = writers.opens_from, .newest_discarded = writers.newest_discarded};
   ending.ForgetWriters();
+  roll_call = {};
   newest.participants = 0;
 }
 

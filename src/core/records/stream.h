@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "core/records/ending.h"
 #include "core/records/rank_runs.h"
 #include "core/records/sets.h"
@@ -36,6 +37,8 @@ struct Loss {
   // If known: from here up to its last, `dropped` has every step that was lost.
   std::optional<Step> listed_from{};
   bool is_of_gaps = false;  // Nothing is in doubt but the stream's `gaps`.
+  bool lacks_list = false;  // The release that salvaged it did not note what it `dropped`.
+  StepSet kept{};           // The newest that outlasted the salvage.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
   [[nodiscard]] Step FirstFor(const std::string& group) const {
@@ -135,6 +138,15 @@ struct StreamOrigin {
   Step imported_to = 0;      // All of the export's steps below this have come by its import.
 };
 
+// A stream in another cluster that this one continues, as it was at its export.
+struct Ancestor {
+  Checksum cluster = 0;  // Of the name that an export gives it.
+  std::optional<Life> life{};
+  Attempt attempt = 0;
+  std::optional<Step> written_from{};  // As in Beginning.
+};
+constexpr std::size_t kMostAncestors = 16;
+
 // steps/lifecycle.h has its rules.
 struct StreamSteps {
   std::map<Step, Generation> live{};
@@ -214,8 +226,12 @@ struct Beginning {
 
 // Lost steps that nothing has replaced. streams/gaps.h has its rules.
 struct Gaps {
-  StepSet ahead{};   // Consumers are told if the stream goes past one of these.
-  StepSet passed{};  // It has gone past these, and a restore may take it back before them.
+  StepSet ahead{};    // Consumers are told if the stream goes past one of these.
+  StepSet passed{};   // It has gone past these, and a restore may take it back before them.
+  StepSet doubted{};  // Those of both that may never have been put.
+  // A gap has been filled, so the word that consumers had of it no longer stands for those from
+  // here.
+  std::optional<Step> untold_from{};
 };
 
 // Its entries that calls may have to await on disk. cluster/disk_copies.h has its rules.
@@ -231,6 +247,14 @@ struct LateMarks {
   LogIndex written_at = 0;
   LogIndex held_at = 0;  // 0 if no rewind holds its producers back.
   LogIndex recalled_at = 0;
+};
+
+// Whether a stream's writers still run. rules/imports.cpp has its rules.
+struct RollCall {
+  LogIndex called_at = 0;
+  std::optional<bool> any_runs{};  // Once the leader knows.
+
+  [[nodiscard]] bool is_under_way() const { return called_at != 0 && !any_runs.has_value(); }
 };
 
 // steps/lists.h has its rules.
@@ -257,7 +281,8 @@ struct Stream {
   std::optional<Loss> loss;
   Gaps gaps;
   std::optional<StreamOrigin> origin;
-  Bytes mark;  // See Mark, for both.
+  std::vector<Ancestor> ancestors;  // The last few, oldest first.
+  Bytes mark;                       // See Mark, for both.
   std::optional<Bytes> parting_note;
 
   Writers writers;
@@ -272,6 +297,7 @@ struct Stream {
   StreamLists lists;
   DiskMarks disk;
   LateMarks late;
+  RollCall roll_call;
   Dormancy dormancy;
   std::uint64_t metadata_bytes = 0;  // Without its steps'.
 

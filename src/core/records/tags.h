@@ -195,6 +195,8 @@ struct Tags<core::Stream> {
     field(870, stream.room.accepted_bytes);
     field(920, stream.news.gaps_told);
     field(950, stream.parting_note);
+    field(1080, stream.ancestors);
+    field(1081, stream.roll_call);
   }
 };
 

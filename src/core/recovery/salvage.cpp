@@ -29,6 +29,28 @@ void FreeWhatOnlyObserversLose(State& state, Stream& stream) {
   }
 }
 
+Epoch InPresentEra(const Stream& stream, Epoch epoch) {
+  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+}
+
+// These two are about the step that had this number in `epoch`, which is of an earlier era.
+bool IsStillLive(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  const StagedStep* const staged = state.FindLive(stream, step);
+  return staged != nullptr && EraOf(staged->epoch) <= EraOf(epoch);
+}
+
+// By a release, an abort or a rewind, and not with a salvage.
+bool HasEnded(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  const auto& observed = stream.history.lost_to_observers;
+  if (observed && observed->first == step) return false;
+  const Attempt attempt = AttemptOf(InPresentEra(stream, epoch));
+  if (attempt < stream.epochs.attempt && FirstDiscardedSince(stream, attempt) <= step) {
+    return LostNothingSince(state, stream, epoch) || step < stream.loss.value().first ||
+           stream.loss.value().kept.Has(step);
+  }
+  return stream.history.freed.Has(step) && !(stream.loss && stream.loss->dropped.Has(step));
+}
+
 }  // namespace
 
 bool NeedsItsDisks(const State& state) {
@@ -88,14 +110,16 @@ void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps) {
 
 Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {
   if (!state.Continues(EraOf(epoch))) return epoch;
-  const StagedStep* const staged = state.FindLive(stream, step);
-  if (staged == nullptr || EraOf(staged->epoch) > EraOf(epoch)) return epoch;
-  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+  const bool is_known =
+      IsStillLive(state, stream, epoch, step) || HasEnded(state, stream, epoch, step);
+  return is_known ? InPresentEra(stream, epoch) : epoch;
 }
 
 Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch, Step step) {
-  if (!LostNothingSince(state, stream, epoch)) return EpochForStep(state, stream, epoch, step);
-  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+  if (!state.Continues(EraOf(epoch))) return epoch;
+  const bool is_kept =
+      LostNothingSince(state, stream, epoch) || IsStillLive(state, stream, epoch, step);
+  return is_kept ? InPresentEra(stream, epoch) : epoch;
 }
 
 bool WentWithSalvage(const State& state, const Stream& stream, Epoch epoch,

@@ -32,8 +32,9 @@ void PutAllInDoubt(State& state, Era era);
 // They stay out of the freed steps, so that they read as lost.
 void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);
 
-// For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
-// is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
+// For a caller in `epoch` who has the step open. Unless a salvage since may have lost that very
+// step, this is the epoch that stands for the caller's in the present era. Otherwise it is the
+// caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
 // The same for its release, which may be by number.
 [[nodiscard]] Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch,

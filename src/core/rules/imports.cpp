@@ -52,6 +52,13 @@ void LearnProgress(Stream& stream, const Stream& record) {
   }
 }
 
+// Then the export may be another run's, which owes this stream nothing.
+bool MeetsUsedNumber(const Stream& stream, const ImportStream& import) {
+  if (import.steps.empty()) return false;
+  const Step first = import.steps.front();
+  return stream.steps.live.contains(first) || stream.history.freed.Has(first);
+}
+
 Status Apply(StreamContext& context, const ImportStream& import) {
   Stream& stream = context.stream;
   const Result<Stream> record = OpenRecord(import.record);
@@ -78,7 +85,9 @@ Status Apply(StreamContext& context, const ImportStream& import) {
       stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
     NoteRestoredTo(stream, EndOf(import));
   }
-  stream.beginning.owed_end = import.owed_end;
+  if (takes || import.owed_end == 0 || !MeetsUsedNumber(stream, import)) {
+    stream.beginning.owed_end = import.owed_end;
+  }
   if (import.keeps_open && stream.closed() &&
       stream.End() <= std::max(EndOf(import), record->End())) {
     stream.ending.Open();
@@ -276,6 +285,7 @@ Status Apply(StreamContext& context, const ImportStep& import) {
                        : DeclareImported(context, import);
   StagedStep* const live = context.state.FindLive(context.stream, import.step);
   if (!there || live == nullptr) return there;
+  if (import.owed_end != 0) context.stream.beginning.owed_end = import.owed_end;
   if (live->storage.lost) {
     return Fail(Code::kDataLost,
                 "the cluster has lost its own copy of {}; to put it anew, give --restore, which "
@@ -308,6 +318,18 @@ Status Apply(StreamContext& context, const CloseImported& close) {
   if (stream.HasLiveWriter() || stream.End() > close.end) return {};
   NoteRestoredWhole(stream, close.end);
   return Apply(context, CloseStream{});
+}
+
+Status Apply(StreamContext& context, const CallWriters& /*call*/) {
+  RollCall& call = context.stream.roll_call;
+  if (!call.is_under_way() && context.stream.HasLiveWriter()) call = {context.state.index};
+  return {};
+}
+
+Status Apply(StreamContext& context, const EndRollCall& end) {
+  RollCall& call = context.stream.roll_call;
+  if (call.is_under_way() && call.called_at == end.called_at) call.any_runs = end.any_runs;
+  return {};
 }
 
 }  // namespace

@@ -63,12 +63,15 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
   if (epoch == 0 && stream.loss && stream.loss->is_of_gaps) {
     const Step resumed = stream.loss->resumed_at.value_or(kMaxStep + 1);
-    return Fail({Code::kDataLost,
-                 fmt::format("{} was lost, and no import has brought it back; the stream {}",
-                             NameOf(name, step.value_or(first)),
-                             resumed > kMaxStep ? "was closed without it"
-                                                : fmt::format("goes on at step {}", resumed)),
-                 step.value_or(first)});
+    return Fail(
+        {Code::kDataLost,
+         fmt::format("{} {}, and no import has brought it back; the stream {}",
+                     NameOf(name, step.value_or(first)),
+                     stream.gaps.doubted.Has(step.value_or(first)) ? "was lost if it was ever put"
+                                                                   : "was lost",
+                     resumed > kMaxStep ? "was closed without it"
+                                        : fmt::format("goes on at step {}", resumed)),
+         step.value_or(first)});
   }
   if (epoch == 0 && MayOnlyBeNew(stream)) {
     const Step resumed = stream.loss.value().resumed_at.value();

@@ -11,6 +11,8 @@
 namespace sluice::core {
 namespace {
 
+constexpr std::size_t kMostNotesOfSalvage = 16;
+
 // These take a stream that is still in the era before the salvage.
 bool Vouched(const State& state, const Stream& stream) {
   return state.Continues(stream.epochs.era);
@@ -62,14 +64,22 @@ std::map<std::string, Step> FirstLostToLaggards(const State& state, const Stream
 }
 
 StepSet DroppedWithPuts(const State& state, const Stream& stream) {
-  constexpr std::size_t kMostNotes = 16;
   StepSet dropped = AwaitsWriter(stream) ? stream.loss.value().dropped : StepSet();
   for (const Step step : StepsToDrop(state, stream)) {
     const StagedStep& staged = *state.FindLive(stream, step);
     if (staged.contents.written_bytes > 0 || staged.sealed.count > 0) dropped.Add(step);
   }
-  dropped.EraseOldest(kMostNotes);
+  dropped.EraseOldest(kMostNotesOfSalvage);
   return dropped;
+}
+
+StepSet Kept(const State& state, const Stream& stream) {
+  StepSet kept;
+  for (const auto& [step, generation] : stream.steps.live) {
+    if (Keeps(state, stream, step)) kept.Add(step);
+  }
+  kept.EraseOldest(kMostNotesOfSalvage);
+  return kept;
 }
 
 // Of a stream that is put in order, the disks lack only steps after all those that they know.
@@ -105,7 +115,9 @@ void SalvageRecord(const State& state, Stream& stream) {
                   .dropped = dropped,
                   .was_closed = closed && Vouched(state, stream),
                   .earlier_for = FirstLostToLaggards(state, stream),
-                  .listed_from = ListedFrom(state, stream, dropped)};
+                  .listed_from = ListedFrom(state, stream, dropped),
+                  .lacks_list = AwaitsWriter(stream) && stream.loss.value().lacks_list,
+                  .kept = Kept(state, stream)};
   if (!Vouched(state, stream)) NoteUnknownGroups(stream);
   stream.epochs.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);

@@ -12,6 +12,7 @@ namespace {
 void LimitNotes(Gaps& gaps) {
   gaps.ahead.CloseOldestGaps(kMostNotesOfLostSteps);
   gaps.passed.CloseOldestGaps(kMostNotesOfLostSteps);
+  gaps.doubted.EraseOldest(kMostNotesOfLostSteps);
 }
 
 // The news includes any that is still due.
@@ -46,6 +47,7 @@ Step FirstUnlisted(const Stream& stream, const Loss& loss) {
 void FillGap(Stream& stream, Step step) {
   stream.gaps.ahead.Erase(step);
   stream.gaps.passed.Erase(step);
+  stream.gaps.doubted.Erase(step);
   std::optional<Loss>& loss = stream.loss;
   if (!loss || !loss->is_of_gaps || loss->first != step || !loss->Covers(step)) return;
   const std::optional<Step> next = stream.gaps.passed.FirstFrom(step);
@@ -59,6 +61,7 @@ void FillGap(Stream& stream, Step step) {
 }  // namespace
 
 void NoteNotImported(Stream& stream, Step step) {
+  stream.gaps.doubted.Erase(step);
   if (stream.gaps.passed.Has(step)) return;
   stream.gaps.ahead.Add(step);
   LimitNotes(stream.gaps);
@@ -69,11 +72,19 @@ void NoteNotImported(Stream& stream, Step step) {
 }
 
 void PassGaps(Stream& stream, Step next) {
+  Gaps& gaps = stream.gaps;
+  const bool refills = gaps.passed.Has(next);
   FillGap(stream, next);
-  const StepSet passed = stream.gaps.ahead.TakeBefore(next);
-  stream.gaps.passed.AddAll(passed);
-  LimitNotes(stream.gaps);
-  if (const std::optional<Step> first = passed.FirstFrom(0)) TellOfGap(stream, *first, next, true);
+  const StepSet passed = gaps.ahead.TakeBefore(next);
+  Step first = passed.FirstFrom(0).value_or(next);
+  if (gaps.untold_from)
+    first = std::min(first, gaps.passed.FirstFrom(*gaps.untold_from).value_or(next));
+  // Those that come next may be about to be filled too, so their news waits until they are passed.
+  if (refills) gaps.untold_from = next;
+  if (gaps.untold_from) gaps.untold_from = gaps.passed.FirstFrom(std::max(*gaps.untold_from, next));
+  gaps.passed.AddAll(passed);
+  LimitNotes(gaps);
+  if (first < next) TellOfGap(stream, first, next, true);
 }
 
 void NoteStepsInDoubt(Stream& stream, Step lost, Step next) {
@@ -85,13 +96,17 @@ void KeepGapsOfLoss(Stream& stream) {
   // The next loss covers one that nobody has resumed.
   if (!loss || !loss->resumed_at || loss->is_of_gaps) return;
   StepSet lost = loss->dropped;
-  lost.Add(FirstUnlisted(stream, *loss));
+  const Step unlisted = FirstUnlisted(stream, *loss);
+  Gaps& gaps = stream.gaps;
+  const bool is_noted = lost.Has(unlisted) || gaps.ahead.Has(unlisted) || gaps.passed.Has(unlisted);
+  lost.Add(unlisted);
   lost.TakeBefore(loss->first);
   lost.EraseFrom(std::min(*loss->resumed_at, kMaxStep + 1));
   for (const Step step : stream.history.aborted) lost.Erase(step);
   for (const auto& [step, generation] : stream.steps.live) lost.Erase(step);
-  stream.gaps.passed.AddAll(lost);
-  LimitNotes(stream.gaps);
+  gaps.passed.AddAll(lost);
+  if (!is_noted && lost.Has(unlisted)) gaps.doubted.Add(unlisted);
+  LimitNotes(gaps);
 }
 
 void ReturnBeforeGaps(Stream& stream, Step first) {
@@ -106,6 +121,7 @@ void RewindGaps(Stream& stream, const Rewind& rewind) {
   if (rewind.kind != RewindKind::kRestore) {
     stream.gaps.ahead.EraseFrom(rewind.first);
     stream.gaps.passed.EraseFrom(rewind.first);
+    stream.gaps.doubted.EraseFrom(rewind.first);
     return;
   }
   for (const Step step : rewind.unrestored) stream.gaps.ahead.Add(std::min(step, kMaxStep));

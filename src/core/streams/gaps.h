@@ -3,6 +3,9 @@
 // A Loss is only the last news of them, which a rewind ends and the next loss replaces. A gap
 // outlasts both, and moves with the stream. It ends when a step of its number is declared, or with
 // a rewind that is no restore's. Consumers are told whenever the stream goes past it.
+//
+// A salvage may lack the last steps, so the first number that it cannot vouch for is a gap too.
+// That one is `doubted`: consumers are told, but no restore fails for lack of it.
 #pragma once
 
 #include "core/records/stream.h"

@@ -331,12 +331,8 @@ Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
 }
 
 std::optional<Step> UnlessOutdated(const Stream& stream, std::optional<Step> lost_from,
-                                   std::optional<std::uint64_t> gaps_told) {
-  // Clients of earlier releases do not count, so only the step that they were told can show it.
-  const bool is_outdated =
-      gaps_told ? *gaps_told < stream.news.gaps_told
-                : stream.loss && stream.loss->is_of_gaps && lost_from < stream.loss->first;
-  return is_outdated ? std::nullopt : lost_from;
+                                   std::uint64_t gaps_told) {
+  return gaps_told < stream.news.gaps_told ? std::nullopt : lost_from;
 }
 
 bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {

@@ -44,7 +44,7 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
 // What a consumer heard of a loss says nothing of a gap that the stream has passed since.
 [[nodiscard]] std::optional<Step> UnlessOutdated(const Stream& stream,
                                                  std::optional<Step> lost_from,
-                                                 std::optional<std::uint64_t> gaps_told);
+                                                 std::uint64_t gaps_told);
 [[nodiscard]] bool KnowsOfLoss(const Loss& loss, const Consumer& consumer);
 [[nodiscard]] bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss,
                                     const std::string& name);

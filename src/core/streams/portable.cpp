@@ -45,7 +45,8 @@ bool IsSound(const Stream& stream) {
   return stream.epochs.attempt < kAttemptsPerEra &&
          stream.epochs.rewinds.size() <= stream.epochs.attempt &&
          stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
-         stream.gaps.ahead.Sound() && stream.gaps.passed.Sound() && stream.history.freed.Sound() &&
+         stream.gaps.ahead.Sound() && stream.gaps.passed.Sound() && stream.gaps.doubted.Sound() &&
+         stream.ancestors.size() <= kMostAncestors && stream.history.freed.Sound() &&
          std::ranges::all_of(stream.give_ups.older, sound_untold) &&
          sound_ranks(stream.give_ups.newest) &&
          (!stream.loss || (sound_ranks(stream.loss->told) && stream.loss->dropped.Sound())) &&
@@ -85,6 +86,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.epochs.rewinds = from.epochs.rewinds;
   for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
   to.gaps = from.gaps;
+  to.ancestors = from.ancestors;
   to.parting_note = from.parting_note;
   to.beginning.is_resumed = from.beginning.is_resumed;
   if (to.beginning.is_resumed) {
@@ -92,7 +94,10 @@ void CopyPortable(const Stream& from, Stream& to) {
     to.beginning.unused_to = from.beginning.unused_to;
   }
   to.loss = from.loss;
-  if (to.loss) to.loss->era = to.loss->last_epoch = 0;
+  if (to.loss) {
+    to.loss->era = to.loss->last_epoch = 0;
+    to.loss->kept = {};
+  }
   to.newest.participants = from.newest.participants;
   to.newest.fill_timeout = from.newest.fill_timeout;
 }

@@ -78,6 +78,10 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   image.owed_end = stream.beginning.owed_end;
   for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();
+  const core::RollCall& call = stream.roll_call;
+  image.calls_writers = call.is_under_way();
+  image.writers_are_silent =
+      !call.any_runs.value_or(true) && stream.late.written_at < call.called_at;
   for (const Generation generation : std::views::values(stream.steps.live)) {
     const core::StagedStep& staged = state.steps.at(generation);
     wire::StepImage& step = image.steps.emplace_back(ImageOf(state, stream, staged));

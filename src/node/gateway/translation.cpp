@@ -29,9 +29,10 @@ using Counterparts = mp::mp_list<
     std::pair<wire::ImportStep, core::ImportStep>,
     std::pair<wire::ContinueImport, core::ContinueImport>,
     std::pair<wire::MissStep, core::MissStep>, std::pair<wire::CloseImported, core::CloseImported>,
-    std::pair<wire::Barrier, core::Barrier>, std::pair<wire::Drain, core::Drain>,
-    std::pair<wire::Remove, core::Remove>, std::pair<wire::ForgetStreams, core::ForgetStreams>,
-    std::pair<wire::SetQuota, core::SetQuota>, std::pair<wire::ImportDormant, core::ImportDormant>>;
+    std::pair<wire::CallWriters, core::CallWriters>, std::pair<wire::Barrier, core::Barrier>,
+    std::pair<wire::Drain, core::Drain>, std::pair<wire::Remove, core::Remove>,
+    std::pair<wire::ForgetStreams, core::ForgetStreams>, std::pair<wire::SetQuota, core::SetQuota>,
+    std::pair<wire::ImportDormant, core::ImportDormant>>;
 
 template <class Sent>
 using Counterpart = mp::mp_second<mp::mp_map_find<Counterparts, Sent>>;

@@ -107,6 +107,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   ReviewPins(commands);
   ReviewIdleStreams(commands);
   ReviewHolds(commands);
+  ReviewRollCalls(commands);
   clocks_ = ReadClocks();
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
@@ -293,6 +294,29 @@ void Warden::ReviewHolds(Commands& commands) {
         core::StreamCommand{name, stream.epoch(), core::EndHold{stream.late.held_at}});
   }
   held_since_ = std::move(watched);
+}
+
+// A renewal that comes soon after the call may have been on its way when its writer died.
+void Warden::ReviewRollCalls(Commands& commands) {
+  const Timeouts timeouts(state_);
+  std::map<LogIndex, Duration> watched;
+  for (const auto& [name, stream] : state_.streams) {
+    if (!stream.roll_call.is_under_way()) continue;
+    const LogIndex called_at = stream.roll_call.called_at;
+    const Duration since = called_since_.try_emplace(called_at, now_).first->second;
+    watched.emplace(called_at, since);
+    bool any_runs = false;
+    bool all_have_lapsed = true;
+    stream.writers.leases.ForEachAttached([&](Rank, const auto&, SessionId session) {
+      const Lease& lease = LeaseOf(session);
+      any_runs = any_runs || (lease.heard && lease.since > since + timeouts.in_touch);
+      all_have_lapsed = all_have_lapsed && HasLapsed(lease, timeouts.writer_lease, timeouts);
+    });
+    if (!any_runs && !all_have_lapsed) continue;
+    const core::Import end{core::EndRollCall{called_at, any_runs}};
+    commands.emplace_back(core::StreamCommand{name, stream.epoch(), end});
+  }
+  called_since_ = std::move(watched);
 }
 
 // A client that has lost its gateway keeps the spread that it last heard, so that shrinks only once

@@ -76,6 +76,7 @@ class Warden {
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   void ReviewHolds(Commands& commands);
+  void ReviewRollCalls(Commands& commands);
   void ReviewSpread();
   [[nodiscard]] wire::Clocks ReadClocks();
   // Also if leaders have been following each other for long.
@@ -97,8 +98,9 @@ class Warden {
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
   FillClocks fills_{state_, now_, std::bind_front(&Warden::LastWordOf, this)};
-  std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
-  std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
+  std::map<LogIndex, Duration> idle_since_;    // By the entry in which streams finished.
+  std::map<LogIndex, Duration> held_since_;    // By the entry in which they were held.
+  std::map<LogIndex, Duration> called_since_;  // By the entry in which their writers were called.
   std::map<Token, Duration> unlisted_since_;
   std::optional<wire::Clocks> clocks_;
   boost::unordered_flat_map<SessionId, Lease> leases_;

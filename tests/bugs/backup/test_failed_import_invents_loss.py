@@ -1,6 +1,6 @@
 """An import that fails with `conflict`, and puts nothing, tells another run of no loss."""
 
-from lab import KIB, Lab, LocalCluster, error_of, expect, noise, open_bug
+from lab import KIB, MIB, Lab, LocalCluster, error_of, expect, noise
 
 
 def run_beside_import(lab: Lab, trigger: bool) -> LocalCluster:
@@ -21,7 +21,6 @@ def run_beside_import(lab: Lab, trigger: bool) -> LocalCluster:
     return cluster
 
 
-@open_bug("failed_import_fails_later_exports")
 def test_failed_import_fails_later_exports(lab: Lab, trigger: bool) -> None:
     exported = run_beside_import(lab, trigger).sluice("export", "--to", "new")
     expect(exported.code == 0, exported)
@@ -55,3 +54,19 @@ def test_import_that_meets_a_writers_step_tells_of_the_rest(lab: Lab) -> None:
     cluster.put(3, noise(KIB, 103))
     told = cluster.sluice("next", "s", "--consumer", 0)
     expect((told.code, told.text.strip()) == (6, "2"), told)
+
+
+def test_import_that_is_cut_short_in_a_used_stream_fails_later_exports(lab: Lab) -> None:
+    """Its first step is there already, so only that step's acceptance shows the folder to fit."""
+    cluster = lab.up("--nodes", 3, "--memory", "256MiB", name="first")
+    cluster.put(0, noise(KIB))
+    cluster.sluice("export", "--to", "early").must()
+    second = lab.up("--nodes", 3, "--memory", "64MiB", name="second")
+    second.sluice("import", "--from", "early").must()
+    for number in range(1, 9):
+        cluster.put(number, noise(12 * MIB, number))
+    cluster.sluice("export", "--to", "saved").must()
+    assert second.sluice("import", "--from", "saved", "--wait", 5).code == 75
+
+    exported = second.sluice("export", "--to", "new")
+    expect(exported.code == 1 and "yet to bring" in exported.err, exported)

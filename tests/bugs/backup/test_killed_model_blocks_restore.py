@@ -13,8 +13,14 @@ writer.detach()
 """
 
 
-@pytest.mark.parametrize("options", [[], ["--keep-open"]], ids=["closed", "kept_open"])
-def test_killed_model_blocks_restore(lab: Lab, trigger: bool, options: list[str]) -> None:
+@pytest.mark.parametrize(
+    ("is_closed", "options"),
+    [(False, []), (True, []), (True, ["--keep-open"])],
+    ids=["open", "closed", "kept_open"],
+)
+def test_killed_model_blocks_restore(
+    lab: Lab, trigger: bool, is_closed: bool, options: list[str]
+) -> None:
     """Trigger: the model is stopped by SIGTERM, as by `scancel`."""
     cluster = lab.up("--nodes", 5)
     model = lab.rank(MODEL)
@@ -23,12 +29,9 @@ def test_killed_model_blocks_restore(lab: Lab, trigger: bool, options: list[str]
     (model.terminate if trigger else model.stdin.close)()
     model.wait()
 
-    done = cluster.sluice("import", "--from", "saved", "--restore", "--wait", 20)
-    if done.code != 0:
-        assert "`sluice close`" in done.err
+    if is_closed:
         cluster.sluice("close", "s").must()
-        done = cluster.sluice("import", "--from", "saved", "--restore", "--wait", 20, *options)
+    done = cluster.sluice("import", "--from", "saved", "--restore", "--wait", 20, *options)
     expect(done.code == 0, done)
     assert [step["state"] for step in cluster.status()["buffers"]] == ["ready"]
-    if trigger:
-        assert (cluster.status()["streams"][0]["closed"]) == (not options)
+    assert cluster.status()["streams"][0]["closed"] == (is_closed and not options)

@@ -14,7 +14,7 @@ def test_prune_deletes_released_step_that_stands(lab: Lab, trigger: bool) -> Non
     cluster.put(1, b"a mistake", "--attempt", 1)
     cluster.sluice(*export).must()
     cluster.sluice("rewind", "s", 1).must()
-    cluster.sluice("import", "--from", "saved", "--restore", "--of-attempt", 0).must()
+    cluster.sluice("import", "s", "--from", "saved", "--restore", "--of-attempt", 0).must()
     assert cluster.sluice("get", "s", 1, "--observe", "-o", "-").out == b"wanted"
     cluster.release(1).must()
     for _ in range(2):

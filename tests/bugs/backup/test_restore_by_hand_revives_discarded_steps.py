@@ -60,7 +60,7 @@ def test_rewind_by_hand_revives_aborted_step(
     done = cluster.sluice(*restore)
     expect((done.code, cluster.steps()) == ((6, [0]) if trigger else (0, [0, 1, 2])), done)
     if is_wanted:
-        cluster.sluice(*restore, "--of-attempt", 0).must()
+        cluster.sluice(*restore, "s", "--of-attempt", 0).must()
     else:
         assert cluster.sluice(*restore, "--skip-gaps").code == done.code
     assert cluster.steps() == ([0, 2] if trigger and not is_wanted else [0, 1, 2])

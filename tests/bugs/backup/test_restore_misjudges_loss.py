@@ -92,7 +92,7 @@ def test_backups_releases_count_only_in_their_attempt(
     else:
         cluster.reboot()
 
-    restore = cluster.sluice("import", "--from", "saved", "--restore", "--of-attempt", 0)
+    restore = cluster.sluice("import", "s", "--from", "saved", "--restore", "--of-attempt", 0)
     cluster.connect().close_stream("s")
     expect(read(cluster) == ([stride, 2 * stride], is_put_again), restore)
 

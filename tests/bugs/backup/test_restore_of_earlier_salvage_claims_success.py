@@ -1,10 +1,9 @@
 """A restore that leaves steps lost exits with 6, and consumers are told of those.
 
 Trigger: the nodes still ran release 0.4.0 when they salvaged the ledger.
-Cause: that release kept no list of the steps that a salvage dropped.
 """
 
-from lab import SLUICE, Lab, LocalCluster, expect, open_bug, program_of
+from lab import SLUICE, Lab, LocalCluster, expect, program_of
 from lab.commands import Outcome
 from lab.scripted import put_steps
 
@@ -29,7 +28,6 @@ def restore_older_backup(lab: Lab, *, salvaged_by_0_4: bool) -> tuple[LocalClust
     return cluster, restored
 
 
-@open_bug("restore_of_earlier_salvage_claims_success")
 def test_restore_of_earlier_salvage_claims_success(lab: Lab, trigger: bool) -> None:
     _, restored = restore_older_backup(lab, salvaged_by_0_4=trigger)
     expect(restored.code == 6, restored)

@@ -23,7 +23,7 @@ def test_restore_serves_replaced_attempt(lab: Lab, trigger: bool, export_saw_rew
     if trigger:
         expect(cluster.steps() == [0, 1, 2], f"it has steps {cluster.steps()} after {restore}")
         expect(restore.code == 6 and "--of-attempt 0" in restore.err, restore)
-        cluster.sluice("import", "--from", "saved", "--restore", "--of-attempt", 0).must()
+        cluster.sluice("import", "s", "--from", "saved", "--restore", "--of-attempt", 0).must()
     else:
         restore.must()
     cluster.sluice("next", "s", "--consumer", 0)

@@ -1,14 +1,12 @@
 """A restore that brings back every step exits with 0.
 
 Trigger: the model numbers its steps in tens, and has gone on after an earlier restore.
-Cause: `KeepGapsOfLoss` keeps the first number that the earlier loss left in doubt as a lost step.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.scripted import data, put_steps, reboot
 
 
-@open_bug("second_restore_calls_skipped_number_lost")
 def test_second_restore_calls_skipped_number_lost(lab: Lab, trigger: bool) -> None:
     cluster, stride = lab.up("--nodes", 3), 10 if trigger else 1
     put_steps(cluster, range(0, 2 * stride, stride))
@@ -24,3 +22,21 @@ def test_second_restore_calls_skipped_number_lost(lab: Lab, trigger: bool) -> No
     restored = cluster.sluice("import", "--from", "saved", "--restore")
     assert cluster.steps() == [0, stride, 2 * stride]
     expect(restored.code == 0, restored)
+    told = cluster.sluice("next", "s", "--consumer", 0)
+    expect(not trigger or "step 11 was lost if it was ever put" in told.err, told)
+
+
+def test_second_restore_still_names_a_step_that_was_put(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    put_steps(cluster, range(0, 20, 10))
+    cluster.sluice("export", "s", "--to", "saved").must()
+    cluster.put(20, data(20))
+    reboot(cluster)
+    assert cluster.sluice("import", "--from", "saved", "--restore").code == 6
+    cluster.put(30, data(30), "--attempt", 1)
+    cluster.sluice("export", "s", "--to", "saved")
+    reboot(cluster)
+
+    restored = cluster.sluice("import", "--from", "saved", "--restore")
+    assert cluster.steps() == [0, 10, 30]
+    expect(restored.code == 6 and "1 of the lost steps, from step 20 on" in restored.err, restored)

@@ -2,7 +2,8 @@
 
 import pytest
 
-from lab import KIB, Lab, declaration, error_of, expect, filled, noise, open_bug
+from lab import KIB, Lab, declaration, error_of, expect, filled, noise
+from lab.scripted import read_all
 from sluice.errors import DataLostError
 
 
@@ -55,7 +56,6 @@ def test_steps_behind_gap_that_come_or_are_rewound_are_not_lost(lab: Lab, how: s
     expect(read == [0, 1] if how == "rewind" else read == [0, 1, 2, 3], read)
 
 
-@open_bug("refilled_gap_hides_the_next")
 def test_refilled_gap_hides_the_next(lab: Lab, trigger: bool) -> None:
     """Trigger: the consumer hears of step 2 at a close, and the model then puts that step alone."""
     export_with_a_gap(lab)
@@ -70,3 +70,25 @@ def test_refilled_gap_hides_the_next(lab: Lab, trigger: bool) -> None:
 
     told = second.sluice("next", "s", "--consumer", 0)
     expect((told.code, told.text.strip()) == (6, "3"), told)
+
+
+@pytest.mark.parametrize("refilled", [[2], [2, 3]], ids=["one", "both"])
+def test_gap_behind_a_refilled_one_is_told_once_it_is_passed(lab: Lab, refilled: list[int]) -> None:
+    """The stream has a step past both gaps, and the consumer follows the model as it fills them."""
+    export_with_a_gap(lab)
+    second = lab.up(name="second")
+    assert second.sluice("import", "--from", "saved").code == 6
+    second.put(4, noise(KIB))
+    assert read_all(second, wait=0.5)[0] == [0, 4]
+    for number in refilled:
+        second.put(number, noise(KIB))
+        offered = second.sluice("next", "s", "--consumer", 0)
+        expect((offered.code, offered.text.strip()) == (0, str(number)), offered)
+        second.sluice("release", "s", number, "--consumer", 0).must()
+    second.put(5, noise(KIB))
+
+    told = second.sluice("next", "s", "--consumer", 0)
+    expect((told.code, told.text.strip()) == ((0, "5") if 3 in refilled else (6, "3")), told)
+    second.sluice("confirm", "s", "--consumer", 0).must()
+    second.put(6, noise(KIB))
+    expect(second.sluice("next", "s", "--consumer", 0).code == 0, "it was told a third time")

@@ -79,10 +79,10 @@ def test_steps_that_a_writer_has_replaced_are_kept_and_not_mixed_in(lab: Lab) ->
     kept = next(Path("saved/.rewound/s").glob("1-*"))
     values = xarray.open_dataset(kept, engine="zarr", consolidated=False)["bytes"].values
     expect(bytes(values) == b"first 1", "the earlier attempt's step is gone")
-    refused = load(cluster, "--restore", "--of-attempt", 0)
+    refused = load(cluster, "s", "--restore", "--of-attempt", 0)
     expect(refused.code == 1 and cluster.gives(1, b"again 1"), refused)
     cluster.sluice("rewind", "s", 1).must()
-    load(cluster, "--restore", "--of-attempt", 0).must()
+    load(cluster, "s", "--restore", "--of-attempt", 0).must()
     hear_of_rewind(cluster)
     expect(cluster.gives(1, b"first 1") and cluster.gives(2, b"first 2"), "not restored")
 
@@ -113,7 +113,7 @@ def test_prune_deletes_rewound_steps_and_no_other(lab: Lab) -> None:
         prune(cluster)
         left = sorted(str(chunk) for chunk in Path("saved").rglob("bytes/0"))
         expect(left == ["saved/s/0/bytes/0", "saved/s/1/bytes/0"], left)
-    refused = load(cluster, "--restore", "--of-attempt", 0)
+    refused = load(cluster, "s", "--restore", "--of-attempt", 0)
     expect("no rewound step of attempt 0" in refused.err, refused)
 
 

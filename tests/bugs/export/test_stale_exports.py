@@ -66,11 +66,11 @@ def test_a_named_attempt_follows_no_later_one(lab: Lab) -> None:
     cluster.put(0, b"again", "--attempt", 1)
     save(cluster).must()
     second = lab.up(name="second")
-    refused = load(second, "--restore", "--of-attempt", 0)
+    refused = load(second, "s", "--restore", "--of-attempt", 0)
     expect(refused.code == 1 and second.steps() == [], refused)
     cluster.sluice("rewind", "s", 0).must()
     save(cluster).must()
-    load(cluster, "--restore", "--of-attempt", 0).must()
+    load(cluster, "s", "--restore", "--of-attempt", 0).must()
     expect(cluster.steps() == [1, 2], "not restored")
 
 
