@@ -1,6 +1,6 @@
 # advised_close_ends_running_archive
 
-**Open.** **Found by** a model, testing restores.
+**Found by** a model, testing restores.
 
 **How it showed.** A step was lost that the archive had saved and the analysis had not read, and the model was stopped by SIGTERM. The restore was
 refused, and advised `sluice close`, with `--keep-open` "if the model is to go on". The close gave the running archive the stream's end, so it exited
@@ -10,7 +10,7 @@ for finished.
 **Cause.** The fix of `killed_model_blocks_restore` uses a close to say that the writers are dead, and a close also tells the consumers that no step
 will follow.
 
-**What was done.** The message and the manual now say to start those consumers again. Waiting for the fill timeout ends nobody. A way to call the
-writers dead without a close was not built.
+**Fix.** The restore asks the leader whether any writer still runs, and its rewind fences the silent ones. It needs no close. See
+[The fate of each step](../fates-of-steps.md#a-restore-and-its-writers).
 
-**Test.** `test_advised_close_ends_running_archive`, which is expected to fail.
+**Tests.** `test_advised_close_ends_running_archive`, and `test_only_a_restore_that_rewinds_fences_a_paused_model`.

@@ -12,4 +12,4 @@ with fewer steps than the folder had, and its consumers got `data_lost` for a st
 **Test.** `test_failed_import_invents_loss` and `test_import_that_meets_a_writers_step_tells_of_the_rest`.
 
 **Cost.** If the folder was the right one, and its model had put the first saved step again before the import, only the operator is told of the rest,
-by the import and by [later exports](failed_import_fails_later_exports.md).
+and [only by the import](failed_import_fails_later_exports.md).

@@ -13,4 +13,4 @@ that the folder lacks. To take a silent writer for dead sooner would stop a mode
 
 **Test.** `test_killed_model_blocks_restore`.
 
-**Cost.** The operator has to close the stream, or wait for the fill timeout.
+**Cost.** The operator had to close the stream, which [ended running consumers](advised_close_ends_running_archive.md). A restore now fences silent writers itself.
