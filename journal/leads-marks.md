@@ -5,7 +5,7 @@ What became of each suspicion that had no test. "By reading" means that nothing 
 | Lead | Outcome | Evidence |
 |---|---|---|
 | A late `int64` array gets a mark, and xarray rounds it | Fixed | [late_int64_array_is_rounded_in_archive](bugs/late_int64_array_is_rounded_in_archive.md) |
-| xarray rounds an exported `int64` array that has holes | True. The files are exact, and the export names the array | `test_large_integers_beside_holes_in_export` |
+| xarray rounds an exported `int64` array that has holes | [Fixed](what-xarray-misreads.md) in 0.6.0 | `test_large_integers_beside_holes_in_export` |
 | `KeepBits` rounds the mark of `t::_FillValue` | Fixed | `test_keep_bits_rounds_marks_of_other_separator.py` |
 | It rounds a mark in steps before its attribute is defined | True, and a limit, since nothing has yet said which value is a mark | With 8 bits, 1e20 read as 1.00016e20 in the step before, and as 1e20 from the attribute's step on, also if that came after the `Put`. The manual says so |
 | Means ignore `valid_range` | Fixed | [mean_counts_values_outside_valid_range](bugs/mean_counts_values_outside_valid_range.md) |

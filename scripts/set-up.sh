@@ -61,7 +61,7 @@ install_adios2_python() {
 # Debian 12 has Zarr 2. Without this, archives are read only by that.
 install_zarr3() {
   if [[ -x build/deps/zarr3/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
-  micromamba create -q -y -p "$PWD/build/deps/zarr3" -c conda-forge python=3.12 zarr=3 xarray
+  micromamba create -q -y -p "$PWD/build/deps/zarr3" -c conda-forge python=3.12 zarr=3 xarray cftime
 }
 
 # Later releases of gfortran than Debian 12's pass arrays in other ways.

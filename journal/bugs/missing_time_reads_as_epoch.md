@@ -8,7 +8,7 @@ from.
 **Cause.** xarray 2026.9 does that to NaN wherever it decodes to cftime's dates, also without Sluice. Debian's xarray raises instead.
 
 **Fix.** `to_xarray` puts NaN back, as it does among integer times. A store that xarray opens itself
-[still shows the epoch](xarray_opens_missing_time_as_epoch.md).
+[needed another fix](xarray_opens_missing_time_as_epoch.md).
 
 **Test.** `test_missing_time_reads_as_epoch`, which needs cftime beside a current xarray.
 

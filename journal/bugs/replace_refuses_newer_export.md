@@ -1,6 +1,6 @@
 # replace_refuses_newer_export
 
-**Open.** Nothing is lost, and the refusal's advice works.
+**Open** where no import leads from the archived stream to the export. Nothing is lost, and the refusal's advice works.
 
 **Found by** a model, in drawn chains of jobs.
 
@@ -14,4 +14,9 @@ archive.
 [old_export_replaces_newer_rows](old_export_replaces_newer_rows.md). Nothing orders two clusters that share no import, so the operator has to say
 which is the newer, by a rewind and a restore.
 
-**Test.** `test_replace_refuses_newer_export`, which is expected to fail, and `test_refusal_of_a_newer_export_says_what_to_do`.
+**What was done.** A stream's record now lists its ancestors, each with its attempt and `written_from`. With `--replace`, an archive takes a step that a
+model put in a later attempt of the stream that it last followed, or of a descendant. A shared import alone orders nothing: see
+[The fate of each step](../fates-of-steps.md#which-export-is-the-newer).
+
+**Tests.** `test_replace_refuses_newer_export`, which is expected to fail, `test_refusal_of_a_newer_export_says_what_to_do`,
+`test_replace_takes_an_export_that_continues_the_archived_stream` and `test_replace_refuses_an_export_from_beside_the_archived_job`.

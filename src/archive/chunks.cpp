@@ -28,6 +28,10 @@ void HalveDownTo(std::uint64_t most, std::span<std::uint64_t> lengths) {
   }
 }
 
+std::string KeyOf(const Dims& place) {
+  return place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
+}
+
 // The chunks' places in their grid.
 std::set<Dims> ChunksThatMeet(const Coverage& coverage, const ArraySpec& array, const Dims& shape) {
   std::set<Dims> places;
@@ -63,10 +67,9 @@ std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
     for (const Dims& place : alike->second.places) {
       Box box{place, shape};
       std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
-      const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
       ordered.emplace(std::pair(shares ? alike->second.first_array : index, place),
-                      Chunk{index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, 0, 0,
-                            storage, IsCompressed(manifest, index)});
+                      Chunk{index, std::move(box), FileNameFor(array.name) + "/" + KeyOf(place),
+                            bytes, 0, 0, storage, IsCompressed(manifest, index)});
     }
   }
   std::vector<Chunk> chunks;
@@ -135,6 +138,22 @@ std::vector<Batch> BatchesOf(const Manifest& manifest, std::size_t most_chunks) 
 
 std::size_t CountChunks(const std::vector<Batch>& batches) {
   return batches.empty() ? 0 : batches.back().back().number + 1;
+}
+
+std::optional<std::vector<std::string>> EmptyChunksOf(const Manifest& manifest, std::size_t array) {
+  constexpr std::uint64_t kFewChunks = 4096;
+  const ArraySpec& spec = manifest.declaration.arrays[array];
+  const Dims shape = ChunkShapeOf(manifest, array);
+  const std::set<Dims> filled = ChunksThatMeet(manifest.Filled(array), spec, shape);
+  Box grid = geometry::Whole(spec.shape);
+  for (std::size_t axis = 0; axis < shape.size(); ++axis)
+    grid.count[axis] = DivideUp(spec.shape[axis], shape[axis]);
+  if (geometry::Elements(grid.count) > kFewChunks + 16 * filled.size()) return std::nullopt;
+  std::vector<std::string> keys;
+  ForEachPoint(grid, [&](const Dims& place) {
+    if (!filled.contains(place)) keys.push_back(KeyOf(place));
+  });
+  return keys;
 }
 
 std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk) {

@@ -51,6 +51,11 @@ inline constexpr std::size_t kChunksToPut = 4096;
                                            std::size_t most_chunks = kChunksToSave);
 [[nodiscard]] std::size_t CountChunks(const std::vector<Batch>& batches);
 
+// The names in the array's folder of the chunks of which nothing was put. None if they are so many
+// more than the others that to write them would take far longer than the export.
+[[nodiscard]] std::optional<std::vector<std::string>> EmptyChunksOf(const Manifest& manifest,
+                                                                    std::size_t array);
+
 // For each of the chunk's elements, in C order, whether it was put.
 [[nodiscard]] std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk);
 

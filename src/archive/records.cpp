@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/record_json.h"
+#include "archive/storage.h"
 #include "core/streams/portable.h"
 #include "geometry/box.h"
 #include "migration/migration.h"
@@ -298,8 +299,13 @@ bool Manifest::HasHoles(std::size_t array) const {
 }
 
 ZarrForm Manifest::FormOf(std::size_t array) const {
-  return forms.empty() ? ZarrForm::For(declaration.arrays[array], HasHoles(array), mark)
-                       : forms[array];
+  if (!forms.empty()) return forms[array];
+  const ArraySpec& spec = declaration.arrays[array];
+  // xarray knows "not a time" without being told.
+  const std::vector<Bytes> own =
+      hidden_marks.contains(array) ? OwnMarks(spec) : std::vector<Bytes>();
+  return own.empty() ? ZarrForm::For(spec, HasHoles(array), mark)
+                     : ZarrForm{spec.dtype, own.front()};
 }
 
 Result<Manifest> Manifest::Read(const fs::path& step_folder) {
@@ -310,6 +316,10 @@ Result<Manifest> Manifest::Read(const fs::path& step_folder) {
     manifest.findings = FindingsFrom(contents.at("findings"));
     manifest.mark = contents.value("mark", kUsualMark);
     manifest.is_compact = contents.value("compact", false);
+    manifest.hidden_marks = contents.value("hidden_marks", std::set<std::size_t>());
+    for (const Json& units : contents.value("plain_units", Json::array())) {
+      manifest.plain_units[units.at(0)] = TextFrom(units.at(1));
+    }
     CheckSound(manifest);
     for (const ArraySpec& array : manifest.declaration.arrays) {
       const std::size_t number = manifest.forms.size();
@@ -326,6 +336,9 @@ Status Manifest::Write(const fs::path& step_folder) const {
   Json stored = Json::array();
   while (stored.size() < declaration.arrays.size())
     stored.push_back(FormOf(stored.size()).ToJson());
+  const auto units_json = [](const auto& units) {
+    return Json::array({units.first, TextJson(units.second)});
+  };
   return WriteRecord(step_folder, {{"fingerprint", fingerprint},
                                    {"declaration", DeclarationJson(declaration)},
                                    {"coverages", Each(coverages, CoverageJson)},
@@ -333,6 +346,8 @@ Status Manifest::Write(const fs::path& step_folder) const {
                                    {"mark", mark},
                                    {"stored", stored},
                                    {"compact", is_compact},
+                                   {"hidden_marks", hidden_marks},
+                                   {"plain_units", Each(plain_units, units_json)},
                                    {"findings", FindingsJson(findings)}});
 }
 

@@ -91,6 +91,9 @@ struct Manifest {
   // Its chunks are compressed, and its small arrays share files. Before format 4 neither was so.
   bool is_compact = true;
   std::vector<ZarrForm> forms{};  // By array, if it was read from a folder.
+  // By array: what Zarr's files say otherwise than the declaration, or xarray would misread it.
+  std::set<std::size_t> hidden_marks{};              // See large_integers.h.
+  std::map<std::size_t, std::string> plain_units{};  // See missing_times.h.
 
   [[nodiscard]] const Coverage& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];

@@ -5,6 +5,8 @@
 
 #include "archive/fence.h"
 #include "archive/files.h"
+#include "archive/large_integers.h"
+#include "archive/missing_times.h"
 #include "archive/storage.h"
 #include "archive/survey.h"
 #include "archive/zarr.h"
@@ -70,32 +72,14 @@ Status StepExport::Lead() {
           "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
           Quoted(manifest_.declaration.arrays[array].name), name));
     }
-    TellOfLargeIntegers();
+    for (const std::size_t array : manifest_.hidden_marks) {
+      if (!manifest_.HasHoles(array)) continue;
+      options_.tell(fmt::format(
+          "Note: array {} of {} has integers beyond 2^53, so its holes hold the number in its "
+          "attribute {}",
+          Quoted(manifest_.declaration.arrays[array].name), name, kHiddenMarkAttribute));
+    }
   });
-}
-
-// xarray masks by converting to float64. The files are exact, and an export may refuse no step.
-void StepExport::TellOfLargeIntegers() const {
-  constexpr std::int64_t kMostExact = std::int64_t{1} << 53U;
-  for (std::size_t number = 0; number < manifest_.coverage_of.size(); ++number) {
-    const ArraySpec& array = manifest_.declaration.arrays[number];
-    const bool is_signed = array.dtype == DType::kInt64;
-    if ((!is_signed && array.dtype != DType::kUint64) || !manifest_.HasHoles(number)) continue;
-    const std::array whole{Region{.array = array.name}};
-    const auto found =
-        Observe(context_.client, live_, options_.patience).and_then([&](const OpenStep& step) {
-          return step.GetStatistics(whole, options_.patience);
-        });
-    if (!found) return;
-    const Statistics& held = found->front();
-    if (std::min(held.integer_minimum, held.integer_maximum) >= (is_signed ? -kMostExact : 0) &&
-        held.integer_maximum <= kMostExact)
-      continue;
-    options_.tell(
-        fmt::format("Note: array {} of {} has holes and integers beyond 2^53, which xarray rounds "
-                    "unless it is given mask_and_scale=False",
-                    Quoted(array.name), core::NameOf(live_.stream, live_.step)));
-  }
 }
 
 Status StepExport::SaveAll() {
@@ -184,6 +168,7 @@ Status StepExport::Begin() {
   } else {
     if (Status described = Describe(*step); !described) return described;
     Narrow(manifest_, std::move(arrays));
+    if (Status suited = SuitXarray(*step); !suited) return suited;
   }
   batches_ = BatchesOf(manifest_);
   manifest_.findings.checksums.resize(CountChunks(batches_));
@@ -196,6 +181,42 @@ Status StepExport::Describe(const OpenStep& step) {
                .declaration = step.declaration(),
                .mark = DrawMark(live_.fingerprint)};
   return SurveyArrays(step, options_.patience, manifest_);
+}
+
+Status StepExport::SuitXarray(const OpenStep& step) {
+  const std::vector<ArraySpec>& arrays = manifest_.declaration.arrays;
+  const auto is_saved = [&](const std::string& name) {
+    return std::ranges::count(arrays, name, &ArraySpec::name) > 0;
+  };
+  const auto times = ExamineTimes(step, is_saved, options_.patience);
+  if (!times) return Fail(times.error());
+  const Bytes not_a_time = FillValue(std::numeric_limits<std::int64_t>::min());
+  for (std::size_t number = 0; number < arrays.size(); ++number) {
+    const ArraySpec& array = arrays[number];
+    if (const auto time = times->find(array.name); time != times->end()) {
+      const auto& [misses_some, plain_units] = time->second;
+      const auto is_date = [&](const Bytes& mark) { return mark != not_a_time; };
+      const std::vector<Bytes> marks = OwnMarks(array);
+      if (misses_some && !plain_units.empty()) {
+        manifest_.plain_units[number] = plain_units;
+      } else if (misses_some && (marks.empty() || std::ranges::any_of(marks, is_date))) {
+        continue;  // Unless xarray knows of its mark, that is a date.
+      }
+    }
+    if (manifest_.FormOf(number).fill.empty()) continue;
+    const Result<bool> is_large = HasLargeIntegers(step, array, options_.patience);
+    if (!is_large) return Fail(is_large.error());
+    if (!*is_large) continue;
+    if (EmptyChunksOf(manifest_, number)) {
+      manifest_.hidden_marks.insert(number);
+    } else if (options_.part.Leads()) {
+      options_.tell(
+          fmt::format("Note: array {} of {} is nearly all holes, and has integers beyond 2^53, "
+                      "which xarray rounds unless it is given mask_and_scale=False",
+                      Quoted(array.name), core::NameOf(live_.stream, live_.step)));
+    }
+  }
+  return {};
 }
 
 // Steps start at different parts, so that small ones are spread too.

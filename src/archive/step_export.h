@@ -66,7 +66,7 @@ class StepExport {
   [[nodiscard]] Status Collect(const Part& part);
   [[nodiscard]] Status CollectOrSave(const Part& part);
   [[nodiscard]] Status SaveAll();
-  void TellOfLargeIntegers() const;
+  [[nodiscard]] Status SuitXarray(const OpenStep& step);
   [[nodiscard]] Status WriteRecords();
   [[nodiscard]] Status CheckDraft() const;
   [[nodiscard]] Status Publish() const;

@@ -9,6 +9,7 @@
 #include <boost/integer.hpp>
 
 #include "archive/with_type.h"
+#include "geometry/box.h"
 #include "packing/marks.h"
 
 namespace sluice::archive {
@@ -82,6 +83,11 @@ std::vector<Bytes> OwnMarks(const ArraySpec& spec) {
     marks.push_back(FillValue(std::numeric_limits<std::int64_t>::min()));
   }
   return marks;
+}
+
+bool HasStatistics(const ArraySpec& spec) {
+  return !IsComplex(spec.dtype) && geometry::Elements(spec.shape) > 0 &&
+         packing::StoredMarks(spec).size() <= packing::kMostMarks;
 }
 
 Storage::Storage(const ArraySpec& spec, ZarrForm form)

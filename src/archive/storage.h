@@ -15,6 +15,9 @@ namespace sluice::archive {
 // Its stored marks, and NumPy's "not a time" if it holds times. Data that equals one is missing.
 [[nodiscard]] std::vector<Bytes> OwnMarks(const ArraySpec& spec);
 
+// Whether the nodes can give those of its values that are no marks.
+[[nodiscard]] bool HasStatistics(const ArraySpec& spec);
+
 // With zeros, if there is no element.
 void FillWith(ByteView element, ByteSpan chunk);
 

@@ -8,7 +8,9 @@
 #include "archive/chunks.h"
 #include "archive/compression.h"
 #include "archive/files.h"
+#include "archive/large_integers.h"
 #include "archive/with_type.h"
+#include "geometry/box.h"
 #include "launch/data_folder.h"
 
 namespace sluice::archive {
@@ -58,6 +60,21 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
   if (!missing.is_array()) missing = Json::array({missing});
   missing.push_back(own);
   attributes["missing_value"] = std::move(missing);
+}
+
+// Only Zarr's readers need them.
+Status WriteEmptyChunks(const fs::path& folder, const Manifest& manifest, std::size_t array) {
+  const auto keys = EmptyChunksOf(manifest, array).value_or(std::vector<std::string>());
+  if (keys.empty()) return {};
+  const Bytes mark = manifest.FormOf(array).fill;
+  Bytes chunk(geometry::Elements(ChunkShapeOf(manifest, array)) * mark.size());
+  FillWith(mark, chunk);
+  const ByteView stored = IsCompressed(manifest, array) ? Compress(chunk, mark.size()) : chunk;
+  Status status;
+  for (const std::string& key : keys) {
+    if (status) status = Save(folder / key, stored);
+  }
+  return status;
 }
 
 }  // namespace
@@ -155,6 +172,8 @@ ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
   stored.attributes = StoredAttributes(stored, storage.fill());
   stored.dtype = storage.dtype();
   stored.fill = storage.fill();
+  if (manifest.hidden_marks.contains(array)) HideMarks(stored);
+  if (manifest.plain_units.contains(array)) stored.units = manifest.plain_units.at(array);
   return DescribeArray(stored, ChunkShapeOf(manifest, array),
                        IsCompressed(manifest, array) ? CompressorJson() : Json());
 }
@@ -162,7 +181,9 @@ ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
 Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
   const fs::path folder = step_folder / FileNameFor(manifest.declaration.arrays[array].name);
   if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
-  return WriteNode(folder, DescribeArray(manifest, array));
+  const Status filled =
+      manifest.hidden_marks.contains(array) ? WriteEmptyChunks(folder, manifest, array) : Status();
+  return filled.and_then([&] { return WriteNode(folder, DescribeArray(manifest, array)); });
 }
 
 }  // namespace sluice::archive

@@ -66,28 +66,32 @@ Json SeriesJson(const Series& one) {
           {"spans", one.spans},
           {"once_spanned", one.once_spanned},
           {"is_field", one.is_field},
-          {"descends", one.descends}};
+          {"descends", one.descends},
+          {"misses_times", one.times.misses_some},
+          {"plain_units", TextJson(one.times.plain_units)}};
 }
 
 Series SeriesFrom(const Json& json, std::uint64_t mark) {
   const ArraySpec declared = ArrayFrom(json.at("declared"));
-  return {.declared = declared,
-          .since = json.at("since"),
-          .coordinate = OptionalFrom<Checksum>(json, "coordinate"),
-          .form = json.contains("stored")
-                      ? ZarrForm::From(json["stored"], declared)
-                      : ZarrForm::Unrecorded(declared, json.at("marks_holes"), mark),
-          .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
-          .statistics = json.value("statistics", std::vector<Statistic>()),
-          .variables = json.at("variables"),
-          .dims = Each(json.at("dims"), TextFrom),
-          .count_variable = json.at("count_variable"),
-          .has_late_mark = json.value("has_late_mark", false),
-          .hides_mark = json.value("hides_mark", false),
-          .spans = json.value("spans", false),
-          .once_spanned = json.value("once_spanned", false),
-          .is_field = json.value("is_field", true),
-          .descends = json.value("descends", false)};
+  return {
+      .declared = declared,
+      .since = json.at("since"),
+      .coordinate = OptionalFrom<Checksum>(json, "coordinate"),
+      .form = json.contains("stored")
+                  ? ZarrForm::From(json["stored"], declared)
+                  : ZarrForm::Unrecorded(declared, json.at("marks_holes"), mark),
+      .tile = json.at("tile").get<std::vector<std::uint64_t>>(),
+      .statistics = json.value("statistics", std::vector<Statistic>()),
+      .variables = json.at("variables"),
+      .dims = Each(json.at("dims"), TextFrom),
+      .count_variable = json.at("count_variable"),
+      .has_late_mark = json.value("has_late_mark", false),
+      .hides_mark = json.value("hides_mark", false),
+      .spans = json.value("spans", false),
+      .once_spanned = json.value("once_spanned", false),
+      .is_field = json.value("is_field", true),
+      .descends = json.value("descends", false),
+      .times = {json.value("misses_times", false), TextFrom(json.value("plain_units", Json("")))}};
 }
 
 Json RecipeJson(const Recipe& recipe) {

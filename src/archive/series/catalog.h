@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 
+#include "archive/missing_times.h"
 #include "archive/series/recipe.h"
 #include "archive/storage.h"
 
@@ -37,6 +38,7 @@ struct Series {
   bool once_spanned = false;  // Release 0.5.0 began it, and did that with all bounds.
   bool is_field = true;       // Otherwise it says when or where the fields are. See roles.h.
   bool descends = false;      // Its least stored number is its greatest value.
+  Times times{};              // Of all the steps that have had it.
 
   [[nodiscard]] bool HasOnlyMeans() const { return statistics.back() == Statistic::kMean; }
   [[nodiscard]] Storage storage() const { return {declared, form}; }

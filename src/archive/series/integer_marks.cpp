@@ -4,6 +4,7 @@
 #include <bitset>
 #include <cmath>
 
+#include "archive/large_integers.h"
 #include "archive/series/checked_file.h"
 #include "archive/series/growing_chunk.h"
 #include "archive/series/masked_rows.h"
@@ -29,12 +30,11 @@ class HeldNumbers {
         extreme_(is_unsigned_ ? ones_ : ones_ / 2 + 1) {}
 
   void Note(std::uint64_t bits) {
-    constexpr std::uint64_t kMostExact = std::uint64_t{1} << 53U;
     const std::uint64_t candidate = ((bits & ones_) ^ extreme_) - Margin();
     if (candidate < taken_.size()) taken_.set(candidate);
     has_other_end_ = has_other_end_ || (bits & ones_) == OtherEnd();
     const std::uint64_t size = is_unsigned_ ? bits : std::min(bits, -bits);
-    pass_doubles_ = pass_doubles_ || (bytes_ == sizeof bits && size > kMostExact);
+    pass_doubles_ = pass_doubles_ || (bytes_ == sizeof bits && size > kMostExactInteger);
   }
 
   void NoteAll(ByteView elements) {

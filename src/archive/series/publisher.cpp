@@ -5,7 +5,9 @@
 #include "archive/compression.h"
 #include "archive/fence.h"
 #include "archive/files.h"
+#include "archive/large_integers.h"
 #include "archive/series/growing_chunk.h"
+#include "archive/series/masked_rows.h"
 #include "archive/series/tiles.h"
 #include "archive/zarr.h"
 #include "geometry/box.h"
@@ -69,6 +71,21 @@ bool Publisher::NeedsCount(std::uint32_t series) const {
   return log_.AnyLacks(series) || log_.CountBelow(one.since) > 0;
 }
 
+// See missing_times.h.
+bool Publisher::ShowsTimesAsNumbers(std::uint32_t series) const {
+  const Series& one = catalog_.series[series];
+  if (one.times.plain_units.empty()) return false;
+  if (one.times.misses_some || (log_.AnyMasked() && IsMaskedWithItsRow(one))) return true;
+  if (one.coordinate || (!log_.AnyLacks(series) && log_.CountBelow(one.since) == 0)) return false;
+  const auto lacks_it = [&](const LoggedStep& step) {
+    return step.step < one.since || log_.Lacks(step, series);
+  };
+  for (std::uint64_t row = 0; row < log_.rows(); ++row) {
+    if (std::ranges::all_of(log_.InRow(row), lacks_it)) return true;
+  }
+  return false;
+}
+
 Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
   const Series& one = catalog_.series[series];
   const auto has_it = [this, &one, series](const LoggedStep& step) {
@@ -103,11 +120,8 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
         stored.dims.insert(stored.dims.begin(), kStepAxis);
       }
       const bool hides_mark = series.hides_mark && IsInteger(stored.dtype);
-      if (hides_mark) {
-        stored.attributes.push_back({.name = "sluice_missing_value",
-                                     .dtype = stored.dtype,
-                                     .numbers = std::exchange(stored.fill, {})});
-      }
+      if (hides_mark) HideMarks(stored);
+      if (ShowsTimesAsNumbers(number)) stored.units = series.times.plain_units;
       Variable& variable = all.emplace_back(stored, chunks);
       if (!hides_mark) continue;
       variable.prepare = [this, &series, statistic] { return WriteEarlyChunks(series, statistic); };

@@ -28,6 +28,7 @@ class Publisher {
 
   [[nodiscard]] std::vector<Variable> Variables() const;
   [[nodiscard]] bool NeedsCount(std::uint32_t series) const;
+  [[nodiscard]] bool ShowsTimesAsNumbers(std::uint32_t series) const;
   [[nodiscard]] Variable CountOf(std::uint32_t series) const;
   [[nodiscard]] Status WriteEarlyChunks(const Series& series, std::size_t statistic) const;
   [[nodiscard]] Status Write(const Variable& variable) const;

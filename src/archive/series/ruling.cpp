@@ -231,6 +231,23 @@ class Court {
     }
   }
 
+  // Whether a model put the imported step in a later attempt of the stream that the log has left,
+  // or of one that continues it. Nothing orders the steps of other streams.
+  [[nodiscard]] bool IsNewerThanLog(const wire::StepImage& live) const {
+    if (!live.is_of_origin || source_.stays.empty() || source_.unproven < standing_) return false;
+    const StepLog::Stay& left = source_.stays.back();
+    const std::vector<core::Ancestor>& ancestors = view_.record.ancestors;
+    const auto first = std::ranges::find_if(ancestors, [&](const core::Ancestor& each) {
+      return each.cluster == ChecksumOfText(left.stream.cluster) &&
+             each.life.value_or(left.stream.life) == left.stream.life &&
+             each.attempt >= left.attempt;
+    });
+    return core::AttemptOf(live.put_in) > left.attempt &&
+           std::any_of(first, ancestors.end(), [&](const core::Ancestor& each) {
+             return each.attempt > left.attempt && each.written_from.value_or(kNoStep) <= live.step;
+           });
+  }
+
   // A step that the log has already was restored, or saved just before an earlier run ended.
   Status Place(const LiveStep& step) {
     const bool is_next = log_.CountBelow(step.step) >= standing_;
@@ -246,7 +263,8 @@ class Court {
       return {};
     }
     const std::string name = core::NameOf(hearing_.stream, step.step);
-    if (is_imported && logged != nullptr) {
+    const bool is_newer = IsNewerThanLog(live);
+    if (is_imported && logged != nullptr && !is_newer) {
       return Fail(Code::kConflict,
                   "an import has brought {}, and {} has another step of that number. Nothing was "
                   "removed. To keep that one, release the step. To replace it, rewind the stream "
@@ -254,7 +272,7 @@ class Court {
                   "folder, with --take-over",
                   name, Quoted(hearing_.folder.native()));
     }
-    if (!is_next && logged == nullptr) {
+    if (!is_next && logged == nullptr && !is_newer) {
       if (!ruling_.in_order) return {};
       ruling_.in_order = Fail(Code::kConflict,
                               "{} has come after step {}, and an archive's steps are in order: "

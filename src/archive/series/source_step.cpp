@@ -1,5 +1,7 @@
 #include "archive/series/source_step.h"
 
+#include <algorithm>
+
 #include "archive/series/valid_range.h"
 #include "archive/survey.h"
 #include "base/text.h"
@@ -67,6 +69,28 @@ Result<Statistics> SourceStep::GetStatistics(const Client& client, const std::st
   return OpenFor(client)
       .and_then([&](const OpenStep& step) { return step.GetStatistics(whole, patience_); })
       .map([](const std::vector<Statistics>& found) { return found.front(); });
+}
+
+Result<bool> SourceStep::NoteTimes(const Client& client, std::span<Series> series) {
+  const auto times_of = [&](const std::string& array) -> Times* {
+    const auto found =
+        std::ranges::find_if(series, [&](const Series& one) { return one.declared.name == array; });
+    return found != series.end() && Find(array) ? &found->times : nullptr;
+  };
+  const auto is_kept = [&](const std::string& array) { return times_of(array) != nullptr; };
+  return OpenFor(client)
+      .and_then([&](const OpenStep& step) { return ExamineTimes(step, is_kept, patience_); })
+      .map([&](const std::map<std::string, Times>& examined) {
+        bool changed = false;
+        for (const auto& [array, found] : examined) {
+          Times& times = *times_of(array);
+          const Times before = times;
+          times.misses_some = times.misses_some || found.misses_some;
+          if (!found.plain_units.empty()) times.plain_units = found.plain_units;
+          changed = changed || times != before;
+        }
+        return changed;
+      });
 }
 
 }  // namespace sluice::archive

@@ -7,6 +7,7 @@
 
 #include "archive/crew.h"
 #include "archive/live_step.h"
+#include "archive/series/catalog.h"
 
 namespace sluice::archive {
 
@@ -28,6 +29,8 @@ class SourceStep {
                            bool masks_invalid = false);
   // Of all that was put of the array, its marks included.
   [[nodiscard]] Result<Statistics> GetStatistics(const Client& client, const std::string& array);
+  // Adds what the step shows to the `times` of each series. True if that has changed any.
+  [[nodiscard]] Result<bool> NoteTimes(const Client& client, std::span<Series> series);
 
  private:
   [[nodiscard]] Result<OpenStep> OpenFor(const Client& client);

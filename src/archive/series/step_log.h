@@ -118,6 +118,7 @@ class StepLog {
   // See masked_rows.h.
   [[nodiscard]] const std::set<Step>& unsummed() const { return unsummed_; }
   [[nodiscard]] bool IsMasked(std::uint64_t row) const { return masked_.contains(row); }
+  [[nodiscard]] bool AnyMasked() const { return !masked_.empty(); }
   [[nodiscard]] std::size_t CountBelow(Step step) const;
   [[nodiscard]] const LoggedStep* Find(Step step) const;
   [[nodiscard]] std::span<const LoggedStep> InRow(std::uint64_t row) const;

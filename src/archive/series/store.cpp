@@ -144,19 +144,22 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   if (is_first) Begin(steps.front(), arrival.view);
   Status status;
   Additions additions;
+  bool has_new_times = false;
   std::map<std::string, Bytes> coordinates;
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
     status =
         TakeIn(*step, arrival.client, catalog_, coordinates).map([&](StepLog::Addition addition) {
           additions.push_back(std::move(addition));
         });
+    status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_.series); })
+                 .map([&](bool changed) { has_new_times = has_new_times || changed; });
   }
   const Result<bool> marked = status.and_then([&] {
     return MarkMissingIntegers(folder_, log_, steps, arrival.client, context_.exact_integers,
                                catalog_);
   });
   if (!marked) return Fail(marked.error());
-  if (*marked || is_first || catalog_.series.size() > known) {
+  if (*marked || has_new_times || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(
         [&] { return MakeFolders(std::span(catalog_.series).subspan(known), coordinates); });
   }

@@ -1,26 +1,59 @@
-"""An export keeps integers beyond 2^53 exact beside holes, and says how xarray must read them."""
+"""xarray shows an export's integers beyond 2^53 exactly, also beside holes and marks."""
+
+from typing import Any
 
 import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, expect
+from lab import Cluster, Lab, expect
 from lab.archives import opened
 
 
+def exported(cluster: Cluster, array: sluice.Array, values: list[int]) -> Any:
+    """The values are the array's first. An import must bring back just those."""
+    with cluster.connect().writer("s") as model:
+        model.put(
+            0, {"id": np.array(values, array.dtype)}, sluice.Declaration([array], expected_bytes=64)
+        )
+    for _ in range(2):
+        cluster.sluice("export", "--to", "saved").must()
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.sluice("import", "--from", "saved", "--restore").must()
+    step = cluster.connect().observer("s").open(0)
+    assert step["id"][: len(values)].tolist() == values
+    assert bool(step["id"].holes()) == (len(values) < array.shape[0])
+    return opened("saved/s/0", consolidated=False)["id"]
+
+
+@pytest.mark.parametrize("length", [4, 9_000_000], ids=["one_chunk", "empty_chunks"])
 @pytest.mark.parametrize(("dtype", "large"), [("int64", -(2**60)), ("uint64", 2**63)])
 def test_large_integers_beside_holes_in_export(
-    lab: Lab, trigger: bool, dtype: str, large: int
+    lab: Lab, trigger: bool, dtype: str, large: int, length: int
 ) -> None:
-    cluster = lab.up("--nodes", 3)
     ids = [1, 2, large + 1 if trigger else 3]
-    layout = sluice.Declaration([sluice.Array("id", dtype, 4)])
-    with cluster.connect().writer("s") as model:
-        model.put(0, {"id": np.array(ids, dtype)}, layout)
-    done = cluster.sluice("export", "--to", "saved").must()
+    stored = exported(lab.up("--nodes", 3), sluice.Array("id", dtype, length), ids)
+    expect(stored.values[:3].tolist() == ids, f"it shows {stored.values}")
+    holes = stored.values[3:]
+    assert (holes == stored.attrs["sluice_missing_value"] if trigger else np.isnan(holes)).all()
 
-    is_advised = "mask_and_scale=False" in done.text
-    stored = opened("saved/s/0", consolidated=False, mask_and_scale=not is_advised)["id"]
-    expect(stored.values[:3].tolist() == ids, f"it shows {stored.values}, after {done}")
-    assert is_advised == trigger
-    assert stored.values[3] == stored.attrs["_FillValue"] if trigger else np.isnan(stored.values[3])
+
+def test_large_integers_beside_their_own_marks_in_export(lab: Lab) -> None:
+    ids = [2**60 + 1, -1, -2]
+    array = sluice.Array("id", "int64", 3, attrs={"_FillValue": -1, "missing_value": -2})
+    stored = exported(lab.up("--nodes", 3), array, ids)
+    expect(stored.values.tolist() == ids, f"it shows {stored.values}")
+    assert stored.attrs["sluice_missing_value"] == [-1, -2]
+
+
+def test_large_mark_alone_is_still_masked_in_export(lab: Lab) -> None:
+    array = sluice.Array("id", "int64", 3, attrs={"_FillValue": -(2**63) + 2})
+    stored = exported(lab.up("--nodes", 3), array, [7, -(2**63) + 2])
+    expect(stored.isnull().values.tolist() == [False, True, True], f"it shows {stored.values}")
+
+
+def test_nanoseconds_beside_holes_in_export(lab: Lab) -> None:
+    array = sluice.Array("id", "int64", 2, units="nanoseconds since 1970-01-01")
+    stored = exported(lab.up("--nodes", 3), array, [2**60 + 1])
+    expect(stored.values[0] == np.datetime64(2**60 + 1, "ns"), f"it shows {stored.values}")
+    assert np.isnat(stored.values[1])

@@ -1,0 +1,109 @@
+#include "archive/missing_times.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include <boost/algorithm/string.hpp>
+
+#include "archive/storage.h"
+#include "geometry/box.h"
+#include "packing/marks.h"
+
+namespace sluice::archive {
+namespace {
+
+constexpr std::string_view kSince = "since";
+
+std::string TextOf(const ArraySpec& array, std::string_view name) {
+  if (name == "units" && !array.units.empty()) return array.units;
+  const Attribute* const found = FindAttribute(array.attributes, name);
+  return found != nullptr && found->texts.size() == 1 ? found->texts.front() : "";
+}
+
+double NumberOf(const ArraySpec& array, std::string_view name, double otherwise) {
+  packing::ForEachNumber(FindAttribute(array.attributes, name), [&](DType dtype, ByteView number) {
+    otherwise = static_cast<double>(packing::RealOf(dtype, number));
+  });
+  return otherwise;
+}
+
+// It errs towards long ones.
+double YearsIn(std::string_view unit) {
+  constexpr double kSecond = 1 / (365.0 * 86400);
+  constexpr std::array<std::pair<std::string_view, double>, 7> kSeconds{{{"nano", 1e-9},
+                                                                         {"micro", 1e-6},
+                                                                         {"milli", 1e-3},
+                                                                         {"s", 1},
+                                                                         {"min", 60},
+                                                                         {"h", 3600},
+                                                                         {"d", 86400}}};
+  const auto* const found = std::ranges::find_if(
+      kSeconds, [&](const auto& each) { return boost::istarts_with(unit, each.first); });
+  return found != kSeconds.end() ? found->second * kSecond : 1;
+}
+
+struct Scale {
+  const ArraySpec* array = nullptr;
+  std::string units;
+  std::string calendar;
+
+  // Its dates are nanoseconds from 1970, in 64 bits, and so are the spans between them.
+  [[nodiscard]] bool SuitsNumpy(const Statistics& held) const {
+    if (!std::ranges::count(std::array{"", "standard", "gregorian", "proleptic_gregorian"},
+                            boost::to_lower_copy(calendar)))
+      return false;
+    const std::string date = boost::trim_copy(units.substr(units.find(kSince) + kSince.size()));
+    int year = 0;
+    std::from_chars(date.data(), date.data() + date.size(), year);
+    const auto suits = [&](double years) {
+      return std::max(std::abs(years), std::abs(year + years - 1969.5)) < 291;
+    };
+    const auto years_of = [&](double stored) {
+      return (stored * NumberOf(*array, "scale_factor", 1) + NumberOf(*array, "add_offset", 0)) *
+             YearsIn(boost::trim_copy(units));
+    };
+    return suits(0) &&
+           (held.count == 0 || (suits(years_of(held.minimum)) && suits(years_of(held.maximum))));
+  }
+};
+
+// As CF has it, the bounds of times take their units and calendar.
+std::vector<Scale> ScalesIn(const Declaration& step) {
+  std::map<std::string, const ArraySpec*> owners;
+  for (const ArraySpec& array : step.arrays) {
+    if (boost::contains(TextOf(array, "units"), kSince))
+      owners.emplace(TextOf(array, "bounds"), &array);
+  }
+  std::vector<Scale> scales;
+  for (const ArraySpec& array : step.arrays) {
+    const auto own_or_owners = [&](std::string_view name) {
+      const std::string own = TextOf(array, name);
+      return own.empty() && owners.contains(array.name) ? TextOf(*owners.at(array.name), name)
+                                                        : own;
+    };
+    std::string units = own_or_owners("units");
+    if (boost::contains(units, kSince))
+      scales.push_back({&array, std::move(units), own_or_owners("calendar")});
+  }
+  return scales;
+}
+
+}  // namespace
+
+Result<std::map<std::string, Times>> ExamineTimes(
+    const OpenStep& step, const std::function<bool(const std::string&)>& wanted, Timeout patience) {
+  std::map<std::string, Times> times;
+  for (const Scale& scale : ScalesIn(step.declaration())) {
+    const ArraySpec& array = *scale.array;
+    if (!wanted(array.name) || !HasStatistics(array)) continue;
+    const auto held = step.GetStatistics(std::array{Region{array.name}}, patience);
+    if (!held) return Fail(held.error());
+    Times& found = times[array.name];
+    found.misses_some = held->front().count < geometry::Elements(array.shape);
+    if (scale.SuitsNumpy(held->front())) continue;
+    found.plain_units = boost::replace_all_copy(scale.units, kSince, "after");
+  }
+  return times;
+}
+
+}  // namespace sluice::archive
