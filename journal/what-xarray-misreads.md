@@ -37,3 +37,6 @@ does the same through the same function, with no option, since it may refuse no 
   was put, so past 4,096 chunks, and 16 for each that has data, the array keeps its fill value, and the export says that xarray rounds it.
 - **Nanoseconds since 1970 are beyond 2^53.** A drawn mark that xarray does not know would be a date in February 1970. Their holes get NumPy's "not a time".
   Times with another mark keep it in Zarr's sight.
+
+The first try took any set top bit in a `uint64` array with `_Unsigned = "false"` for a large value. The drawn fields caught that: small negative numbers
+lost their mask. Statistics order such an array as unsigned, so a large value between a small positive and a small negative one still goes unnoticed.

@@ -13,8 +13,7 @@ Result<bool> HasLargeIntegers(const OpenStep& step, const ArraySpec& array, Time
       FindAttribute(array.attributes, "add_offset") != nullptr) {
     return false;
   }
-  // Statistics know nothing of `_Unsigned`.
-  const bool is_signed = array.dtype == DType::kInt64 && packing::TypeAsRead(array) == array.dtype;
+  const bool is_signed = packing::TypeAsRead(array) == DType::kInt64;
   const auto is_large = [&](std::uint64_t bits) {
     return (is_signed ? std::min(bits, -bits) : bits) > kMostExactInteger;
   };
