@@ -190,7 +190,7 @@ TEST_F(Export, WithAnyDamageIsRefusedUntilARepeatMendsIt) {
 TEST_F(Export, NamesAHalfFilledStepAndSavesTheRest) {
   source.Put("whole");
   Output(source.Run("declare ocean 1 --bytes 2 --participants 2 --consumers 1"));
-  Output(source.Run("put ocean 1 --participant 0 --offset 0 -", "a"));
+  Output(source.Run("put ocean 1 --participant 0 --offset 0 --run model -", "a"));
   EXPECT_TRUE(Exits(Save(), 3, {"step 1"}));
   EXPECT_TRUE(Exits(Load(), 3, {"step 1"}));
   EXPECT_TRUE(target.Holds("whole"));
@@ -296,7 +296,7 @@ TEST_F(Export, KeepsAnyNameInsideItsFolder) {
 TEST_F(Export, TakesOnlyTheNamedStreamsAndRefusesUnknownOnes) {
   source.Put("hello");
   Output(source.Run("declare ice 0 --bytes 1 --participants 2 --consumers 1"));
-  Output(source.Run("put ice 0 --participant 0 --offset 0 -", "a"));
+  Output(source.Run("put ice 0 --participant 0 --offset 0 --run model -", "a"));
   EXPECT_TRUE(Exits(Load(), 1, {"is no export"}));
   EXPECT_TRUE(Exits(Save(" ocaen"), 1, {"no stream 'ocaen'"}));
   Output(Save(" ocean"));

@@ -41,7 +41,7 @@ TEST_F(Unreleased, StepsKeepDownFromStoppingACluster) {
 TEST_F(Unreleased, HalfFilledStepsCountToo) {
   Output(cluster.InFolder("up --memory 64MiB"));
   Output(cluster.Run("declare ocean 0 --bytes 2 --participants 2 --consumers 1"));
-  Output(cluster.Run("put ocean 0 --participant 0 --offset 0 -", "a"));
+  Output(cluster.Run("put ocean 0 --participant 0 --offset 0 --run model -", "a"));
   EXPECT_TRUE(Exits(cluster.InFolder("down"), 1, Refusal()));
 }
 
