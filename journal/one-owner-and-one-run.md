@@ -1,5 +1,7 @@
 # A rank has one owner, and a step one run
 
+Since 0.6.0, [a run is named, and not guessed](named-writers.md). What this page says of launchers, clashes and withheld steps is history.
+
 **Problem.** A rank could have many live writers. The ledger kept the earlier ones in line, and handed the rank back when the later one ended or fell silent.
 Each fix of that bred the next bug, and three stayed open, because a pause looks like a death:
 [paused_writer_passes_for_dead](bugs/paused_writer_passes_for_dead.md), [older_paused_writer_keeps_rank](bugs/older_paused_writer_keeps_rank.md) and

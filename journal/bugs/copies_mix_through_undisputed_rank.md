@@ -11,3 +11,5 @@
 **Cost.** When one rank is restarted, others may wait about 2 s too.
 
 **Tests.** `test_copies_mix_through_undisputed_rank`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

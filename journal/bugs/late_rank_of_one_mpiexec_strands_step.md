@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_late_rank_of_one_mpiexec_strands_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

@@ -13,3 +13,5 @@ It does not replace Slurm's step, since a site that fixes the ports gives succes
 **Cost.** Programs must be linked again. Two launches of full size that are meant to fill one step need `$SLUICE_RUN`, as under Open MPI.
 
 **Test.** `test_mpiexecs_on_one_host_mix_a_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. Its test became a case of `test_launchers_name_no_run`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_old_conflict_withholds_sound_backlog`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. No step is withheld anew, so its test is gone too.

@@ -11,3 +11,5 @@
 **Cost.** None beyond that.
 
 **Tests.** `test_rank_restarted_by_job_script_waits`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. Its test became a case of `test_launchers_name_no_run`.

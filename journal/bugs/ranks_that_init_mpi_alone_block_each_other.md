@@ -11,3 +11,5 @@
 **Cost.** Programs must be linked again to gain the fix.
 
 **Tests.** `test_ranks_that_init_mpi_alone_block_each_other`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. Its test became a case of `test_launchers_name_no_run`.

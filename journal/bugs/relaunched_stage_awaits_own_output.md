@@ -1,15 +1,11 @@
 # relaunched_stage_awaits_own_output
 
-**Open.** **Found by** a model, going through the known issues.
+**Found by** a model, going through the known issues.
 
 **How it showed.** A stage in a loop is launched again. One rank had put its part and released its input. Its next input comes only once that step is read, and the step waits for the rank to repeat its part.
 
 **Cause.** The rank [cannot repeat its part](relaunched_stage_strands_sealed_step.md).
 
-**Why it stays.** A model that is restarted without a rewind makes the same calls while it waits for its forcing, and then puts other values. Opening the step would give its readers half of each run. Waiting loses nothing, and readers are told which ranks to accept.
+**Fix.** In 0.6.0, [a run is named, and not guessed](../named-writers.md). The step still does not open by itself under a new name, since it could be half of two runs. The rank that owes makes no call, so the others are told: their puts wait for the fill timeout, and then fail with the name to continue.
 
-**What to do.** Give all launches one `$SLUICE_RUN`.
-
-**Test.** `test_relaunched_stage_awaits_own_output`, which is expected to fail.
-
-**Review.** Another model agrees. The rank may yet put other values, so opening the step could mix two runs. Readers are told.
+**Tests.** `test_relaunched_stage_awaits_own_output`.

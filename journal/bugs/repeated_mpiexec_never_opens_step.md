@@ -11,3 +11,5 @@
 **Cost.** A launch whose ranks have both kinds of name always keeps these notes, until each step is complete.
 
 **Tests.** `test_repeated_mpiexec_never_opens_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. `test_run_that_raised_refuses_its_restart` and the simulator's `SecondRun` cover repeats under a new name.

@@ -11,3 +11,5 @@
 **Cost.** None. A second rewind to the same step does keep all that are left.
 
 **Tests.** `test_rewind_to_checkpoint_serves_mixed_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and no step is withheld anew. The test now upgrades from 0.5.0, whose withheld steps stay so.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_run_that_raised_refuses_its_restart`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

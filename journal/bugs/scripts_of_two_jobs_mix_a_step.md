@@ -13,3 +13,5 @@ Refusing the second job at once, as for names that users give, would be louder. 
 **Cost.** Scripts of several jobs that fill one step now need `$SLUICE_RUN`. The jobs of an array have no name, since each may be one rank, so those [needed another rule](tasks_of_an_array_mix_a_step.md).
 
 **Tests.** `test_scripts_of_two_jobs_mix_a_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

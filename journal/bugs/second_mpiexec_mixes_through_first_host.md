@@ -13,3 +13,5 @@ Calling all earlier parts stale at the first such open was weighed. It would sto
 **Cost.** Programs must be linked again. The step can still be mixed if the last missing rank puts before any rank that had sealed is lost or opened again, since the ledger then sees only a slow rank of one launch. For MPICH, [the name now tells](mpiexecs_on_one_host_mix_a_step.md).
 
 **Tests.** `test_second_mpiexec_mixes_through_first_host`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. Its test became a case of `test_launchers_name_no_run`.

@@ -11,3 +11,5 @@
 **Cost.** A copy with no name stays in the clash until a rewind, or a restart of the disputed ranks.
 
 **Tests.** `test_small_step_ends_clash_of_copies`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

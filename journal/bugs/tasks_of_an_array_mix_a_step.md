@@ -11,3 +11,5 @@
 **Cost.** Such a step takes a little more of the ledger. It can [be read before the proof comes](nameless_copies_are_read_before_they_meet.md).
 
 **Test.** `test_tasks_of_an_array_mix_a_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.

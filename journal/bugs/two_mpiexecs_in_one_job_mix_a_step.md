@@ -11,3 +11,5 @@
 **Cost.** A launcher that spreads one launch over several Slurm steps now needs `$SLUICE_RUN`. Ranks that know no step, and two launches in one PBS job, are still not told apart. Programs must be linked again to gain the fix.
 
 **Tests.** `test_two_mpiexecs_in_one_job_mix_a_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. Its test became a case of `test_launchers_name_no_run`.

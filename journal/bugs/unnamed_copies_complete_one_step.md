@@ -13,3 +13,5 @@ Withholding at every clash was weighed. It would stop the readers whenever a hun
 **Cost.** A sound model's backlog is withheld if a second unnamed copy is started beside it, until somebody rewinds. A step that is read before the copies meet is still mixed, and no rule can see that.
 
 **Tests.** `test_unnamed_copies_complete_one_step`.
+
+**Later.** Since 0.6.0, [a run is named, and not guessed](../named-writers.md), and this fix is gone with the guess that needed it. The test remains, under the new rules.
