@@ -78,6 +78,7 @@ Status Feed::Subscribe(std::uint64_t every) {
 
 Status Feed::Restart() {
   probation_.value().Forget();
+  early_coordinates_.Forget();
   ranks_ = 1;  // A rewind ends retirements.
   return client_.OpenReader(recipe_.stream, group_, 0).map([&](Reader reader) {
     reader_ = std::move(reader);
@@ -211,6 +212,12 @@ Result<Feed::News> Feed::Gather(OpenStep first, std::size_t most) {
     // It may have filled the disk that this step is to go to.
     if (status && probation_.value().HasMetMultiple()) status = shelf_.Clear();
     if (weight == 0) probation_.value().Hold(live);
+    if (status && weight > 0) status = early_coordinates_.SaveFor(step.declaration());
+    if (probation_.value().IsOver()) {
+      early_coordinates_.Forget();
+    } else if (weight == 0) {
+      early_coordinates_.Note(live, step.declaration());
+    }
     if (status) status = ReleaseAll(probation_.value().TakeCleared());
     if (!status) return Fail(status.error());
     // A round looks at all live steps, so those that are only passed over must share rounds too.

@@ -5,6 +5,7 @@
 
 #include "archive/crew.h"
 #include "archive/live_step.h"
+#include "archive/series/early_coordinates.h"
 #include "archive/series/follow.h"
 #include "archive/series/probation.h"
 #include "archive/series/set_aside.h"
@@ -30,7 +31,8 @@ class Feed {
         client_(client),
         options_(options),
         crew_(crew),
-        shelf_(ShelfBefore(folder, recipe), client, options, recipe.arrays) {}
+        shelf_(ShelfBefore(folder, recipe), client, options, recipe.arrays),
+        early_coordinates_(folder, recipe, client, options) {}
 
   // Makes the group a consumer of the stream, unless the model has.
   [[nodiscard]] Status Join(const Catalog& catalog, const StreamView& view);
@@ -74,6 +76,7 @@ class Feed {
   Rank ranks_ = 1;  // Of the group, as far as they have been dealt with.
   std::optional<Probation> probation_;
   Shelf shelf_;
+  EarlyCoordinates early_coordinates_;
   Instant next_look_{};  // At whether the held steps are in the way.
   bool may_meet_backlog_ = false;
   std::uint64_t asked_every_ = 1;

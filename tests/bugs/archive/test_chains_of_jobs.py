@@ -12,6 +12,8 @@ import pytest
 from following import Archiver, Model, opened, reducing
 
 from lab import Lab, LocalCluster, wait_until
+from lab.archives import archive
+from lab.models import put
 
 Action = Callable[[], None]
 
@@ -152,3 +154,27 @@ def test_chain_of_jobs_keeps_every_released_step(lab: Lab, seed: int) -> None:
     chain.model.check_periods(chain.model.periods(PERIOD), "means")
     stores = [Path("out"), *Path("out/.sluice/rewound").glob("[0-9]*")]
     assert chain.released <= {int(time) for store in stores for time in opened(store).time.values}
+
+
+@pytest.mark.parametrize("seed", range(2 * SEED, 2 * SEED + 2))
+def test_rewinds_among_living_clusters_remove_their_own_rows(lab: Lab, seed: int) -> None:
+    """A rewind removes its own stream's rows, with all that follow them, and no others."""
+    draw = random.Random(seed)
+    clusters = [lab.up("--nodes", 3, name=f"site-{site}") for site in range(3)]
+    written: list[set[int]] = [set() for _ in clusters]
+    rows: list[int] = []  # By step, the cluster that it is from.
+    for _ in range(12):
+        site = draw.randrange(len(clusters))
+        own = {step for step, origin in enumerate(rows) if origin == site}
+        # It gives up the steps that another cluster's rewind has taken out of the folder.
+        first = min({max(0, len(rows) - draw.randrange(5))} | (written[site] - own))
+        clusters[site].sluice("rewind", "s", first).must()
+        del rows[min((step for step in own if step >= first), default=len(rows)) :]
+        steps = range(len(rows), len(rows) + draw.randrange(4))
+        written[site] = {step for step in written[site] if step < first} | set(steps)
+        with clusters[site].connect().writer("s") as model:
+            put(model, *steps, plus=100 * site)
+        rows += [site] * len(steps)
+        archive(clusters[site], "--replace").must()
+        got = opened().a.values[:, 0].tolist() if "a" in opened() else []
+        assert got == [step + 100 * origin for step, origin in enumerate(rows)]

@@ -9,7 +9,7 @@ import pytest
 import sluice
 from lab import Lab, expect, run
 from lab.adios import adios
-from lab.archives import archive, opened
+from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
 from lab.commands import ROOT
 from lab.models import put_stream
@@ -52,6 +52,18 @@ def test_arrays_frees_coordinates_unsaved(lab: Lab, options: list[str]) -> None:
     archive(two_days(lab), "--arrays", "tas", *options).must()
     saved = set(opened().variables) - {"step", "tas"}
     expect(saved == (set() if options else COORDINATES), saved)
+
+
+def test_grid_in_a_step_of_its_own_is_saved(lab: Lab) -> None:
+    lon = sluice.Array("lon", "float64", 2, dims="lon")
+    tas = sluice.Array("tas", "float64", 2, dims="lon")
+    steps = [([array], {array.name: np.array([30.0, 40.0])}) for array in (lon, tas, tas)]
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("subscribe", "s", "archive").must()
+    store = put_and_archive(cluster, steps, "--arrays", "tas")
+    assert store is not None
+    assert store.step.values.tolist() == [1, 2]
+    expect(opened("out/.sluice/coordinates/s/0").lon.values.tolist() == [30, 40], "it is not saved")
 
 
 @pytest.mark.parametrize("options", [[], ["--min", 24], ["--mean", 24], ["--arrays", "tas"]])

@@ -57,9 +57,9 @@ def test_means_of_0_5_0_go_on(lab: Lab, more: list[object]) -> None:
     store = opened(decode_times=False)
     assert store.ends.values.tolist() == [[0, 4], [4, 8], [8, 12]]
     assert store[store.y.bounds].values.tolist() == [[1, 3]] * 3
-    np.testing.assert_array_equal(store.tidal[1:], [[NAN, NAN], [0, 10]])
+    np.testing.assert_array_equal(store.tidal[1:], [[NAN, NAN], [0.0, 10.0]])
     for name in {"ice", "ice_max"} & set(store):
-        np.testing.assert_array_equal(store[name], [[10, NAN], [10, NAN], [10, 200]])
+        np.testing.assert_array_equal(store[name], [[10.0, NAN], [10.0, NAN], [10.0, 200.0]])
 
 
 def test_steps_of_0_5_0_go_on_and_gain_their_time(lab: Lab) -> None:
