@@ -53,7 +53,7 @@ nothing was run. A trial is one run on real processes, unless it says otherwise.
 | A node with a private `/dev/shm` starts empty | Open | [private_shm_counts_as_reboot](bugs/private_shm_counts_as_reboot.md) |
 | A deleted `node.json` goes unnoticed | Open | [deleted_record_stops_next_start](bugs/deleted_record_stops_next_start.md) |
 | Damage that a move of records meets starts no check of memory | Fixed | [gathering_hides_bad_memory](bugs/gathering_hides_bad_memory.md) |
-| With `--flash-dir` forgotten, late files fill the state disk | Open | [late_flash_ends_node](bugs/late_flash_ends_node.md) |
+| With `--flash-dir` forgotten, late files fill the state disk | Fixed | [late_flash_ends_node](bugs/late_flash_ends_node.md) |
 | An error in a restart within the process ends the node | Open | The same |
 | One hanging folder stops the watch on the other | Ruled out for writes that hang | With a state disk frozen, `status` named the unmounted flash within 4 s, and every durable step was read. It never named the frozen disk. A folder whose lookups hang, as on NFS, was not tried |
 | A late mount once left a cluster unprotected, in 1 run of 113 | Not reproduced | No log was kept. Its test passed four more runs with late threads |

@@ -140,7 +140,7 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A corrupt device caused no flash error | Its node was shunned, so no get read it. That repeated in 1 of 112 runs under stalls. Two tests now read until they meet the damage | The tests' |
 | The tie test lost its step, in 4 of 6 runs with slow disks | A restarted node tells of the tie before it has a log again. The test stopped the damaged node then, which left one log of three. The status [no longer advises that so soon](bugs/tie_advises_stopping_too_soon.md) | The product's |
 | `python.deployment` copied a running cluster's folder | A node renamed a draft of its record meanwhile | The test's |
-| `old_flash_copy_passes_after_upgrade` failed once | Not traced. Its output was not kept, and 57 more runs passed | Not known |
+| `old_flash_copy_passes_after_upgrade` failed once | A real bug: a folder with no founding was trusted | [Fixed](bugs/old_flash_copy_passes_after_upgrade.md) |
 | Two backlogs did not fit | They needed full stripes | The tests' |
 | A copy of the cluster's folder met a draft. A note, or a ledger's copy, was not there yet | The third node was still noting the founding. The first wait for `protected` now gives it time, except in the tests of that moment | The tests' |
 | After an accepted loss, one node went on asking for its mount or `--discard` | Its power was cut [before it had noted the first founding](bugs/unnoted_founder_awaits_given_up_mount.md) | The product's |

@@ -17,3 +17,4 @@ Room that is taken by the remains of failed writes does not make it full.
 **Cost.** A put that needs that room waits up to 2 s longer, once.
 
 **Since then.** A salvage [waits for missing disks](../missing-disks.md), and withholds no step. `MissingDisksTest`, `AcceptedLossTest` and `OtherHistoryTest` have taken the place of `WithheldTest` and `RivalsTest`.
+No file [goes for lack of room](failed_abort_destroys_durable_step.md) any more, so the store no longer says which is full.

@@ -11,4 +11,8 @@ parity at every reboot, and `status` names the folder. Refusing such folders wou
 
 **Test.** `test_flash_on_tmpfs_is_called_durable`.
 
-**Cost.** A script that waits for `durable` there now waits for ever. An overlay on memory is not recognised.
+**Cost.** A script that waits for `durable` there now waits for ever.
+
+**Overlays.** One over a `tmpfs` was still called durable. `statfs` gives only the overlay's own type, the path of its upper layer means nothing inside
+a container, and the option `volatile` skips every sync. A container's layer is also deleted with it. So no overlay counts as durable, and `status`
+says to use a volume. The test is `test_flash_on_overlay_is_called_durable`.

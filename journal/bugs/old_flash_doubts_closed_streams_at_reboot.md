@@ -11,5 +11,5 @@ job's own reboot, the readers of a closed and released stream got `data_lost`.
 
 **Test.** `test_old_flash_doubts_closed_streams_at_reboot`.
 
-**Cost.** That node's flash reveals no true restore either, and a file system without extended attributes keeps no mark. The files [still take
+**Since then.** [The folder's history](../flash-history.md) has taken the place of that mark, and the files no longer [keep their
 room](old_spill_files_outlast_forget.md).

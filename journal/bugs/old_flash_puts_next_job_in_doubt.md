@@ -12,3 +12,5 @@ doubt, and its model got `data_lost`.
 **Test.** `test_old_flash_puts_next_job_in_doubt`.
 
 **Cost.** None.
+
+**Since then.** [The folder's history](../flash-history.md) has ended that cost.

@@ -13,3 +13,5 @@ seen this case, and wrongly passed it over as too rare.
 **Test.** `test_restore_past_accepted_loss_is_silent`.
 
 **Cost.** The other bug is open again.
+
+**Since then.** [The folder's history](../flash-history.md) has ended that cost.

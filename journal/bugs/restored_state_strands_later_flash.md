@@ -13,3 +13,5 @@ those generations are skipped, and the files stay until `forget`.
 **Test.** `test_restored_state_strands_later_flash`.
 
 **Cost.** The files count [only until the first step after the salvage](old_flash_puts_next_job_in_doubt.md).
+
+**Since then.** [The folder's history](../flash-history.md) has ended that cost.

@@ -181,6 +181,7 @@ class RealDirectory final : public Directory {
 
   // Those that an earlier process died writing.
   Status RemoveDrafts() {
+    if (access(path_.c_str(), W_OK) < 0 && errno == EROFS) return {};  // It can still be read.
     const auto files = List(Kind::kDraft);
     if (!files) return Fail(files.error());
     for (const File& file : *files) {
@@ -413,6 +414,12 @@ bool IsInMemory(const fs::path& path) {
                        no_device)
           .filename();
   return device.starts_with("ram") || device.starts_with("zram");
+}
+
+bool MayNotOutlastReboot(const fs::path& path) {
+  struct statfs system {};
+  return IsInMemory(path) ||
+         (statfs(path.c_str(), &system) == 0 && system.f_type == OVERLAYFS_SUPER_MAGIC);
 }
 
 Status MoveDeletedFile(Descriptor& file, const fs::path& path,

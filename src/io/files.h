@@ -20,6 +20,9 @@ enum class Caching { kBuffered, kDirect };
 [[nodiscard]] bool WasDeleted(const Descriptor& open);
 // Whether a reboot empties its file system, which is a tmpfs, a ramfs or on a RAM disk.
 [[nodiscard]] bool IsInMemory(const std::filesystem::path& path);
+// Also true on an overlay, as for a container's own files. That hides whether it writes to memory,
+// and whether it syncs.
+[[nodiscard]] bool MayNotOutlastReboot(const std::filesystem::path& path);
 // For a file that was deleted, and that no thread uses any more. Moves its bytes to a new file, a
 // piece at a time, so that they never take their room twice. `file` becomes the new one as soon as
 // that exists, and a later failure leaves it what has been moved. On a full file system it calls

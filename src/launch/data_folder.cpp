@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "io/ownership.h"
+#include "launch/flash_note.h"
 #include "node/arena_file.h"
 #include "wire/settings_file.h"
 
@@ -22,27 +23,13 @@ namespace fs = std::filesystem;
 constexpr std::string_view kPrefix = "sluice-";
 constexpr const char* kSignatureName = "owner";
 constexpr const char* kMachineName = "machine";
-// Attributes and no files, so that a folder with no spills is empty.
 constexpr const char* kFlashSignature = "user.sluice.owner";
-constexpr const char* kFlashFounding = "user.sluice.founding";
-constexpr const char* kFlashLeftovers = "user.sluice.leftovers";
-constexpr const char* kFlashStarts = "user.sluice.starts";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
 
 // So that a restart needs no room in a file system that is full.
 Status WriteIfChanged(const fs::path& file, const std::string& text) {
   return wire::ReadText(file) == text ? Status() : wire::WriteText(file, text);
-}
-
-bool WriteAttribute(const DataFolder& folder, const char* name, std::uint64_t value) {
-  return folder.Exists() && ::setxattr(folder.path.c_str(), name, &value, sizeof value, 0) == 0;
-}
-
-std::uint64_t ReadAttribute(const DataFolder& folder, const char* name) {
-  std::uint64_t value = 0;
-  ::getxattr(folder.path.c_str(), name, &value, sizeof value);
-  return value;
 }
 
 }  // namespace
@@ -96,7 +83,11 @@ bool DataFolder::Exists() const { return io::IsOwn(path); }
 bool DataFolder::IsEmpty() const {
   if (At(path).value_or(DataFolder{}).kind == DataKind::kMemory) return node::ArenaBytes(path) == 0;
   std::error_code unreadable;
-  return fs::is_empty(path, unreadable);
+  for (fs::directory_iterator entry(path, unreadable); entry != end(entry);
+       entry.increment(unreadable)) {
+    if (entry->path().filename() != kFlashNoteName) return false;
+  }
+  return !unreadable;
 }
 
 std::optional<DataFolder> DataFolder::MovedTo(const fs::path& place) const {
@@ -151,22 +142,6 @@ std::optional<fs::path> DataFolder::Signer() const {
   const auto signature = wire::ReadText(path / kSignatureName);
   return signature ? std::optional<fs::path>(*signature) : std::nullopt;
 }
-
-void DataFolder::NoteFounding(FoundingId founding) const {
-  WriteAttribute(*this, kFlashFounding, founding);
-}
-
-FoundingId DataFolder::Founding() const { return ReadAttribute(*this, kFlashFounding); }
-
-void DataFolder::NoteLeftovers() const { WriteAttribute(*this, kFlashLeftovers, 1); }
-
-bool DataFolder::MayHaveLeftovers() const { return ReadAttribute(*this, kFlashLeftovers) != 0; }
-
-bool DataFolder::NoteStarts(std::uint64_t starts) const {
-  return WriteAttribute(*this, kFlashStarts, starts);
-}
-
-std::uint64_t DataFolder::Starts() const { return ReadAttribute(*this, kFlashStarts); }
 
 bool DataFolder::WasSignedOn(const std::string& machine) const {
   return Exists() && wire::ReadText(path / kMachineName) == machine;

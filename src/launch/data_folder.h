@@ -49,15 +49,6 @@ struct DataFolder {
   [[nodiscard]] Status Sign(const std::filesystem::path& node_folder,
                             const std::string& machine) const;
   [[nodiscard]] std::optional<std::filesystem::path> Signer() const;
-  // Of flash: the founding whose steps it holds. 0 if it does not say.
-  void NoteFounding(FoundingId founding) const;
-  [[nodiscard]] FoundingId Founding() const;
-  // Of flash: it had files when it passed to a founding that did not go on from the one before.
-  void NoteLeftovers() const;
-  [[nodiscard]] bool MayHaveLeftovers() const;
-  // Of flash: as in NodeRecord::flash_starts. False, and 0, if it cannot say.
-  [[nodiscard]] bool NoteStarts(std::uint64_t starts) const;
-  [[nodiscard]] std::uint64_t Starts() const;
   // Of memory: whether it was signed while its machine had this name. Never if an earlier release
   // signed it.
   [[nodiscard]] bool WasSignedOn(const std::string& machine) const;

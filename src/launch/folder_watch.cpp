@@ -79,6 +79,7 @@ void FolderWatch::Run() {
   while (!prepared_ && !woken_.wait_for(lock, kLookPeriod, [this] { return stopping_; })) {
     lock.unlock();
     FollowDeletedFlash();
+    WriteFlashNote();
     const NodeRecord record = record_();
     const Sight sight = Look(record);
     NoteRival(sight, record);
@@ -101,7 +102,12 @@ void FolderWatch::Run() {
 void FolderWatch::FollowDeletedFlash() {
   if (!flash_ || !flash_->WasDeleted()) return;
   if (io::IsForeign(record_().flash_folder) && !record_().LacksFlashDevice()) rename_flash_();
-  if (DataFolder{record_().flash_folder}.Exists()) std::ignore = HoldFlash(record_());
+  if (DataFolder{record_().flash_folder}.Exists() && HoldFlash(record_()))
+    std::ignore = paths_.flash_note->Write(flash_->Reach());
+}
+
+void FolderWatch::WriteFlashNote() const {
+  if (flash_) paths_.flash_note->WriteChanges(flash_->Reach());
 }
 
 // The next look tries again.
@@ -116,6 +122,7 @@ void FolderWatch::Stop() {
   }
   woken_.notify_all();
   thread_.Join();
+  WriteFlashNote();
 }
 
 FolderWatch::Sight FolderWatch::Look(const NodeRecord& record) const {

@@ -13,6 +13,7 @@
 #include <string>
 
 #include "io/threads.h"
+#include "launch/flash_note.h"
 #include "launch/mounts.h"
 #include "launch/node_folder.h"
 #include "node/arena_file.h"
@@ -28,6 +29,7 @@ class FolderWatch {
     std::filesystem::path flash_place;       // Empty if it has no flash.
     std::filesystem::path cluster_file;
     std::function<node::ArenaPlace()> arena;
+    KeptFlashNote* flash_note = nullptr;  // The watch writes its changes.
   };
 
   // `record` gives the node's as it is now. `rename_flash` gives the node another flash folder, in
@@ -81,6 +83,7 @@ class FolderWatch {
 
   void Run();
   void FollowDeletedFlash();
+  void WriteFlashNote() const;
   void NoteRival(const Sight& sight, const NodeRecord& record) const;
   [[nodiscard]] Sight Look(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtState(const NodeRecord& record) const;

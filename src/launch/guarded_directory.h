@@ -9,7 +9,7 @@
 
 namespace sluice::launch {
 
-class GuardedDirectory final : public io::Directory {
+class GuardedDirectory : public io::Directory {
  public:
   // Is given the file's name, on any thread.
   using Guard = std::function<Status(const std::string&)>;

@@ -8,6 +8,7 @@
 #include "consensus/log_file.h"
 #include "io/files.h"
 #include "io/ownership.h"
+#include "launch/flash_note.h"
 #include "launch/machine.h"
 #include "launch/mounts.h"
 #include "launch/spill_files.h"
@@ -159,9 +160,8 @@ bool NodeRecord::FindsItsFlash() const {
   const DataFolder flash{flash_folder};
   if (!flash.Exists() || !LacksFlashDevice()) return flash.Exists();
   if (flash.path.parent_path() == home && NodeFolder(home).IsUnmounted(*this)) return false;
-  // A copy by hand may bring no attributes. Release 0.4.0 counted no starts.
-  const bool is_counted = flash_starts != 0 && flash.Starts() != 0;
-  return (is_counted ? flash.Starts() >= flash_starts : flash.Founding() == 0) ||
+  // A folder without proof may be any older copy. Release 0.4.0 counted no starts.
+  return (flash_starts != 0 && FlashNote::In(flash.path).starts >= flash_starts) ||
          (flash_mark != 0 && HasSpillFileMarked(flash.path, flash_mark));
 }
 
@@ -194,11 +194,16 @@ std::vector<DataFolder> NodeRecord::FindFlash(const fs::path& place) const {
       if (data.kind != DataKind::kFlash || data.cluster_id != cluster_id || data.node != id) {
         continue;
       }
-      const FoundingId of = data.Founding();
+      const FlashNote note = FlashNote::In(data.path);
+      const FoundingId of = note.founding;
+      const auto goes_on_from_own = [&](const node::FlashHistory& history) {
+        return history.foundings.contains(founding);
+      };
       const bool own = unrelated.contains(of)
                            ? data.IsEmpty()
                            : data.path == flash_folder || of == 0 || founding == 0 ||
-                                 of == founding || succeeded.contains(of);
+                                 of == founding || succeeded.contains(of) ||
+                                 std::ranges::any_of(note.histories, goes_on_from_own);
       // A place may have several paths.
       const bool seen = std::ranges::any_of(found, [&](const DataFolder& other) {
         std::error_code gone;
@@ -211,7 +216,9 @@ std::vector<DataFolder> NodeRecord::FindFlash(const fs::path& place) const {
 }
 
 void NodeRecord::TakeOverFlash(const DataFolder& folder) const {
-  if (unrelated.contains(folder.Founding()) && folder.IsEmpty()) folder.NoteFounding(founding);
+  const FlashNote note = FlashNote::In(folder.path);
+  if (unrelated.contains(note.founding) && folder.IsEmpty())
+    std::ignore = FlashNote{founding, note.starts}.WriteTo(folder.path);
 }
 
 bool NodeRecord::HasSpillFilesIn(const fs::path& place) const {

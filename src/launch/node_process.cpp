@@ -23,6 +23,7 @@
 #include "launch/founding_notes.h"
 #include "launch/guarded_directory.h"
 #include "launch/interrupt.h"
+#include "launch/ledger_directory.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -30,6 +31,7 @@
 #include "launch/process.h"
 #include "launch/readiness.h"
 #include "launch/rest.h"
+#include "launch/spill_files.h"
 #include "launch/succession.h"
 #include "launch/take_down.h"
 #include "launch/turn.h"
@@ -424,7 +426,9 @@ class NodeProcess {
     const fs::path path =
         tenancy_ ? folder_.ledger_folder() : fs::path(record_.memory_folder) / "pledges";
     return io::OpenDirectory(path, io::Caching::kBuffered).map([&](auto disk) {
-      daemon_->UseDisk(std::make_unique<GuardedDirectory>(std::move(disk), guard));
+      auto directory = std::make_unique<LedgerDirectory>(std::move(disk), guard);
+      disk_ = directory.get();
+      daemon_->UseDisk(std::move(directory));
     });
   }
 
@@ -439,8 +443,7 @@ class NodeProcess {
       if (!last.Exists()) record_.flash_folder.clear();
       return {};
     }
-    const bool stays = kept && options_.flash_dir.empty();
-    flash_place_ = stays ? last.path.parent_path() : options_.FlashPlace(folder_);
+    flash_place_ = ChooseFlashPlace();
     if (record_.discarded && tenancy_) {
       record_.missing_flash.clear();
       if (!record_.LacksFlashDevice()) record_.flash_folder.clear();
@@ -453,6 +456,15 @@ class NodeProcess {
           flash_ = flash.get();
           daemon_->UseFlash(std::move(flash));
         });
+  }
+
+  // Without --flash-dir, spill files stay where most of them are, even if those came late.
+  [[nodiscard]] fs::path ChooseFlashPlace() const {
+    const auto files = [](const DataFolder& folder) { return CountSpillFiles(folder.path); };
+    const std::vector<DataFolder> found = record_.FindFlash({});
+    const auto fullest = std::ranges::max_element(found, {}, files);
+    const bool stays = options_.flash_dir.empty() && fullest != found.end() && files(*fullest) > 0;
+    return stays ? fullest->path.parent_path() : options_.FlashPlace(folder_);
   }
 
   // Without it, `sluice clean` only says less.
@@ -469,7 +481,7 @@ class NodeProcess {
     record_.flash_folder = path;
     SaveOrWarn();
     SignFlash();
-    DataFolder{path}.NoteFounding(record_.founding);
+    std::ignore = flash_note_.Write(path);
     flash_->Replace(std::move(*opened));
   }
 
@@ -477,9 +489,10 @@ class NodeProcess {
   // keeps the old one.
   void CountStart() {
     if (has_flash_folder_) {
-      const DataFolder flash{record_.flash_folder};
-      const std::uint64_t next = std::max(record_.flash_starts, flash.Starts()) + 1;
-      if (flash.NoteStarts(next)) record_.flash_starts = next;
+      FlashNote found = FlashNote::In(record_.flash_folder);
+      found.starts = std::max(record_.flash_starts, found.starts) + 1;
+      flash_note_.Change([&](FlashNote& note) { note = found; });
+      if (flash_note_.Write(record_.flash_folder)) record_.flash_starts = found.starts;
       record_.flash_mark = flash_mark_;
     }
     const std::uint64_t before = record_.starts;
@@ -511,20 +524,22 @@ class NodeProcess {
     config.past.unlisted = Notes().Unlisted(cluster_.Contacts());
     config.past.unseen_memory = unseen_memory_;
     config.can_note_folder = config.past.would_recall || record_.moved_in_running;
-    config.flash_has_leftovers = DataFolder{record_.flash_folder}.MayHaveLeftovers();
+    if (has_flash_folder_)
+      config.flash_past = {flash_note_.Get().histories, NewestSpilled(record_.flash_folder)};
     config.state_dir = folder_.path();
     config.cards = OfferedCards();
     if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     config.disk_is_absent = !tenancy_;
-    config.flash_shares_disk =
-        has_flash_folder_ && ShareFileSystem(record_.flash_folder, folder_.path());
+    if (tenancy_ && has_flash_folder_ && ShareFileSystem(record_.flash_folder, folder_.path()))
+      disk_->KeepRoomIn(folder_.ledger_folder());
     if (const auto boot = node::BootId(); boot && options_.host.empty()) {
       config.boot = ChecksumOf(std::as_bytes(std::span(*boot)));
       config.addresses = NumbersOfHost(
           record_.control, std::array{cluster_.founders.front(), cluster_.founders.back()});
     }
-    if (tenancy_ && io::IsInMemory(folder_.path())) config.folder_in_memory = folder_.path();
-    if (has_flash_folder_ && io::IsInMemory(record_.flash_folder))
+    if (tenancy_ && io::MayNotOutlastReboot(folder_.path()))
+      config.folder_in_memory = folder_.path();
+    if (has_flash_folder_ && io::MayNotOutlastReboot(record_.flash_folder))
       config.folder_in_memory = flash_place_;
     config.flash_mark = flash_mark_;
     config.some_flash_is_missing = !record_.missing_flash.empty();
@@ -542,7 +557,8 @@ class NodeProcess {
     watch_.emplace(
         FolderWatch::Paths{
             folder_, tenancy_ ? &tenancy_->folder : nullptr, flash_place_, ClusterFilePath(),
-            [this] { return daemon_ ? daemon_->arena_place() : node::ArenaPlace::kInPlace; }},
+            [this] { return daemon_ ? daemon_->arena_place() : node::ArenaPlace::kInPlace; },
+            &flash_note_},
         [this] {
           const std::scoped_lock lock(record_mutex_);
           GiveUpEmptyDevicesIfDue();
@@ -564,6 +580,10 @@ class NodeProcess {
          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
          .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
          .on_flash_given_up = [this] { ForgetMissingFlash(); },
+         .on_flash_history =
+             [this](const node::FlashHistory& history) {
+               flash_note_.Change([&](FlashNote& note) { note.histories = {history}; });
+             },
          .folder_trouble = [this] { return watch_->Trouble(); },
          .wants_restart = [this] { return watch_->WantsRestart(); },
          .keeps_deleted_arena = std::bind_front(&NodeProcess::KeepDeletedArena, this)});
@@ -600,12 +620,9 @@ class NodeProcess {
     record_.succeeded.erase(founding);
     record_.unrelated = record_.succeeded;
     for (const auto& [earlier, at] : given_up) record_.unrelated.erase(earlier);
-    if (has_flash_folder_) {
-      const DataFolder flash{record_.flash_folder};
-      const FoundingId last = flash.Founding();
-      if (last != 0 && last != founding && !given_up.contains(last) && !flash.IsEmpty())
-        flash.NoteLeftovers();
-      flash.NoteFounding(founding);
+    if (has_flash_folder_ && flash_note_.Get().founding != founding) {
+      flash_note_.Change([&](FlashNote& note) { note.founding = founding; });
+      if (record_.FindsItsFlash()) flash_note_.WriteChanges(record_.flash_folder);
     }
     if (record_.unrelated.contains(record_.founding)) DisownAbsentFlash();
     // The cluster has gone on without this node's device, so it makes a new folder.
@@ -723,10 +740,13 @@ class NodeProcess {
   node::UnseenMemory unseen_memory_ = node::UnseenMemory::kNone;
   bool has_flash_folder_ = false;  // It was there at this start.
   std::uint64_t flash_mark_ = RandomId();
+  KeptFlashNote flash_note_;
   std::optional<Instant> empty_devices_due_;
   std::optional<Instant> record_due_;  // To be written again, since it was deleted.
   fs::path flash_place_;
-  GuardedDirectory* flash_ = nullptr;  // The daemon's.
+  // These two are the daemon's.
+  LedgerDirectory* disk_ = nullptr;
+  GuardedDirectory* flash_ = nullptr;
   node::Holdings held_before_;
   std::string bind_host_;
   std::vector<Card> cards_;     // Given or found.

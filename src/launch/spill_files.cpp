@@ -9,6 +9,7 @@
 #include "io/descriptor.h"
 #include "io/files.h"
 #include "launch/data_folder.h"
+#include "launch/flash_note.h"
 #include "store/flash/segment.h"
 #include "wire/settings_file.h"
 
@@ -56,6 +57,7 @@ enum class Original : bool { kGoes, kStays };
 Status BringSpillFiles(const fs::path& from, const fs::path& into, Original original) {
   const bool beside = original == Original::kGoes && from.parent_path() == into.parent_path();
   const auto bring = beside ? RenameSpillFile : CopySpillFile;
+  if (Status brought = BringHistories(from, into); !brought) return brought;
   std::error_code error;
   for (SegmentName name : SegmentsIn(from, error)) {
     const fs::path file = from / name.ToString();
@@ -98,6 +100,15 @@ Status CheckRoomForCopy(const fs::path& from, const fs::path& into, fs::path pla
 bool HasSpillFileMarked(const fs::path& folder, std::uint64_t mark) {
   std::error_code unreadable;
   return std::ranges::count(SegmentsIn(folder, unreadable), mark, &SegmentName::mark) > 0;
+}
+
+Generation NewestSpilled(const fs::path& folder) {
+  std::error_code unreadable;
+  Generation newest{};
+  for (const SegmentName& name : SegmentsIn(folder, unreadable)) {
+    newest = std::max(newest, name.newest);
+  }
+  return newest;
 }
 
 std::size_t CountSpillFiles(const fs::path& folder) {

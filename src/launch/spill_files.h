@@ -5,10 +5,12 @@
 #include <filesystem>
 
 #include "base/basics.h"
+#include "protocol/terms.h"
 
 namespace sluice::launch {
 
-// The caller then removes `from`, which may still have them.
+// Both bring the histories that the folder names. The caller then removes `from`, which may still
+// have them.
 [[nodiscard]] Status MoveSpillFiles(const std::filesystem::path& from,
                                     const std::filesystem::path& into);
 [[nodiscard]] Status CopySpillFiles(const std::filesystem::path& from,
@@ -21,6 +23,7 @@ namespace sluice::launch {
                                       std::filesystem::path place);
 
 [[nodiscard]] bool HasSpillFileMarked(const std::filesystem::path& folder, std::uint64_t mark);
+[[nodiscard]] Generation NewestSpilled(const std::filesystem::path& folder);
 // 0 if the folder cannot be listed.
 [[nodiscard]] std::size_t CountSpillFiles(const std::filesystem::path& folder);
 

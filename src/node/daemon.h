@@ -57,10 +57,11 @@ class Daemon {
     Address metrics_bind;        // Port 0: no metrics.
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
-    // See NodeIo for these four.
+    // See NodeIo for these five.
     std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;
     std::function<void(FoundingId, core::Landmark)> on_disk_counts;
     std::function<void()> on_flash_given_up;
+    std::function<void(const FlashHistory&)> on_flash_history;
     std::function<FolderTrouble()> folder_trouble;
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.
     // If the arena has been deleted by then: makes its folder again, or returns that it may go.

@@ -118,9 +118,8 @@ class StagingNode final : public Node {
     noted_on_disk_ = config.past.on_disk;
     if (config.past.unseen_memory != UnseenMemory::kNone) in_unseen_memory_ = state().founding();
     if (!config.can_note_folder) disk_copy_.NoteNothingOutside();
-    if (config.flash_has_leftovers) keeper_.AttestNothingFound();
+    keeper_.RecallFlash(config.flash_past, io_.on_flash_history);
     folder_in_memory_ = config.folder_in_memory;
-    flash_shares_disk_ = config.flash_shares_disk;
     if (config.disk_is_absent && !store_->Generations().empty()) {
       peers_.SpeakFor(config.past.last_served);
     }
@@ -467,7 +466,6 @@ class StagingNode final : public Node {
   }
 
   void TendFolders(Instant now) {
-    keeper_.NoteFlashCrowdsLedger(flash_shares_disk_ && disk_copy_.lacks_room());
     if (const std::string trouble = io_.folder_trouble().cause; trouble.empty()) {
       folder_warnings_.Reset();
     } else if (folder_warnings_.Due(now, kWarningPeriod)) {
@@ -568,7 +566,6 @@ class StagingNode final : public Node {
   std::optional<Leader> leader_;
   ControlPort port_;
   std::string folder_in_memory_;
-  bool flash_shares_disk_ = false;
   FoundingId noted_ = 0;
   FoundingId in_unseen_memory_ = 0;              // As in Past, if it has any.
   std::optional<core::Landmark> noted_on_disk_;  // Until the ledger counts on this node's disk.

@@ -15,6 +15,7 @@
 #include "node/memory_shares.h"
 #include "node/replication/past.h"
 #include "node/replication/tree.h"
+#include "node/upkeep/flash_history.h"
 #include "node/upkeep/upkeep_limits.h"
 #include "sluice/cluster_status.h"
 #include "wire/cluster_file.h"
@@ -38,8 +39,7 @@ struct NodeConfig {
   std::vector<std::string> addresses{};
   // False if nothing could tell a later start that its state folder has replaced another.
   bool can_note_folder = true;
-  bool flash_has_leftovers = false;  // It may, of an earlier job's founding.
-  Address control;                   // as others reach them
+  Address control;  // as others reach them
   Address data;
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;
@@ -54,11 +54,11 @@ struct NodeConfig {
   Past past{};
   std::string state_dir{};         // The path of NodeIo::disk, for messages.
   bool disk_is_absent = false;     // That folder is not mounted, so NodeIo::disk keeps nothing.
-  bool flash_shares_disk = false;  // They are on one file system.
   std::string folder_in_memory{};  // As in wire::Report.
   // See StoreOptions for these two.
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;
+  FlashPast flash_past{};
   CatalogLimits catalogs{};
   UpkeepLimits upkeep{};
   std::vector<Card> cards{};
@@ -101,6 +101,8 @@ struct NodeIo {
   std::function<void(FoundingId, core::Landmark)> on_disk_counts;
   // Called on the disk's loop, once no step needs the flash that was missing at the start.
   std::function<void()> on_flash_given_up;
+  // Called on the control loop, with all that NodeConfig::flash_past is to name from now on.
+  std::function<void(const FlashHistory&)> on_flash_history;
   std::function<FolderTrouble()> folder_trouble = [] { return FolderTrouble(); };
 };
 

@@ -143,10 +143,7 @@ Storing FragmentIndex::Publish(const FragmentId& id, RecordPin room) {
   const Change change(*this);
   const Copies before = Get(id);
   if (const auto answer = AnswerToDuplicate(before, slot.length, flash_hung_)) return *answer;
-  if (!before.held() && !IndexHasRoom(id.generation)) {
-    was_full_ = true;
-    return Refuse();
-  }
+  if (!before.held() && !IndexHasRoom(id.generation)) return Refuse();
   arena_.Publish(slot);
   pinned_.erase(slot.granule);
   room.index_.reset();
@@ -309,7 +306,6 @@ StoreNews FragmentIndex::TakeNews() {
   const std::scoped_lock lock(mutex_);
   const bool refused = std::exchange(reported_refusals_, refusals_) != refusals_;
   StoreNews news{Drain(written_), Drain(spilled_), Drain(damaged_), refused};
-  news.index_full = std::exchange(was_full_, false);
   news.unread_through = unread_through_;
   news.splintered_bytes = arena_.splintered_bytes();
   return news;

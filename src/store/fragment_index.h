@@ -231,7 +231,6 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   std::uint64_t refusals_ = 0;
   std::uint64_t reported_refusals_ = 0;
   std::atomic<bool> memory_was_damaged_ = false;
-  bool was_full_ = false;  // Since the last news.
 };
 
 }  // namespace sluice::store

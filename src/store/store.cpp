@@ -60,7 +60,6 @@ class TieredStore final : public Store {
     news.flash_suspect = suspect;
     news.flash_hung = hung;
     news.flash_blocked = !flash_ || flash_->Blocked();
-    news.flash_full = flash_ && flash_->Full();
     if (flash_) news.flash_error = flash_->TakeError();
     return news;
   }

@@ -75,14 +75,12 @@ struct StoreNews {
   std::vector<Generation> spilled;  // Fragments reached flash.
   std::vector<Generation> damaged;  // A bad copy was discarded, or one became unreadable.
   bool refused = false;             // There was no room for a fragment.
-  bool index_full = false;          // It was the index that had none.
   // Flash has shown a sign of loss and has yet to be checked, or it hangs. Every look says so.
   bool flash_suspect = false;
   // Reads of flash are failed meanwhile, and a fragment that is only there can be stored again.
   bool flash_hung = false;
   // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
   bool flash_blocked = false;
-  bool flash_full = false;    // It is blocked, and dropping what it holds would help.
   bool verifying = false;     // Some of what an earlier process left in memory may yet prove bad.
   bool served_ranks = false;  // A put or a get has come.
   // Spill files that have yet to be taken back may hold generations up to this one.

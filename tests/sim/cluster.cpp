@@ -125,6 +125,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .disk_is_absent = machine.disk_is_absent || machine.paths.state == Leads::kToBareMountPoint,
       .flash_mark = plan_.mounts ? machine.starts : 0,
       .some_flash_is_missing = machine.misses_flash,
+      .flash_past = machine.flash_past,
       .catalogs = plan_.catalogs,
       .upkeep = plan_.upkeep,
       .cards = world_.network().CardsOf(machine.address)};
@@ -140,6 +141,9 @@ void Cluster::OpenFolders(Machine& machine, node::NodeIo& io) {
     if (std::exchange(machine.noted, founding) != founding) machine.noted_on_disk = {};
   };
   io.on_flash_given_up = [&machine] { machine.misses_flash = false; };
+  io.on_flash_history = [&machine](const node::FlashHistory& history) {
+    if (machine.flash_bytes > 0) machine.flash_past.histories = {history};
+  };
   io.folder_trouble = [&machine] {
     return node::FolderTrouble{HasFolderTrouble(machine) ? "a path leads elsewhere" : ""};
   };

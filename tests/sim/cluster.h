@@ -50,6 +50,7 @@ struct Machine {
   bool misses_flash = false;  // It has a new flash folder, and steps may still need the old one.
   FoundingId noted = 0;       // These two are beside the cluster file.
   core::Landmark noted_on_disk{};
+  node::FlashPast flash_past{};
 
   std::vector<std::unique_ptr<FolderByPath>> folders{};  // Of its process.
   Process* process = nullptr;

@@ -202,9 +202,10 @@ void Surveyor::DoubtDurability(const Reports& reports, ClusterStatus& status) co
   }
   for (const auto& [node, report] : std::views::reverse(reports)) {
     if (report.folder_in_memory.empty() || state_.flash_spread == 0) continue;
-    status.not_durable =
-        fmt::format("{} of node {} is in memory, which a reboot empties; put it on a disk",
-                    Quoted(report.folder_in_memory), node);
+    status.not_durable = fmt::format(
+        "{} of node {} is in memory or on an overlay, which a reboot may empty; put it on a disk, "
+        "or in a container on a volume",
+        Quoted(report.folder_in_memory), node);
   }
   if (status.not_durable.empty()) return;
   for (BufferStatus& step : status.buffers) step.durable = false;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/recovery/lineage.h"
-
 namespace sluice::node {
 namespace {
 
@@ -29,6 +27,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       shedder_(self, proposer, way_maker_, Rechecker()),
       strays_(self, proposer, store.served().trickles),
       unclaimed_(state, store, self.upkeep.fragments_a_turn),
+      witness_(state, proposer),
       write_offs_(self, state, proposer, Rechecker()),
       helpers_(self, state),
       rebuilds_(self, state, repairer, room_, mover_, write_offs_, helpers_,
@@ -37,11 +36,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       catalogs_(self, state, proposer),
       auditor_(self, state, store,
                {room_, helpers_, rebuilds_, spills_, mover_, shedder_, strays_, write_offs_,
-                planner_, catalogs_}) {
-  for (const Generation generation : store.Generations()) {
-    newest_found_ = std::max(newest_found_, generation);
-  }
-}
+                planner_, catalogs_}) {}
 
 std::function<void(Generation)> Keeper::Rechecker() {
   return [this](Generation generation) { auditor_.Recheck(generation); };
@@ -64,7 +59,7 @@ void Keeper::OnChanges(const core::Changes& changes) {
     }
   }
   if (changes.on_disk) {
-    for (const Generation ended : unclaimed_.GiveUp(/*room_is_needed=*/false)) Forget(ended);
+    for (const Generation ended : unclaimed_.GiveUp()) Forget(ended);
   }
   for (const Generation generation : changes.evicted) Evict(*steps_.Find(generation));
   if (room_.LoanHasChanged()) room_.Lend();
@@ -100,8 +95,8 @@ void Keeper::StartOver(bool doubt) {
 }
 
 void Keeper::TakeTurn(Auditor::Turn turn) {
-  if (!Enrolled() || !trusts_replica_()) return;
-  AttestWhatWasFound();
+  if (!Enrolled() || !trusts_replica_() || !witness_.Testify()) return;
+  if (witness_.LeftoversAreForgotten()) DropLeftovers();
   store_.AllowFlashUpkeep();
   room_.Lend();
   const store::StoreNews news = store_.TakeNews();
@@ -112,10 +107,7 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   for (const Generation freed : auditor_.TakeTurn(flash_, turn)) {
     unclaimed_.KeepFound(freed) ? ForgetWork(freed) : Forget(freed);
   }
-  const bool stays_full = unclaimed_.NoteFlash(news.flash_full || crowds_ledger_, self_.loop.Now());
-  const bool needs_room =
-      news.index_full || (stays_full && (crowds_ledger_ || spills_.AreAwaited()));
-  for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
+  for (const Generation generation : unclaimed_.GiveUp()) Forget(generation);
   unclaimed_.TakeTurn();
   prefetch_.TakeTurn();
   audited_ = true;
@@ -134,14 +126,11 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
                 lacks || (room_.Full() && planner_.SeeksOwn()), news.splintered_bytes});
 }
 
-// Fragments of a step that the ledger has yet to declare show that it was put back. They may also
-// be an earlier job's, so they count only until the first step after a salvage.
-void Keeper::AttestWhatWasFound() {
-  const Generation found = std::exchange(newest_found_, {});
-  const bool just_salvaged =
-      state_.era_began_at != 0 && !steps_.HeardOf(Generation{state_.era_began_at + 1});
-  if (!just_salvaged || steps_.HeardOf(found) || !state_.other_foundings.empty()) return;
-  proposer_.Propose(core::Attest{core::LandmarkOf(state_), /*by_node=*/true, found});
+// Only the ledger orders spills, so it has heard of all that are its own.
+void Keeper::DropLeftovers() {
+  for (const Generation generation : store_.Generations()) {
+    if (!steps_.HeardOf(generation) && store_.AnyOnFlash(generation)) Forget(generation);
+  }
 }
 
 void Keeper::StartRebuilds() {

@@ -6,6 +6,7 @@
 
 #include "node/upkeep/auditor.h"
 #include "node/upkeep/flash_prefetch.h"
+#include "node/upkeep/flash_witness.h"
 #include "node/upkeep/unclaimed.h"
 
 namespace sluice::node {
@@ -27,10 +28,10 @@ class Keeper {
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
-  // Whether the ledger's copy finds no room on a disk that it shares with flash.
-  // The fragments that it began with may be of another founding, whose generations mean nothing.
-  void AttestNothingFound() { newest_found_ = {}; }
-  void NoteFlashCrowdsLedger(bool crowds) { crowds_ledger_ = crowds; }
+  // Before the first audit.
+  void RecallFlash(FlashPast past, FlashWitness::Note note) {
+    witness_.Recall(std::move(past), std::move(note));
+  }
   // Looks at everything that may be out of step. What takes over a moment is left to later turns.
   void Audit() { TakeTurn(Auditor::Turn::kRegular); }
 
@@ -45,7 +46,7 @@ class Keeper {
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
   void TakeTurn(Auditor::Turn turn);
-  void AttestWhatWasFound();
+  void DropLeftovers();
   void StartRebuilds();
   void Hear(const store::StoreNews& news);
   void Log(const store::StoreNews& news);
@@ -73,6 +74,7 @@ class Keeper {
   Shedder shedder_;
   Strays strays_;
   Unclaimed unclaimed_;
+  FlashWitness witness_;
   WriteOffs write_offs_;
   Helpers helpers_;
   Rebuilds rebuilds_;
@@ -80,8 +82,6 @@ class Keeper {
   CatalogAsker catalogs_;
   Auditor auditor_;
 
-  bool crowds_ledger_ = false;
-  Generation newest_found_{};  // At the start, until that has been compared with the ledger.
   bool audited_ = false;
   bool verifying_ = false;
   bool gathering_ = false;      // The store is part of the way through GatherFreePages.

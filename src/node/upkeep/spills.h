@@ -31,12 +31,13 @@ class Spills {
   void Order();
   void Forget(Generation generation);
 
-  // Whether a step or a repair waits for the memory that they would free.
-  [[nodiscard]] bool AreAwaited() const;
   // What only the arena holds, beyond what the ledger counts as resident.
   [[nodiscard]] std::uint64_t UncountedBytes() const;
 
  private:
+  // Whether a step or a repair waits for the memory that they would free.
+  [[nodiscard]] bool AreAwaited() const;
+
   void Report(Generation generation, std::uint64_t bytes);
 
   const Self& self_;

@@ -3,12 +3,6 @@
 #include "core/cluster/disk_copies.h"
 
 namespace sluice::node {
-namespace {
-
-// Outlasts the rewriting of a file to make room, and a disk that others fill for a moment.
-constexpr Duration kFullPatience = 2s;
-
-}  // namespace
 
 bool Unclaimed::KeepEnded(Generation generation) {
   return Keep(generation, {.until = state_.disk_due, .was_ended = true});
@@ -67,17 +61,12 @@ void Unclaimed::TakePartOutOfMemory(Generation generation) {
   if (walked == store::Walked::kToTheEnd) leaving_memory_.erase(generation);
 }
 
-bool Unclaimed::NoteFlash(bool full, Instant now) {
-  full_since_ = full ? std::optional(full_since_.value_or(now)) : std::nullopt;
-  return full_since_ && now - *full_since_ >= kFullPatience;
-}
-
-std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
+std::set<Generation> Unclaimed::GiveUp() {
   std::set<Generation> given_up;
   std::erase_if(kept_, [&](const auto& kept) {
     const auto& [generation, stay] = kept;
     if (state_.FindStep(generation) != nullptr) return true;
-    if (IsOfALoss(generation, stay) || (!room_is_needed && EndMayBeUndone(stay))) return false;
+    if (IsOfALoss(generation, stay) || EndMayBeUndone(stay)) return false;
     given_up.insert(generation);
     return true;
   });

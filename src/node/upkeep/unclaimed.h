@@ -1,10 +1,9 @@
 // Fragments on flash that stay, though the ledger lacks their steps. Those of a loss stay until
 // `sluice forget` (core::KeptFiles). Any others stay until the entry that ended their step is on
-// disk, since a reboot would bring the step back, or until their room is needed.
+// disk, since a reboot would bring the step back. Puts that need their room wait.
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 
 #include "core/records/state.h"
@@ -26,10 +25,8 @@ class Unclaimed {
   // Goes on taking those out of memory that were too large for one turn.
   void TakeTurn();
   [[nodiscard]] bool WantsAnotherTurn() const { return !leaving_memory_.empty(); }
-  // At each audit. Returns whether it has been full for too long to wait for other room.
-  [[nodiscard]] bool NoteFlash(bool full, Instant now);
   // Those that stay no longer.
-  [[nodiscard]] std::set<Generation> GiveUp(bool room_is_needed);
+  [[nodiscard]] std::set<Generation> GiveUp();
 
  private:
   struct Stay {
@@ -47,7 +44,6 @@ class Unclaimed {
   std::size_t fragments_a_turn_;
   std::map<Generation, Stay> kept_;
   std::map<Generation, store::WalkCursor> leaving_memory_;
-  std::optional<Instant> full_since_;
 };
 
 }  // namespace sluice::node

@@ -48,7 +48,6 @@ class FlashTier {
   // As in StoreNews.
   [[nodiscard]] bool Suspect() const { return scrubber_.Suspect() || hung_; }
   [[nodiscard]] bool Blocked() const { return spiller_.Blocked() || hung_; }
-  [[nodiscard]] bool Full() const { return spiller_.Full() && !hung_; }
   // Returns whether the device hangs, and if so gives up every read until a later call finds that
   // it has answered.
   bool WatchForHang();

@@ -58,9 +58,6 @@ class SegmentFiles {
   void ForgetPages() { cache_.Clear(); }
   [[nodiscard]] std::uint64_t read_bytes_per_s() const { return reading_.bytes_per_s(); }
   [[nodiscard]] bool empty() const { return files_.empty(); }
-  [[nodiscard]] bool listed() const { return listed_; }
-  // The last write failed, and not for lack of room.
-  [[nodiscard]] bool write_was_faulty() const { return write_was_faulty_; }
 
   [[nodiscard]] bool HasGarbage();
   // Removes one file.

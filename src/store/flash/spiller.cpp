@@ -15,7 +15,7 @@ constexpr Duration kLinger = 20ms;
 std::optional<Instant> Spiller::DueAt() {
   const std::uint64_t bytes = index_.NextToSpill(kWorthwhileBytes).bytes;
   if (bytes == 0) {
-    obstacle_ = Obstacle::kNone;
+    blocked_ = false;
     waiting_since_.reset();
     queue_ = std::vector<FragmentId>();
     return std::nullopt;
@@ -32,15 +32,12 @@ bool Spiller::Spill() {
       std::ranges::all_of(index_.NextToSpill(kMaxSegmentBytes).generations,
                           [&](Generation generation) { return Pack(generation, *segment); });
   if (!segment || segment->records().empty()) {
-    // Failed writes leave garbage, which takes room for as long as the device cannot remove it.
-    const bool full = files_.listed() && !files_.HasGarbage();
-    obstacle_ = all_fitted ? Obstacle::kNone : full ? Obstacle::kFull : Obstacle::kFault;
+    blocked_ = !all_fitted;
     return all_fitted;
   }
 
   const bool written = files_.Write(*segment);
-  const bool faulty = files_.write_was_faulty();
-  obstacle_ = written ? Obstacle::kNone : faulty ? Obstacle::kFault : Obstacle::kFull;
+  blocked_ = !written;
   backoff_.Note(written, loop_.Now());
   if (!written) queue_.clear();  // So that the retry keeps the order.
   waiting_since_.reset();

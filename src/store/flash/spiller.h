@@ -21,12 +21,9 @@ class Spiller {
   // Tries to write one segment. False if flash is too full for the next record.
   [[nodiscard]] bool Spill();
   // From any thread. There is something to spill, and the last try found flash full or failing.
-  [[nodiscard]] bool Blocked() const { return obstacle_ != Obstacle::kNone; }
-  [[nodiscard]] bool Full() const { return obstacle_ == Obstacle::kFull; }
+  [[nodiscard]] bool Blocked() const { return blocked_; }
 
  private:
-  enum class Obstacle : std::uint8_t { kNone, kFull, kFault };
-
   // False once the segment is full.
   [[nodiscard]] bool Pack(Generation generation, SegmentBuilder& segment);
   void Enqueue(Generation generation);
@@ -37,7 +34,7 @@ class Spiller {
   std::vector<FragmentId> queue_;  // Of one generation. The next is at the back.
   std::optional<Instant> waiting_since_;
   Backoff backoff_;
-  std::atomic<Obstacle> obstacle_ = Obstacle::kNone;
+  std::atomic<bool> blocked_ = false;
 };
 
 }  // namespace sluice::store

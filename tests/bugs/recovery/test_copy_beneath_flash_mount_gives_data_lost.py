@@ -1,7 +1,5 @@
 """Old flash folders beneath late mounts make no step read as lost."""
 
-import os
-
 import pytest
 
 from lab import THREE, Lab, eventually, expect, shell
@@ -9,14 +7,11 @@ from lab.disks import Devices
 from lab.flash import FLASH, content, put_backlog
 
 DATA_LOST = 6
-FOUNDING = "user.sluice.founding"
 
 
-@pytest.mark.parametrize("has_founding", [True, False])
-def test_copy_beneath_flash_mount_gives_data_lost(
-    lab: Lab, trigger: bool, has_founding: bool
-) -> None:
-    """A node that is stopped at once may not have noted the founding on its folder."""
+@pytest.mark.parametrize("has_note", [True, False])
+def test_copy_beneath_flash_mount_gives_data_lost(lab: Lab, trigger: bool, has_note: bool) -> None:
+    """A full disk may have had no room for the folder's note."""
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")
     for node in THREE:
         cluster.start(node, "--flash-dir", devices.points[node] / "sluice")
@@ -25,8 +20,8 @@ def test_copy_beneath_flash_mount_gives_data_lost(
     cluster.stop()
     for point, disk in zip(devices.points, devices.disks, strict=True):
         for folder in point.glob("sluice/sluice-*"):
-            if not has_founding and FOUNDING in os.listxattr(folder):
-                os.removexattr(folder, FOUNDING)
+            if not has_note:
+                (folder / "history").unlink()
         shell(f"{'cp -a' if trigger else 'mv'} {point}/sluice {disk}/")
     devices.mount()
     cluster.start_all()

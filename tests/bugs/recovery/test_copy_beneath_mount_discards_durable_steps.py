@@ -28,7 +28,7 @@ def test_copy_beneath_mount_discards_durable_steps(lab: Lab, trigger: bool) -> N
     devices.mount()
 
     back = eventually(lambda: not unreadable(cluster, durable[:1], wait=2), 25)
-    files = sum(len(list(disk.glob("sluice/*flash*/*"))) for disk in devices.disks)
+    files = sum(len(list(disk.glob("sluice/*flash*/segment-*"))) for disk in devices.disks)
     expect(
         back and not unreadable(cluster, durable),
         f"{len(durable)} steps were durable. The cluster has {cluster.steps()}, "

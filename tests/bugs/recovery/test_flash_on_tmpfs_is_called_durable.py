@@ -2,7 +2,8 @@
 
 import shutil
 
-from lab import MIB, Lab, LocalCluster, expect, noise
+from lab import MIB, Lab, LocalCluster, expect, noise, shell
+from lab.flash import FLASH, content
 
 
 def test_flash_on_tmpfs_is_called_durable(lab: Lab, trigger: bool) -> None:
@@ -36,3 +37,21 @@ def test_flash_on_tmpfs_is_called_durable(lab: Lab, trigger: bool) -> None:
     cluster.sluice("up", "--dir", cluster.folder, "--wait", 20)
     got = cluster.sluice("get", "s", 11, "--observe", "--wait", 15, "-o", "-")
     expect(got.out == noise(8 * MIB, 11), f"after a reboot, a durable step gave {got}")
+
+
+def test_flash_on_overlay_is_called_durable(lab: Lab, trigger: bool) -> None:
+    layers, flash = lab.tmpfs("layers", "1g"), lab.folder / "flash"
+    shell(f"cd {layers} && mkdir lower upper work {flash}")
+    if trigger:
+        shell(
+            f"cd {layers} && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work - {flash}"
+        )
+    cluster = lab.nodes(3, *FLASH, "--flash-dir", flash)
+    cluster.start_all()
+    for step in range(15):
+        cluster.put(step, content(step))
+    cluster.await_status(lambda now: any(step["flash_bytes"] for step in now["buffers"]))
+
+    durable = cluster.reaches(lambda now: any(step["durable"] for step in now["buffers"]), 10)
+    expect(durable != trigger, f"{durable=}")
+    expect(("on a volume" in cluster.sluice("status").text) == trigger, "what to do is not said")

@@ -20,7 +20,9 @@ def test_late_flash_of_next_job_strands_steps(lab: Lab, trigger: bool) -> None:
     cluster.wipe(*THREE)
     devices.unmount()
     for disk in [] if trigger else devices.disks:
-        next(disk.glob("sluice/*flash*")).rmdir()
+        folder = next(disk.glob("sluice/*flash*"))
+        (folder / "history").unlink()
+        folder.rmdir()
 
     cluster.start_all()
     durable = put_backlog(cluster, range(24))

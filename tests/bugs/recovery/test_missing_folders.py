@@ -98,8 +98,8 @@ def unreadable(cluster: Nodes, steps: Iterable[int] = range(1, 5)) -> list[int]:
 
 def spill_files(lab: Lab) -> set[str]:
     """But for the drafts of writes that a power cut interrupted, which the next start removes."""
-    files = lab.folder.glob("*/*-flash*/*")
-    return {f"{one.parent.name}/{one.name}" for one in files if not one.name.startswith(".draft-")}
+    files = lab.folder.glob("*/*-flash*/segment-*")
+    return {f"{one.parent.name}/{one.name}" for one in files}
 
 
 def test_calls_name_the_missing_folders(lab: Lab) -> None:

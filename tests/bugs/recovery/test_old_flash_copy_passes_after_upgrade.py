@@ -5,14 +5,21 @@ Trigger: the copy was made under 0.4.0, and the hosts reboot into the new releas
 the new release throughout.
 """
 
+import os
+
+import pytest
+
 from lab import SLUICE, THREE, Lab, eventually, expect, release, shell
 from lab.disks import Devices
 from lab.flash import FLASH, content, put_backlog
 
 DATA_LOST = 6
+FOUNDING = "user.sluice.founding"
 
 
-def test_old_flash_copy_passes_after_upgrade(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("has_founding", [True, False])
+def test_old_flash_copy_passes_after_upgrade(lab: Lab, trigger: bool, has_founding: bool) -> None:
+    """A node that is stopped at once may not have noted the founding on its folder."""
     old = release("0.4.0") / "bin/sluice"
     cluster, devices = (
         lab.nodes(3, *FLASH, program=old if trigger else SLUICE),
@@ -23,6 +30,9 @@ def test_old_flash_copy_passes_after_upgrade(lab: Lab, trigger: bool) -> None:
     cluster.await_protected(3)
     cluster.stop()
     for point, disk in zip(devices.points, devices.disks, strict=True):
+        for folder in point.glob("sluice/sluice-*"):
+            if not has_founding and FOUNDING in os.listxattr(folder):
+                os.removexattr(folder, FOUNDING)
         shell(f"cp -a {point}/sluice {disk}/")
     devices.mount()
     cluster.start_all()

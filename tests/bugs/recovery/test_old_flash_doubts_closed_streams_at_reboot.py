@@ -2,14 +2,13 @@
 (docs/recovery.md).
 
 A host died in the last job, which had been through a reboot, and joins the next with its old spill
-files. Their generations are past all that this founding has dealt, so they stay, even after
-`forget`. At this job's own reboot `Keeper::AttestWhatWasFound` takes them for a later history.
-That puts every stream in doubt, which the salvage itself had not.
+files. Their generations are past all that this founding has dealt. They are no sign of a later
+history, and `forget` deletes them.
 """
 
 import shutil
 
-from lab import THREE, Lab, expect, open_bug
+from lab import THREE, Lab, expect
 from lab.flash import FLASH, put_backlog
 from lab.nodes import Nodes
 
@@ -60,7 +59,6 @@ def test_old_flash_doubts_closed_streams_at_reboot(lab: Lab, trigger: bool) -> N
     expect(ended.code == 4, f"the stream had ended, and nothing is lost, but: {ended.err}")
 
 
-@open_bug("old_spill_files_outlast_forget")
 def test_old_spill_files_outlast_forget(lab: Lab, trigger: bool) -> None:
     cluster = start_second_job(lab, trigger)
     cluster.sluice("forget").must()

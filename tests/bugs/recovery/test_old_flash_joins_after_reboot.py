@@ -6,15 +6,11 @@ Promise: after a salvage, a closed stream whose steps were all released shows no
 
 Trigger: the host died in the last job, which had been through a reboot, and it first comes back
 after this job's own reboot, before another step is declared. The control clears its flash.
-
-Cause: `NodeProcess::NoteFounding` in src/launch/node_process.cpp marks the files as leftovers, but
-`Serve` has read that mark before. So it counts only from the node's next start, and in this one
-`Keeper::AttestWhatWasFound` takes the files for a later history.
 """
 
 import shutil
 
-from lab import THREE, Lab, expect, open_bug
+from lab import THREE, Lab, expect
 from lab.flash import FLASH, put_backlog
 from lab.nodes import Nodes
 
@@ -27,7 +23,6 @@ def reboot(cluster: Nodes, *nodes: int) -> None:
     cluster.await_protected(len(nodes))
 
 
-@open_bug("old_flash_joins_after_reboot")
 def test_old_flash_joins_after_reboot(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     device = lab.folder / "flash-3"

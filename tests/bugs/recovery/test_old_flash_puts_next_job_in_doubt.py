@@ -1,8 +1,8 @@
 """Only what is proven gone, or in doubt after a salvage, is `data_lost`.
 
 An empty node joins, and its flash has spill files of the last job's founding, whose steps had all
-been freed. `Keeper::AttestWhatWasFound` takes their generations for a later history of this
-founding, so every stream is put in doubt, and the running model fails.
+been freed. Their generations are no sign of a later history of this founding, so the running model
+goes on.
 """
 
 import shutil

@@ -16,7 +16,7 @@ def test_released_files_stop_next_job(lab: Lab, trigger: bool) -> None:
             cluster.release(step).must()
         time.sleep(0 if trigger else 3)
         cluster.stop()
-        left = len(list(flash.glob("*/*")))
+        left = len(list(flash.glob("*/segment-*")))
         cluster.wipe(*THREE)
         for node in THREE:
             cluster.start(node)

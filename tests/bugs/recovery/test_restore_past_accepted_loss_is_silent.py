@@ -7,8 +7,8 @@ Trigger: two state folders are lost, and the operator accepts that. The model go
 become durable. Then the state folders are put back from a backup of before the loss, beside the
 flash as it is. The control has no accepted loss.
 
-Cause: an accepted loss begins a new founding, which the restored ledger has never heard of. So
-`AttestWhatWasFound` in src/node/upkeep/keeper.cpp takes the later steps' files for a last job's.
+Cause: an accepted loss begins a new founding, which the restored ledger has never heard of. The
+later steps' files were taken for a last job's.
 """
 
 from lab import THREE, Lab, expect, shell

@@ -70,7 +70,6 @@ def outlasts_mount(cluster: Nodes) -> bool:
     return len(cluster.running()) == len(THREE)
 
 
-@open_bug("late_flash_ends_node")
 def test_late_flash_ends_node_without_its_option(lab: Lab, trigger: bool) -> None:
     """With --flash-dir forgotten, the returning files are copied to a state disk that is too
     small."""
@@ -91,7 +90,6 @@ def test_late_flash_ends_node_without_its_option(lab: Lab, trigger: bool) -> Non
     expect(runs, cluster.log_file(0).read_text())
 
 
-@open_bug("late_flash_ends_node")
 def test_late_flash_ends_node_if_read_only(lab: Lab, trigger: bool) -> None:
     """The device also has the draft of a spill that the reboot cut short."""
     cluster, devices = lab.nodes(3, *FLASH), Devices(lab.folder, "flash")

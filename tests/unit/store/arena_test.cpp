@@ -51,7 +51,6 @@ TEST_F(ArenaTest, TheWorstFragmentationRefusesNothingThatFitsAndSurvivesARestart
   EXPECT_EQ(peer_->Put(Id(3), length), DataOutcome::kFull);
   const StoreNews news = store_->TakeNews();
   EXPECT_TRUE(news.refused);
-  EXPECT_FALSE(news.index_full);
 
   const std::uint64_t used = usage().memory_used;
   Start();
@@ -89,8 +88,6 @@ TEST_F(ArenaTest, TheIndexHoldsAnArenaOfSmallFragmentsButRefusesOneOfTinyOnes) {
 
   std::uint32_t count = 0;
   while (Insert(*store_, Id(2, count), 8)) ++count;
-  EXPECT_TRUE(store_->TakeNews().index_full);
-  EXPECT_FALSE(store_->TakeNews().index_full);
   EXPECT_LE(count * 32, IndexBytesFor(arena_.size()));
   EXPECT_EQ(usage().memory_used, count * StoredBytes(8));
   store_->Drop(Generation{2});
