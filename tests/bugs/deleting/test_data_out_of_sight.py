@@ -36,12 +36,13 @@ def test_down_doubts_memory_that_is_another_users(lab: Lab) -> None:
 
 
 def test_purged_flash_never_used_again(lab: Lab) -> None:
-    """A cleaner removes the empty flash folders of a stopped cluster with one step in memory."""
+    """A cleaner removes the unused flash folders of a stopped cluster with one step in memory."""
     scratch = lab.folder / "scratch"
     cluster = lab.up("--flash", "200MiB", "--flash-dir", scratch)
     cluster.put(0, b"only in memory")
     cluster.kill(how=signal.SIGTERM)
     for folder in scratch.iterdir():
+        (folder / "history").unlink()
         folder.rmdir()
     cluster.up()
     cluster.release(0).must()
