@@ -43,9 +43,8 @@ def test_flash_on_overlay_is_called_durable(lab: Lab, trigger: bool) -> None:
     layers, flash = lab.tmpfs("layers", "1g"), lab.folder / "flash"
     shell(f"cd {layers} && mkdir lower upper work {flash}")
     if trigger:
-        shell(
-            f"cd {layers} && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work - {flash}"
-        )
+        options = "lowerdir=lower,upperdir=upper,workdir=work"
+        shell(f"cd {layers} && mount -t overlay -o {options} - {flash}")
     cluster = lab.nodes(3, *FLASH, "--flash-dir", flash)
     cluster.start_all()
     for step in range(15):
