@@ -1,12 +1,12 @@
 # program_takes_scripts_steps
 
-**Open.** **Found by** a model, going through the known issues.
+**Fixed.** **Found by** a model, going through the known issues.
 
 **How it showed.** A script and a program read as one consumer. The script misses the steps that the program has released, and ends cleanly.
 
 **Cause.** Each of a script's commands is a new reader.
 
-**Why it stays.** The program is told if the script reads and releases a step between two of its calls. So both are silent only if all of the program's calls lie between two of the script's releases. Those are the calls of a script that hands its consumer to a program, and then goes on. Each step has then been opened and released by that consumer, in order.
+**Why it stayed in 0.5.0.** The program is told if the script reads and releases a step between two of its calls. So both are silent only if all of the program's calls lie between two of the script's releases. Those are the calls of a script that hands its consumer to a program, and then goes on. Each step has then been opened and released by that consumer, in order.
 
 Another model proposed to name a script after its job or its parent process. That was weighed against such a script, and not built:
 
@@ -16,6 +16,6 @@ Another model proposed to name a script after its job or its parent process. Tha
 | The job | Likewise within one job, and outside any there is no name |
 | The job, to tell only of programs in other jobs | It would catch that part. It would also stop a script that hands over with `sbatch --wait`, or whose operator has dealt with a step by hand. It needs a name in every release, which clients of 0.4.0 do not send, and a way for the script to go on |
 
-**What to do.** Give each reader a group of its own.
+**Fix.** The two histories do look alike, so the script is told in both, and one that handed over on purpose says so with `sluice confirm`. It needs no name. See [the decision](../readers-sizes.md#one-owner).
 
-**Tests.** `test_program_takes_scripts_steps` is expected to fail. `test_a_script_may_hand_its_consumer_to_a_program_and_go_on` makes the same calls, and must pass.
+**Tests.** `test_program_takes_scripts_steps`, and `test_a_script_may_hand_its_consumer_to_a_program_and_go_on`, which now confirms.

@@ -186,11 +186,11 @@ Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consu
   }
   const std::uint32_t subscribed = driver_->subscribed_ranks().Of(stream, consumer.group);
   return Reader(std::make_shared<ReaderHandle>(
-      driver_, std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
-                                                         .consumer = std::move(consumer),
-                                                         .ranks = options.ranks.value_or(0),
-                                                         .subscribed_ranks = subscribed,
-                                                         .of_script = of_script})));
+      driver_,
+      std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
+                                                .consumer = std::move(consumer),
+                                                .ranks = options.ranks.value_or(subscribed),
+                                                .of_script = of_script})));
 }
 
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,

@@ -350,7 +350,7 @@ Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view grou
   if (!worker) return worker;
   worker->handle_->state->role =
       options.stand_by ? wire::ReaderRole::kWorker : wire::ReaderRole::kHastyWorker;
-  worker->handle_->state->subscribed_ranks = 1;  // Workers share one rank.
+  worker->handle_->state->ranks = 1;  // Workers share one rank.
   const auto join = [&](Session& session, Tries& tries) {
     return session.JoinWorkers(tries, std::string(stream), std::string(group));
   };

@@ -26,10 +26,6 @@ wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Li
   return {news.stream, news.heard.epoch, confirm, life};
 }
 
-std::uint32_t StatedRanksOf(const ReaderState& reader) {
-  return reader.ranks != 0 ? reader.ranks : reader.subscribed_ranks;
-}
-
 Step KnownTo(const ReaderState& reader) {
   const Step opened_to = reader.opened.empty() ? 0 : reader.opened.rbegin()->first + 1;
   return std::max(reader.known_to, opened_to);
@@ -205,7 +201,8 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
     if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
   }
   if (next && !is_worker() && !of_script) open.known_to = KnownTo(*this);
-  open.ranks = StatedRanksOf(*this);
+  open.ranks = ranks;
+  open.of_script = of_script;
   open.known_incomplete = incomplete;
   open.lost_from = heard.value().lost_from;
   open.gaps_told = heard.value().gaps_told;
@@ -234,10 +231,10 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     const Status confirmed = co_await ConfirmForOthers(tries, reader);
     if (!confirmed) co_return Fail(confirmed.error());
   }
-  const bool runs_on = reader.blind || (reader.of_script && reader.ranks == 0);
   const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
-      wire::Resume{reader.consumer, !reader.heard, runs_on}};
+      wire::Resume{reader.consumer, !reader.heard, reader.ranks,
+                   reader.of_script && !reader.blind}};
   auto submitted = Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) met_.Note(reader.stream, outcome->epoch);
@@ -284,10 +281,10 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
   if (!confirmed) co_return confirmed;
   auto deciding =
       WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
-        return wire::StreamCommand{reader.stream, now.epoch,
-                                   wire::Confirm{.consumer = reader.consumer,
-                                                 .postponed_by = now.index,
-                                                 .ranks = StatedRanksOf(reader)}};
+        return wire::StreamCommand{
+            reader.stream, now.epoch,
+            wire::Confirm{
+                .consumer = reader.consumer, .postponed_by = now.index, .ranks = reader.ranks}};
       }));
   co_return co_await deciding;
 }
@@ -374,7 +371,9 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       // The gateway may die before it has ended a worker's, which would keep the step from all.
       if (!unanswered && !reader->is_worker()) withdrawal.command.reset();
       // Another of this reader's calls may have had that step meanwhile.
-      if (answer.error().code == Code::kFenced && open.known_to < KnownTo(*reader)) continue;
+      if (answer.error().code == Code::kFenced && open.known_to &&
+          *open.known_to < KnownTo(*reader))
+        continue;
       const bool again = co_await tries.Retry(answer.error());
       if (again && reader->is_worker()) {
         // The next try may be given another step.
@@ -591,7 +590,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   release.saw_incomplete = reader.incomplete.contains(step);
   release.blind = reader.blind;
   release.ranks = reader.ranks;
-  release.subscribed_ranks = reader.subscribed_ranks;
+  release.of_script = reader.of_script;
   if (release.opened_at != 0 &&
       (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
     reader.known_to = std::max(reader.known_to, step + 1);

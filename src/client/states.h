@@ -131,8 +131,7 @@ struct ReaderState {
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
-  std::uint32_t ranks = 0;             // Of its job, if that is known.
-  std::uint32_t subscribed_ranks = 0;  // As its client had subscribed the group, at its opening.
+  std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   Instant last_turn{};     // When a wait for any of many readers last chose it.
   Instant dropped_at{};    // When it last dropped a step.

@@ -30,6 +30,7 @@
 #include "core/steps/prefetch.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -95,18 +96,15 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         if constexpr (std::is_same_v<Action, Sync>) {
           return {};
         } else if constexpr (std::is_same_v<Action, Resume>) {
-          if (action.is_new && !action.runs_on) {
-            NoteRestarted(context.state, context.stream, action.consumer);
-          } else if (!action.is_new && action.runs_on) {
-            NoteStillReads(context.state, context.stream, action.consumer);
-          }
-          return {};
+          if (action.script_reads) NoteScriptReads(context.stream, action.consumer);
+          return DealToJob(context.state, context.stream, action.consumer.group, action.ranks);
         } else if constexpr (std::is_same_v<Action, Confirm>) {
           // A reader that took the news itself had its size checked then.
           Status own = action.postponed_by ? CheckStatedRanks(context.name, context.stream,
                                                               action.consumer.group, action.ranks)
                                            : Status();
           if (own) NoteConfirmed(context.stream, epoch, action);
+          if (own && action.postponed_by) NoteScriptTold(context.stream, action.consumer);
           return own;
         } else if constexpr (std::is_same_v<Action, Postpone>) {
           NotePostponed(context.stream, epoch, action, context.state.index);
@@ -133,7 +131,11 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           }
           if constexpr (std::is_same_v<Action, Release>) {
             epoch = EpochForRelease(context.state, context.stream, epoch, action.step);
-            if (WentWithSalvage(context.state, context.stream, epoch, action)) return {};
+            if (WentWithSalvage(context.state, context.stream, epoch, action)) {
+              return context.stream.history.freed.Has(action.step)
+                         ? CheckNotTaken(context.state, context.name, context.stream, action)
+                         : Status();
+            }
           } else if (step) {
             epoch = EpochForStep(context.state, context.stream, epoch, *step);
           }

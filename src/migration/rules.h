@@ -23,7 +23,10 @@ void NameRuns(const old::core::State& was, core::State& state);
 
 void NoteUnlistedLoss(const old::core::Stream& was, core::Stream& stream);
 
-inline const std::initializer_list<StreamRule> kStreamRules{NoteUnlistedLoss};
-inline const std::initializer_list<StateRule> kStateRules{NameRuns};
+void NoteGroupSizes(const old::core::Stream& was, core::Stream& stream);
+void VoidReleasesOfOtherSizes(const old::core::State& was, core::State& state);
+
+inline const std::initializer_list<StreamRule> kStreamRules{NoteUnlistedLoss, NoteGroupSizes};
+inline const std::initializer_list<StateRule> kStateRules{NameRuns, VoidReleasesOfOtherSizes};
 
 }  // namespace sluice::migration

@@ -45,7 +45,7 @@ struct StepSize {
 struct GroupReleases {
   std::vector<Rank> ranks;
   bool gave_up = false;
-  // Subscribers follow the declared groups. Those have only a size, if they have grown to it.
+  // Subscribers follow the declared groups. Those have only a size, if they were dealt another.
   std::string subscriber{};
   std::uint32_t subscriber_ranks = 0;
   // 1 if some rank has opened the step. For workers, how many have had it.

@@ -41,6 +41,9 @@ struct Delivered {
   bool incomplete = false;
 };
 
+// Stated as a job's size by a single reader of whole steps, whose part is the same in any size.
+inline constexpr std::uint32_t kReadsWholeSteps = UINT32_MAX - 1;
+
 struct Release {
   Step step = 0;
   Consumer consumer;
@@ -51,18 +54,16 @@ struct Release {
   std::optional<Attempt> read_in{};  // As in the Outcome that `as_of` is from.
   LogIndex opened_at = 0;            // As its reader was told, if that has the step open.
   std::uint32_t ranks = 0;           // Of its job, if it says.
-  // As its client subscribed the group. A step that declares the group may give it another number.
-  std::uint32_t subscribed_ranks = 0;
+  bool of_script = false;
 };
 
 // Its outcome has the epoch that the consumer's reader goes on in, from which it
 // hears of each later rewind.
 struct Resume {
   Consumer consumer;
-  bool is_new = true;  // Otherwise the reader has been in the command's epoch.
-  // A new reader is no restart of its rank, and another shows that the rank still waits for steps.
-  // See core/steps/group_ranks.h.
-  bool runs_on = false;
+  bool is_new = true;         // Otherwise the reader has been in the command's epoch.
+  std::uint32_t ranks = 0;    // Of its job, if it says. See core/steps/group_ranks.h.
+  bool script_reads = false;  // See core/streams/read_marks.h.
 };
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {

@@ -103,12 +103,13 @@ struct Release {
   std::optional<core::Attempt> read_in{};
   LogIndex opened_at = 0;
   std::uint32_t ranks = 0;
-  std::uint32_t subscribed_ranks = 0;
+  bool of_script = false;
 };
 struct Resume {
   core::Consumer consumer;
   bool is_new = true;
-  bool runs_on = false;
+  std::uint32_t ranks = 0;
+  bool script_reads = false;
 };
 struct Confirm {
   core::Consumer consumer;

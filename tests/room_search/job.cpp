@@ -221,7 +221,7 @@ bool Job::Monitor(const Flow& flow, const std::string& group) {
   const Step step = *groups.at(group).lag.held.begin();
   const core::Consumer monitor{group, 0};
   if (rig_.Find(flow.stream, step)->opens.pins.contains({monitor, Token{1}})) {
-    const core::Release release{.step = step, .consumer = monitor, .subscribed_ranks = 1};
+    const core::Release release{.step = step, .consumer = monitor, .ranks = 1};
     return site_.Passes(rig_.Apply(flow.stream, release).error);
   }
   const core::Pin pin{step, monitor, Token{1}, 0, session_};

@@ -75,7 +75,7 @@ Script Subscriber::Subscribe() {
   for (Rank rank = 0; rank < terms_.ranks; ++rank) {
     readers_.push_back(std::make_shared<client::ReaderState>(
         client::ReaderState{stream().name, {address(), rank}}));
-    readers_.back()->subscribed_ranks = terms_.ranks;
+    readers_.back()->ranks = terms_.ranks;
   }
   co_return {};
 }

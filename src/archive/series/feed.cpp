@@ -71,8 +71,8 @@ Status Feed::Subscribe(std::uint64_t every) {
   is_provisional_ = is_provisional_ && joined;
   if (joined && !subscribed_from_) subscribed_from_ = *joined;
   const bool is_declared = !joined && joined.error().code == Code::kConflict;
-  // Another part may subscribe the group later, at a moment when no step declares it.
-  if (is_declared) client::ArchiveCalls(client_).StateRanks(recipe_.stream, group_, terms.ranks);
+  // The model may declare a rank for each part, and another part may subscribe the group later.
+  client::ArchiveCalls(client_).StateRanks(recipe_.stream, group_, core::kReadsWholeSteps);
   return joined || is_declared ? Status() : Fail(joined.error());
 }
 

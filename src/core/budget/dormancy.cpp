@@ -77,6 +77,7 @@ void Strip(Stream& stream) {
   for (Postponed& news : std::views::values(stream.news.postponed)) news.at = 0;
   ForgetWhenChanged(stream.subscriptions);
   stream.readers.withdrawn = {};
+  stream.subscriptions.arrays_had = std::vector<std::uint32_t>();
   if (stream.parting_note) stream.parting_note = Bytes();
   stream.room = {};
   stream.lists.checked_cuts = std::vector<Digest>();

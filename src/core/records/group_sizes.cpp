@@ -18,12 +18,12 @@ std::uint32_t& SizeEntryFor(GroupSizes& sizes, std::uint64_t hash) {
   return apart ? sizes.by_hash[hash] : sizes.of_others;
 }
 
+}  // namespace
+
 void AddSize(std::uint32_t& entry, std::uint32_t size) {
   if (size == GroupSizes::kNone || size == entry) return;
   entry = entry == GroupSizes::kNone ? size : GroupSizes::kSeveral;
 }
-
-}  // namespace
 
 void GroupSizes::Note(std::string_view group, std::uint32_t ranks) {
   AddSize(SizeEntryFor(*this, HashOfGroup(group)), ranks);

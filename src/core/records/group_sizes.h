@@ -22,4 +22,7 @@ struct GroupSizes {
   [[nodiscard]] bool MayHaveHadOther(std::string_view group, std::uint32_t ranks) const;
 };
 
+// To an entry like those of GroupSizes.
+void AddSize(std::uint32_t& entry, std::uint32_t size);
+
 }  // namespace sluice::core

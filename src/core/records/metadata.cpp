@@ -187,11 +187,6 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
                       ? AddedRanksMetadata(staged.declaration().consumers[place].ranks, ranks)
                       : SubscribedGroupMetadata(group.subscriber, ranks);
   }
-  for (const EarlierReleases& earlier : std::views::values(staged.holders.released_earlier)) {
-    for (const auto* ranks : {&earlier.in_other_size, &earlier.before_restart}) {
-      subscribed += RanksCost(*ranks ? (*ranks)->members.size() : 0);
-    }
-  }
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
   std::uint64_t runs = NameCost(staged.authors.run.name);
@@ -241,10 +236,10 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const auto& [named, marks] : stream.readers.read_to) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }
-  for (const auto& [named, resizing] : stream.readers.resized) {
-    bytes +=
-        kGroup + NameCost(named) + (resizing.gone_on.notes() + resizing.of_old_job.notes()) * kNote;
+  for (const auto& [named, marks] : stream.readers.scripts) {
+    bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }
+  bytes += ArrayNamesMetadata(stream.subscriptions.arrays_had.size());
   bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {
     bytes += MetadataOf(subscriber, named);
@@ -348,6 +343,10 @@ std::uint64_t SubscribedGroupMetadata(const std::string& name, std::uint64_t ran
 
 std::uint64_t AddedRanksMetadata(std::uint64_t before, std::uint64_t after) {
   return Excess(RanksCost(after), RanksCost(before));
+}
+
+std::uint64_t ArrayNamesMetadata(std::size_t names) {
+  return names == 0 ? 0 : Cost(Block(4 * names), 5 * names);
 }
 
 std::uint64_t GroupSizeMetadata() { return kNote; }

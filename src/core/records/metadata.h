@@ -70,6 +70,7 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] std::uint64_t AwaitedGroupMetadata();
 // One entry of GroupSizes.
 [[nodiscard]] std::uint64_t GroupSizeMetadata();
+[[nodiscard]] std::uint64_t ArrayNamesMetadata(std::size_t names);
 // For one group of one step.
 [[nodiscard]] std::uint64_t AddedRanksMetadata(std::uint64_t before, std::uint64_t after);
 // A layout's place in a tiling, without its lists.

@@ -129,17 +129,10 @@ struct Fences {
   LogIndex all_before = 0;  // Nor can any that began before this.
 };
 
-// See steps/group_ranks.h.
-struct EarlierReleases {
-  std::optional<RankSet> in_other_size;   // Who released a step in a group of another size,
-  std::optional<RankSet> before_restart;  // and who in this size, but has restarted since.
-};
-
 // The groups that are to release it. steps/groups.h has its rules.
 struct StepHolders {
   std::vector<GroupProgress> groups;  // As in the declaration, and then its subscribers.
   bool awaits_subscriber = false;
-  std::map<std::uint32_t, EarlierReleases> released_earlier;  // By a declared group's place.
 };
 
 // rules/read_rules.cpp has its rules.

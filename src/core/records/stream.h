@@ -72,6 +72,7 @@ struct Group {
   Step reached = 0;          // Its ranks have opened or released only steps before this one.
   RankRuns<Behind> behind{};
   std::optional<Newcomers> newcomers{};
+  std::uint32_t size = GroupSizes::kNone;  // The one that it has had, as in GroupSizes.
 
   [[nodiscard]] bool IsOwedNews() const { return !behind.empty() || newcomers; }
 };
@@ -188,19 +189,12 @@ struct StreamNews {
   std::uint64_t gaps_told = 0;  // How often it has gone past lost steps. That begins no epoch.
 };
 
-// A declared group whose held steps have been dealt anew. steps/group_ranks.h has its rules.
-struct Resizing {
-  std::uint32_t ranks = 0;  // As last declared.
-  StepSet gone_on{};        // The ranks that have released some step since.
-  StepSet of_old_job{};     // Those from before it grew that have not restarted since.
-};
-
 // rules/read_rules.cpp has its rules.
 struct Readers {
   WithdrawnOpens withdrawn{};
   std::set<Retiree> retired{};
   std::map<std::string, RankRuns<Step>> read_to{};  // By group. See streams/read_marks.h.
-  std::map<std::string, Resizing> resized{};
+  std::map<std::string, RankRuns<bool>> scripts{};  // Likewise. True if one has been displaced.
 };
 
 // streams/news.h begins each attempt, and streams/doubt.h each era.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/basics.h"
 #include "core/records/group_sizes.h"
@@ -63,6 +64,7 @@ struct Subscriptions {
   GroupSizes
       sizes{};        // Of all that ever subscribed, and of declared ones whose notes were dropped.
   StepSet waiting{};  // See steps/waiting.h.
+  std::vector<std::uint32_t> arrays_had{};  // Sorted. See streams/array_names.h.
 
   [[nodiscard]] bool empty() const {
     return groups.empty() && left.empty() && others_left_at == 0 && sizes.by_hash.empty();

@@ -182,7 +182,6 @@ struct Tags<core::Stream> {
     field(641, stream.news.leavers);
     field(642, stream.readers.read_to);
     field(643, stream.subscriptions.waiting.strides);
-    field(644, stream.readers.resized);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
     field(692, stream.beginning.owed_end);
@@ -195,6 +194,8 @@ struct Tags<core::Stream> {
     field(870, stream.room.accepted_bytes);
     field(920, stream.news.gaps_told);
     field(950, stream.parting_note);
+    field(1020, stream.readers.scripts);
+    field(1021, stream.subscriptions.arrays_had);
     field(1080, stream.ancestors);
     field(1081, stream.roll_call);
   }
@@ -255,7 +256,6 @@ struct Tags<core::StagedStep> {
     field(410, staged.metadata.settled);
     field(640, staged.fill.late);
     field(641, staged.fill.returns);
-    field(643, staged.holders.released_earlier);
     field(645, staged.opens.dropped);
     field(646, staged.opens.awaited);
     field(770, staged.room.paused);

@@ -124,8 +124,9 @@ GroupReleases ReleasesOf(const Stream& stream, const ImportStep& import, const S
       declared ? import.releases.begin() + static_cast<std::ptrdiff_t>(place)
                : std::ranges::find(import.releases, group.subscriber, &GroupReleases::subscriber);
   if (found == import.releases.end()) return {};
-  const std::uint32_t ranks =
-      std::max(found->subscriber_ranks, declared ? staged.declaration().consumers[place].ranks : 0);
+  const std::uint32_t ranks = declared && found->subscriber_ranks == 0
+                                  ? staged.declaration().consumers[place].ranks
+                                  : found->subscriber_ranks;
   const bool done = found->ranks.size() == ranks;
   RankSet released{std::vector<bool>(group.released.members.size())};
   if (done) released.AddAll();
@@ -177,9 +178,12 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
                    std::min(attempt, stream.epochs.attempt), import.export_may_fit};
   for (std::size_t place = 0; place < shown.consumers.size(); ++place) {
     const std::uint32_t ranks = import.releases[place].subscriber_ranks;
-    if (ranks > staged.holders.groups[place].released.members.size()) {
-      SetRanks(context.state, staged, place, ranks);
-    }
+    const std::size_t dealt = staged.holders.groups[place].released.members.size();
+    // The group may have subscribed here with more.
+    if (ranks == 0 || (ranks < dealt && shown.consumers[place].ranks < dealt)) continue;
+    SetRanks(context.state, staged, place, ranks);
+    const auto noted = stream.news.groups.find(staged.GroupName(place));
+    if (noted != stream.news.groups.end()) AddSize(noted->second.size, ranks);
   }
   for (const GroupReleases& group : import.releases) {
     if (IsStillOwed(stream, staged, group)) {
@@ -214,7 +218,6 @@ void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& i
     const GroupReleases exported = ReleasesOf(context.stream, import, staged, group);
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
-    for (const Rank rank : exported.ranks) NoteReleaseBeforeRestart(staged, group, rank);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
       // A record has the true progress, in which a retired rank's releases do not count.
       if (!context.stream.origin) NoteProgress(context.stream, name, staged.step + 1);

@@ -14,7 +14,6 @@
 #include "core/records/metadata.h"
 #include "core/rules/imports.h"
 #include "core/rules/rules.h"
-#include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/lists.h"
@@ -25,6 +24,7 @@
 #include "core/steps/shared_values.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/array_names.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/early_pins.h"
 #include "core/streams/roster.h"
@@ -80,9 +80,8 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   FreeIfOnlyKept(context.state, context.stream, step);
   const std::uint64_t own = EmptyStepMetadata(*declaration) +
                             SubscribedGroupsMetadata(context.stream) + EmptyTilingMetadata();
-  const std::uint64_t marks =
-      SealMarksMetadata(context.stream, *declaration) +
-      GrownGroupsMetadata(context.state, context.stream, step, *declaration);
+  const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration) +
+                              NewArrayNamesMetadata(context.stream, *declaration);
   Status room;
   Growth growth;
   do {

@@ -52,6 +52,16 @@ Status CheckNotOutdated(const StreamContext& context, const Release& release,
   return Fail(std::move(error));
 }
 
+// Its step may be gone. One that is there may be dealt in another size than the subscription's.
+Status CheckOfPresentJob(const StreamContext& context, const Release& release) {
+  const std::string& group = release.consumer.group;
+  if (release.ranks == 0 || release.ranks == kReadsWholeSteps ||
+      !context.stream.steps.live.contains(release.step))
+    return CheckStatedRanks(context.name, context.stream, group, release.ranks);
+  return CheckDealtTo(context.state, context.stream, group, release.ranks, release.step,
+                      release.step);
+}
+
 // A script's `release` is a new reader, so only the ledger knows what its `next` was told.
 bool SawIncomplete(const Release& release, const StagedStep& staged) {
   const auto told = staged.opens.told_incomplete.find(release.consumer);
@@ -180,7 +190,8 @@ Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
   if (Status own = CheckNotTaken(state, context.name, context.stream, release); !own) return own;
-  if (IsOfPresentJob(context, release)) AcknowledgeGiveUp(context.stream, release);
+  const Status of_present_job = CheckOfPresentJob(context, release);
+  if (of_present_job) AcknowledgeGiveUp(context.stream, release);
   StagedStep* staged = state.FindLive(context.stream, release.step);
   if (staged == nullptr || staged->declared_at > release.as_of) {
     if (context.stream.history.freed.Has(release.step) || WasLost(context.stream, release.step))
@@ -188,18 +199,22 @@ Status Apply(StreamContext& context, const Release& release) {
     return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be released",
                 NameOf(context.name, release.step));
   }
+  // One that states no size may only repeat a release that was made before its group had two.
+  if (release.ranks != 0 && !of_present_job) return of_present_job;
   const Result<std::size_t> index = GroupOf(*staged, consumer);
   if (!index && !CheckNotLeft(context.name, context.stream, consumer.group)) return {};
   if (!index) return Fail(index.error());
   GroupProgress& group = staged->holders.groups[*index];
   if (group.released.Has(consumer.rank)) return {};
-  if (Status own = CheckOfPresentRanks(context, *staged, group, release); !own) return own;
+  if (!of_present_job) return of_present_job;
+  if (Status own = CheckOpenedSinceDealt(*staged, group, release); !own) return own;
   if (Status current = CheckNotOutdated(context, release, *staged); !current) return current;
   const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
   if ((staged->opens.dropped.erase(consumer) > 0 && release.blind) || release.opened_at != 0) {
     NoteReadAndReleased(context.stream, consumer, release.step);
+    if (!release.of_script) NoteScriptDisplaced(context.stream, consumer);
   }
 
   const bool gives_up = *verdict;
@@ -216,13 +231,10 @@ Status Apply(StreamContext& context, const Release& release) {
     NoteGiveUp(context.stream, release.step, consumer.group, group.released);
     group.released.AddAll();
   }
-  const bool in_doubt = NoteReleaseByOldJob(context.stream, *staged, *index, release);
   staged->opens.unpinned_at.erase(consumer);  // It can pin no more.
   ReckonStep(state, *staged);
   if (gives_up || staged->opens.pins.empty()) state.Touch(*staged);
   FreeIfReleased(state, *staged);
-  in_doubt ? NoteStillReads(state, context.stream, consumer)
-           : NoteGoneOn(state, context.stream, consumer);
   return {};
 }
 

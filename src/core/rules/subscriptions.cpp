@@ -14,6 +14,7 @@
 #include "core/steps/skips.h"
 #include "core/steps/waiting.h"
 #include "core/steps/workers.h"
+#include "core/streams/array_names.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -170,7 +171,7 @@ void NoteLeft(Subscriptions& subscriptions, const std::string& name, LogIndex no
 }
 
 LogIndex& ChangedAt(Subscriptions& subscriptions, const std::string& name) {
-  auto& [groups, left, others_left_at, sizes, waiting] = subscriptions;
+  auto& [groups, left, others_left_at, sizes, waiting, arrays_had] = subscriptions;
   if (groups.contains(name)) return groups.at(name).changed_at;
   return left.contains(name) ? left.at(name) : others_left_at;
 }
@@ -247,7 +248,6 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
     next->has_default_terms = subscribe.as_worker && terms == Subscription{};
     next->is_provisional = subscribe.is_provisional;
     next->has_rejoined = sizes.MayHaveHadOther(name, GroupSizes::kNone);
-    // While steps declare the group, its readers go by the model's word, and need state nothing.
     next->resized = sizes.MayHaveHadOther(name, terms.ranks) ||
                     (declared == nullptr && WasDeclaredWithOtherRanks(stream, name, terms.ranks));
   }
@@ -308,51 +308,10 @@ Status Apply(StreamContext& context, const Unsubscribe& unsubscribe) {
   return {};
 }
 
-Status CheckStatedRanks(const std::string& name, const Stream& stream, const std::string& group,
-                        std::uint32_t stated) {
-  const auto found = stream.subscriptions.groups.find(group);
-  if (found == stream.subscriptions.groups.end()) return {};
-  const std::uint32_t ranks = found->second.terms.ranks;
-  if (stated == ranks || (stated == 0 && !found->second.resized)) return {};
-  if (stated != 0) {
-    return Fail(Code::kConflict,
-                "group {} of stream {} now has ranks={}, and this caller has ranks={}; a job of "
-                "another size must stop, or subscribe with its own and then open new readers",
-                Quoted(group), Quoted(name), ranks, stated);
-  }
-  return Fail(
-      Code::kConflict,
-      "group {0} of stream {1} has changed its number of ranks to {2}, so each caller must "
-      "state its job's size. If that is {2}, add `--ranks {2}` to this command, or have this "
-      "client subscribe with ranks={2} and the group's other terms before it opens its "
-      "reader{3}. A job of another size must stop",
-      Quoted(group), Quoted(name), ranks, ranks == 1 ? " (in ADIOS2, set Subscribe)" : "");
-}
-
-bool IsOfPresentJob(const StreamContext& context, const Release& release) {
-  const auto passes = [&](std::uint32_t stated) {
-    return CheckStatedRanks(context.name, context.stream, release.consumer.group, stated)
-        .has_value();
-  };
-  if (release.ranks == 0) return passes(release.subscribed_ranks);
-  // Steps may declare the group with another number than it subscribed with.
-  const auto group = context.stream.news.groups.find(release.consumer.group);
-  return passes(release.ranks) ||
-         (group != context.stream.news.groups.end() && group->second.ranks == release.ranks);
-}
-
-Status CheckOfPresentRanks(const StreamContext& context, const StagedStep& staged,
-                           const GroupProgress& group, const Release& release) {
+Status CheckOpenedSinceDealt(const StagedStep& staged, const GroupProgress& group,
+                             const Release& release) {
   const auto& [name, rank] = release.consumer;
   const std::size_t ranks = group.released.members.size();
-  if (release.ranks != 0 && release.ranks != ranks) {
-    return Fail(Code::kConflict, "group {} has {} ranks for {}, so a job of {} cannot release it",
-                Quoted(name), ranks, staged.Name(), release.ranks);
-  }
-  if (release.ranks == 0) {
-    Status stated = CheckStatedRanks(context.name, context.stream, name, release.subscribed_ranks);
-    if (!stated) return stated;
-  }
   const LogIndex seen_at = release.opened_at != 0 ? release.opened_at : release.as_of;
   if (group.subscriber.empty() || seen_at >= group.since) return {};
   return Fail(
@@ -385,6 +344,7 @@ void RewindSubscriptions(Stream& stream, Step first) {
 void ImportSubscriptions(State& state, Stream& stream, const Stream& record, bool took_record) {
   const Subscriptions& portable = record.subscriptions;
   stream.subscriptions.sizes.NoteAll(portable.sizes);
+  NoteArrayNames(stream, record);
   for (const auto& [name, here] : stream.subscriptions.groups) {
     if (!portable.groups.contains(name) &&
         WasDeclaredWithOtherRanks(record, name, here.terms.ranks)) {

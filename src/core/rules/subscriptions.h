@@ -9,15 +9,9 @@ namespace sluice::core {
 [[nodiscard]] Status Apply(StreamContext& context, Subscribe& subscribe);
 [[nodiscard]] Status Apply(StreamContext& context, const Unsubscribe& unsubscribe);
 
-// Refuses a caller that has `stated` another number of ranks than its group's. One that has stated
-// none gives 0, and is refused once the group has been resized.
-[[nodiscard]] Status CheckStatedRanks(const std::string& name, const Stream& stream,
-                                      const std::string& group, std::uint32_t stated);
-// The same for a release, whose step may be gone.
-[[nodiscard]] bool IsOfPresentJob(const StreamContext& context, const Release& release);
 // Refuses a release that may be for another part of the step than the rank has now.
-[[nodiscard]] Status CheckOfPresentRanks(const StreamContext& context, const StagedStep& staged,
-                                         const GroupProgress& group, const Release& release);
+[[nodiscard]] Status CheckOpenedSinceDealt(const StagedStep& staged, const GroupProgress& group,
+                                           const Release& release);
 // Subscribing ends a group's retirements, so neither may come late and undo the other.
 [[nodiscard]] Status NoteRetirement(StreamContext& context, const Retire& retire);
 

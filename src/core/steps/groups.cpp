@@ -9,6 +9,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/skips.h"
 #include "core/steps/waiting.h"
+#include "core/streams/array_names.h"
 #include "core/streams/holders.h"
 
 namespace sluice::core {
@@ -30,9 +31,10 @@ bool TakesNumber(const Subscriber& subscriber, Step step) {
   return step >= subscriber.first && step % subscriber.terms.every == 0;
 }
 
-void NoteArrays(Subscriber& subscriber, const StagedStep& staged, bool declared) {
+void NoteArrays(const Stream& stream, Subscriber& subscriber, const StagedStep& staged,
+                bool declared) {
   if (subscriber.arrays_seen == ArraysSeen::kYes) return;
-  if (declared || Wants(subscriber, staged)) {
+  if (declared || Wants(subscriber, staged) || HasHadAnyOf(stream, subscriber.terms.arrays)) {
     subscriber.arrays_seen = ArraysSeen::kYes;
   } else if (TakesNumber(subscriber, staged.step)) {
     subscriber.arrays_seen = ArraysSeen::kNever;
@@ -44,7 +46,8 @@ void Deal(State& state, StagedStep& staged, const std::string& name, Subscriber&
           bool missed) {
   const Subscription& terms = subscriber.terms;
   std::optional<std::size_t> place = FindGroup(staged, name);
-  NoteArrays(subscriber, staged, place && staged.holders.groups[*place].subscriber.empty());
+  NoteArrays(state.streams.at(staged.stream), subscriber, staged,
+             place && staged.holders.groups[*place].subscriber.empty());
   if (!place) {
     if (!Wants(subscriber, staged)) return;
     place = AddGroup(state, staged, name, terms.ranks);
@@ -81,8 +84,12 @@ void ExtendSubscriptionsTo(State& state, Stream& stream, Step step) {
 
 void FixGroups(State& state, Stream& stream, StagedStep& staged) {
   Subscriptions& subscriptions = stream.subscriptions;
+  NoteArrayNames(stream, staged.declaration());
   for (const ConsumerGroup& group : staged.declaration().consumers) {
-    const std::uint32_t ranks = RanksDue(state, stream, staged, staged.holders.groups.size());
+    const auto subscriber = subscriptions.groups.find(group.name);
+    const bool subscribes = subscriber != subscriptions.groups.end();
+    const std::uint32_t ranks =
+        std::max(group.ranks, subscribes ? subscriber->second.terms.ranks : 0);
     staged.holders.groups.emplace_back().released.members.resize(ranks);
     if (const auto left = subscriptions.left.extract(group.name)) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
@@ -108,14 +115,13 @@ void KeepForSubscriber(State& state, Stream& stream, StagedStep& staged, const s
 
 void DealAgain(State& state, Stream& stream, const std::string& name, bool ends_waits) {
   const auto found = stream.subscriptions.groups.find(name);
+  const std::uint32_t ranks = PresentRanks(state, stream, name);
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
     StagedStep& staged = state.steps.at(generation);
     const std::optional<std::size_t> had = FindGroup(staged, name);
     const bool awaited = staged.holders.awaits_subscriber;
     if (had && staged.holders.groups[*had].subscriber.empty()) {
-      if (StillHolds(staged.holders.groups[*had])) {
-        SetRanks(state, staged, *had, RanksDue(state, stream, staged, *had));
-      }
+      if (StillHolds(staged.holders.groups[*had])) SetRanks(state, staged, *had, ranks);
     } else if (found != stream.subscriptions.groups.end()) {
       Subscriber& subscriber = found->second;
       Deal(state, staged, name, subscriber, /*missed=*/step < subscriber.terms_from && !awaited);

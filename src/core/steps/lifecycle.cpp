@@ -14,7 +14,6 @@
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
-#include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
@@ -128,7 +127,6 @@ StagedStep& CreateStep(State& state, const std::string& stream_name, Step step,
   staged.lists.room = std::min(stream.lists.table_bytes, staged.expected_bytes);
   staged.sealed.members.resize(staged.declaration().participants);
   FixGroups(state, stream, staged);
-  ResizeGroupsBefore(state, stream, step, staged.declaration());
 
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/steps/group_ranks.h"
 #include "core/steps/runs.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
@@ -291,7 +290,7 @@ Result<const StagedStep*> StepToRead(const State& state, const std::string& name
     return Fail(Code::kAlreadyFreed, "group {} has skipped {}, as its max_lag lets it",
                 Quoted(consumer.group), staged->Name());
   }
-  if (HasReleased(*staged, *group, consumer.rank)) {
+  if (staged->holders.groups[*group].released.Has(consumer.rank)) {
     return Fail(Code::kAlreadyFreed, "consumer {} of group {} has already released {}",
                 consumer.rank, Quoted(consumer.group), staged->Name());
   }
@@ -311,7 +310,7 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
     if (!FindGroup(staged, consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(staged, consumer);
     if (!group && unknown) return Fail(group.error());
-    if (group && !HasReleased(staged, *group, consumer.rank) && !skip.contains(step))
+    if (group && !staged.holders.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
       return &staged;
   }
   if (given_up) {

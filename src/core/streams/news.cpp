@@ -98,7 +98,7 @@ void MakeRoomForGroup(Stream& stream) {
       std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
   stream.readers.read_to.erase(oldest->first);
-  stream.readers.resized.erase(oldest->first);
+  stream.readers.scripts.erase(oldest->first);
   stream.news.groups.erase(oldest);
 }
 
@@ -146,6 +146,7 @@ Group& NoteGroup(Stream& stream, const ConsumerGroup& named) {
   }
   Group& group = stream.news.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
   Grow(group, named.ranks);
+  AddSize(group.size, named.ranks);
   return group;
 }
 
@@ -187,6 +188,7 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
   }
   KeepAsLeaver(stream.news, name, std::move(group->second));
   stream.readers.read_to.erase(name);
+  stream.readers.scripts.erase(name);
   stream.news.groups.erase(group);
 }
 

@@ -138,6 +138,7 @@ void ForgetWhenChanged(Subscriptions& subscriptions) {
 Subscriptions Portable(const Subscriptions& subscriptions) {
   Subscriptions portable{.groups = subscriptions.groups, .left = {}, .sizes = subscriptions.sizes};
   portable.waiting = subscriptions.waiting;
+  portable.arrays_had = subscriptions.arrays_had;
   for (Subscriber& subscriber : std::views::values(portable.groups)) {
     subscriber.lag.held.clear();
     subscriber.has_default_terms = subscriber.has_rejoined = false;

@@ -14,6 +14,16 @@ Step ReadTo(const Stream& stream, const Consumer& consumer) {
   return marks != stream.readers.read_to.end() ? marks->second.Find(consumer.rank).value_or(0) : 0;
 }
 
+// None if no script has read as the consumer.
+std::optional<bool> IsDisplaced(const Stream& stream, const Consumer& consumer) {
+  const auto marks = stream.readers.scripts.find(consumer.group);
+  return marks != stream.readers.scripts.end() ? marks->second.Find(consumer.rank) : std::nullopt;
+}
+
+void SetDisplaced(Stream& stream, const Consumer& consumer, bool displaced) {
+  stream.readers.scripts[consumer.group].Set(consumer.rank, consumer.rank + 1, displaced);
+}
+
 bool MayHaveOpened(const StagedStep& staged, const Consumer& consumer) {
   const std::optional<std::size_t> place = FindGroup(staged, consumer.group);
   if (!place || !staged.complete()) return false;
@@ -65,6 +75,31 @@ Status CheckSoleReader(const std::string& name, const Stream& stream, const Cons
               "two may lack steps. If both are meant to run, give each a group of its own. To go "
               "on with what is left, open a new reader",
               NameOf(name, read_to - 1), consumer.rank, Quoted(consumer.group));
+}
+
+void NoteScriptReads(Stream& stream, const Consumer& consumer) {
+  const auto group = stream.news.groups.find(consumer.group);
+  if (group == stream.news.groups.end() || consumer.rank >= group->second.ranks) return;
+  if (!IsDisplaced(stream, consumer).has_value()) SetDisplaced(stream, consumer, false);
+}
+
+void NoteScriptDisplaced(Stream& stream, const Consumer& consumer) {
+  if (IsDisplaced(stream, consumer).has_value()) SetDisplaced(stream, consumer, true);
+}
+
+void NoteScriptTold(Stream& stream, const Consumer& consumer) {
+  if (IsDisplaced(stream, consumer).has_value()) SetDisplaced(stream, consumer, false);
+}
+
+Status CheckScriptNotDisplaced(const std::string& name, const Stream& stream,
+                               const Consumer& consumer) {
+  if (!IsDisplaced(stream, consumer).value_or(false)) return {};
+  return Fail(
+      Code::kFenced,
+      "a program has read and released steps of stream {} as consumer {} of group {} since "
+      "a script did, so the script lacks those. If both are meant to run, give each a group "
+      "of its own. To go on with what is left, run `sluice confirm` for this consumer",
+      Quoted(name), consumer.rank, Quoted(consumer.group));
 }
 
 }  // namespace sluice::core

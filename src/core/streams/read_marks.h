@@ -4,6 +4,8 @@
 // has opened and released. A reader knows how much of that is its own doing, or was done before it
 // began. If there is more, another reader has had its share. A script opens and releases
 // in different processes. A release with no open at all, as an operator's is, counts for nothing.
+//
+// A script remembers nothing, so the stream notes for it that a program has read since it began.
 #pragma once
 
 #include "core/records/state.h"
@@ -21,5 +23,11 @@ void ForgetReadFrom(Stream& stream, Step first);
 // Refuses a reader that can account only for the steps before `known_to`.
 [[nodiscard]] Status CheckSoleReader(const std::string& name, const Stream& stream,
                                      const Consumer& consumer, Step known_to);
+
+void NoteScriptReads(Stream& stream, const Consumer& consumer);
+void NoteScriptDisplaced(Stream& stream, const Consumer& consumer);
+void NoteScriptTold(Stream& stream, const Consumer& consumer);
+[[nodiscard]] Status CheckScriptNotDisplaced(const std::string& name, const Stream& stream,
+                                             const Consumer& consumer);
 
 }  // namespace sluice::core

@@ -373,17 +373,15 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
 }
 
 Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline, const Instant& heard_at) {
-  return open.peeks ? Peek(std::move(open), deadline, heard_at)
-                    : Open(std::move(open), deadline, heard_at);
+  return open.peeks ? Peek(std::move(open), deadline) : Open(std::move(open), deadline, heard_at);
 }
 
-Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline, const Instant& heard_at) {
+Gateway::Answer Gateway::Peek(wire::Open open, Instant deadline) {
   OpenClock clock(*this, deadline);
   Generation noted{};
   for (bool current = false;;) {
     const Result<const core::StagedStep*> found = lookups_.StagedStepFor(open);
     if (found && ((*found)->complete() || PassesOver(open, **found))) co_return wire::Outcome();
-    NoteRunsOn(open, heard_at);
     if (found) {
       const core::StagedStep& staged = **found;
       open.pin.step = staged.step;
@@ -420,7 +418,7 @@ Gateway::Submitted Gateway::GiveUp(const wire::Open& open, Step step) {
                               .consumer = open.pin.consumer,
                               .saw_incomplete = true,
                               .as_of = state_.index,
-                              .subscribed_ranks = open.ranks};
+                              .ranks = open.ranks};
   return Submit(core::StreamCommand{open.stream, open.epoch, release, open.life});
 }
 
@@ -447,7 +445,6 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& 
       co_await given_up;
       continue;
     }
-    if (!(found && (*found)->complete())) NoteRunsOn(open, heard_at);
     const Instant give_up_at = clock.AnswerAt(open, found);
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
@@ -729,13 +726,6 @@ void Gateway::NoteAwaited(const std::string& stream) {
   if (awaited_.try_emplace(stream, self_.loop.Now() + kAwaitPeriod).second) {
     proposer_.Propose(core::AwaitStream{stream});
   }
-}
-
-void Gateway::NoteRunsOn(const wire::Open& open, Instant heard_at) {
-  if (self_.loop.Now() - heard_at > Timeouts(state_).writer_lease) return;
-  if (!lookups_.HoldsFinishedStep(open) || InOutage()) return;
-  const core::Resume waits{.consumer = open.pin.consumer, .is_new = false, .runs_on = true};
-  proposer_.Propose(core::StreamCommand{open.stream, open.epoch, waits, open.life});
 }
 
 void Gateway::Wake(const std::string& stream) {

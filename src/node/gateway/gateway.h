@@ -76,7 +76,7 @@ class Gateway {
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
   Answer Open(wire::Open open, Instant deadline, const Instant& heard_at);
-  Answer Peek(wire::Open open, Instant deadline, const Instant& heard_at);
+  Answer Peek(wire::Open open, Instant deadline);
   // Whether a Next has come back to a step that nobody can finish, and so gives it up.
   [[nodiscard]] bool PassesOver(const wire::Open& open, const core::StagedStep& staged) const;
   Submitted GiveUp(const wire::Open& open, Step step);
@@ -117,8 +117,6 @@ class Gateway {
   void NoteLastChance(Generation generation, Instant last_chance);
   // Has the ledger keep room for a stream that a reader waits for.
   void NoteAwaited(const std::string& stream);
-  // For a reader with no step to read. See core/steps/group_ranks.h.
-  void NoteRunsOn(const wire::Open& open, Instant heard_at);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);
 
   const Self& self_;

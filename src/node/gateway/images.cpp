@@ -6,7 +6,6 @@
 #include "core/catalogs/catalog_rules.h"
 #include "core/recovery/lineage.h"
 #include "core/rules/dormant_moves.h"
-#include "core/steps/group_ranks.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
@@ -86,8 +85,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     const core::StagedStep& staged = state.steps.at(generation);
     wire::StepImage& step = image.steps.emplace_back(ImageOf(state, stream, staged));
     for (const core::GroupProgress& group : staged.holders.groups) {
-      step.releases.push_back(
-          {core::LastingReleases(staged, step.releases.size()), group.gave_up, group.subscriber});
+      step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
       step.releases.back().deliveries =
           core::DeliveriesOf(state, staged, staged.GroupName(step.releases.size() - 1));
       if (!group.subscriber.empty() ||

@@ -140,7 +140,10 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     if (told && open.known_to) {
       told = core::CheckSoleReader(open.stream, stream, consumer, *open.known_to);
     }
-    return told.and_then([&] {
+    if (told && open.of_script && open.next_after && !is_worker) {
+      told = core::CheckScriptNotDisplaced(open.stream, stream, consumer);
+    }
+    Result<const core::StagedStep*> found = told.and_then([&] {
       if (is_worker) {
         return core::NextToTake(
             state_, open.stream, stream,
@@ -152,6 +155,13 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
                                     open.known_incomplete, !open.resumes)
                  : core::StepToRead(state_, open.stream, stream, open.pin.step, consumer);
     });
+    if (!told) return found;
+    // What Next passes over may have been released by a job of another size.
+    const Step next = found ? (*found)->step : kMaxStep;
+    return core::CheckDealtTo(state_, stream, consumer.group, open.ranks,
+                              open.next_after ? 0 : open.pin.step,
+                              open.next_after ? next : open.pin.step)
+        .and_then([&] { return found; });
   });
 }
 
@@ -279,11 +289,6 @@ bool Lookups::MustUseEveryHost() const {
 core::Waits& Lookups::waits() const {
   const std::pair now(state_.index, state_.outcomes_hash);
   return std::exchange(waits_at_, now) == now && waits_ ? *waits_ : waits_.emplace(state_);
-}
-
-bool Lookups::HoldsFinishedStep(const wire::Open& open) const {
-  const core::Stream* const stream = state_.FindStream(open.stream);
-  return stream != nullptr && core::HoldsFinishedStep(state_, *stream, open.pin.consumer);
 }
 
 bool Lookups::IsFinished(const std::string& name) const {

@@ -64,8 +64,6 @@ class Lookups {
     return state_.streams.at(staged.stream);
   }
 
-  // See core/steps/group_ranks.h.
-  [[nodiscard]] bool HoldsFinishedStep(const wire::Open& open) const;
   // The stream has no step and no writer, or is unknown.
   [[nodiscard]] bool IsFinished(const std::string& name) const;
   [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;

@@ -19,12 +19,12 @@ def test_added_analysis_rank_skips_backlog(lab: Lab, trigger: bool) -> None:
     read: list[list[int]] = [[] for _ in range(ranks)]
 
     def analyse(rank: int) -> None:
-        for step in second.connect().reader("ocean", "analysis", rank):
+        for step in second.connect().reader("ocean", "analysis", rank, ranks=ranks):
             read[rank] += [*(number for each in step.skipped for number in each), step.number]
             step.release()
 
     errors = [error_of(partial(analyse, rank)) for rank in range(ranks)]
     expect(
-        any(errors) or read == [list(range(6))] * ranks,
-        f"every rank ended cleanly, having read {read}",
+        not any(errors) and read == [list(range(6))] * ranks,
+        f"the ranks ended with {errors}, having read {read}",
     )

@@ -16,7 +16,7 @@ def test_discarded_step_grows_group_for_good(lab: Lab, trigger: bool, cure: str)
     with client.writer("s") as model:
         model.put(4, filled(8), declaration(8, consumers={"g": 2}))
     for rank in range(2):
-        for step in client.reader("s", "g", rank):
+        for step in client.reader("s", "g", rank, ranks=2):
             step.release()
     expect(
         eventually(lambda: not cluster.status()["buffers"], 5),

@@ -1,12 +1,10 @@
 """When a declared group grows, a rank that restarts gets the unfinished steps again (model.md).
 
-NoteRestarted runs only at a reader's first call, and does nothing unless the group has grown by
-then. So a new rank that waits in `Next` before the model declares its first step keeps its old
-release. It alone never gets that step, which is freed with its new part unread, and no error.
+A rank of the new job calls before the model has declared that job's first step.
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, wait_until
+from lab import Lab, declaration, error_of, expect, filled
 
 
 def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
@@ -17,12 +15,11 @@ def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
     assert lab.rank('client.reader("s", "g", 1).next().release(); print()').wait() == 0
 
     # The next job has four ranks, so rank 1 now reads a part that was rank 0's.
-    readers = [cluster.connect().reader("s", "g", rank) for rank in range(4)]
+    readers = [cluster.connect().reader("s", "g", rank, ranks=4) for rank in range(4)]
     if trigger:
-        readers[1].timeout = 1
-        waits = sluice.errors.NotYetError
-        wait_until(lambda: isinstance(error_of(readers[1].next), waits), "rank 1 to ask")
-        readers[1].timeout = sluice.DEFAULT_TIMEOUT
+        expect(
+            isinstance(error_of(readers[1].next), sluice.errors.ConflictError), "it passes step 0"
+        )
     with cluster.connect().writer("s") as model:
         model.put(1, filled(4), declaration(4, consumers={"g": 4}))
 

@@ -9,11 +9,10 @@ its user looking for a typo, when it is `every` that is out of step with the mod
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
-from sluice.errors import EndOfStreamError
+from lab import Lab, error_of, expect
+from sluice.errors import EndOfStreamError, NoSuchArrayError
 
 
-@open_bug("every_hides_declared_array")
 def test_every_hides_declared_array(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     client.subscribe("s", "maps", every=2 if trigger else 1, arrays=["ice"])
@@ -29,6 +28,21 @@ def test_every_hides_declared_array(lab: Lab, trigger: bool) -> None:
     while not (end := error_of(lambda: reader.next().release())):
         pass
     expect(
-        isinstance(end, EndOfStreamError) or "no step has had" not in str(end),
+        isinstance(end, EndOfStreamError),
         f"steps 1 and 3 have the array, and the reader gets {end!r}",
     )
+
+
+def test_a_group_that_subscribes_just_before_the_close(lab: Lab, trigger: bool) -> None:
+    """In the control, its array is mistyped."""
+    client = lab.up("--nodes", 3).connect()
+    writer = client.writer("s")
+    for step, name in enumerate(["ice", "sst"]):
+        if step == 1:
+            client.reader("s", "g").next().release()
+            client.subscribe("s", "maps", arrays=["ice" if trigger else "icy"])
+        layout = sluice.Declaration([sluice.Array(name, "uint8", (8,))], consumers={"g": 1})
+        writer.put(step, {name: np.ones(8, np.uint8)}, layout)
+    writer.close()
+    end = error_of(client.reader("s", "maps").next)
+    expect(isinstance(end, EndOfStreamError if trigger else NoSuchArrayError), end)

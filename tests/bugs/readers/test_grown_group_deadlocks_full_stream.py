@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-import sluice
 from lab import MIB, PATIENCE, Lab, declaration, error_of, eventually, expect, filled
+from sluice.errors import ConflictError, NotYetError
 
 
 @pytest.mark.parametrize("way", ["next", "poll", "any_of"])
@@ -19,8 +19,11 @@ def test_grown_group_deadlocks_full_stream(lab: Lab, trigger: bool, limit: str, 
     cluster = lab.up()
     size, backlog, queue_limit = (8, 2, 2) if limit == "queue_limit" else (12 * MIB, 2, 0)
     model = cluster.connect().writer("s")
-    clients = [cluster.connect() for _ in range(3)]
-    ranks = [client.reader("s", "g", rank, timeout=PATIENCE) for rank, client in enumerate(clients)]
+    clients = [cluster.connect() for _ in range(2)]
+    ranks = [
+        client.reader("s", "g", rank, ranks=2, timeout=PATIENCE)
+        for rank, client in enumerate(clients)
+    ]
 
     def read(rank: int, steps: int) -> None:
         for number in range(steps):
@@ -34,9 +37,11 @@ def test_grown_group_deadlocks_full_stream(lab: Lab, trigger: bool, limit: str, 
             return next(iter(clients[0].any_of(ranks[:1], timeout=PATIENCE))).number
         if way == "poll":
             ranks[0].timeout = 0.1
-            found: list[sluice.Step] = []
-            eventually(lambda: not error_of(lambda: found.append(ranks[0].next())))
-            return found[0].number
+            eventually(
+                lambda: not isinstance(error_of(lambda: ranks[0].next().unpin()), NotYetError)
+            )
+            ranks[0].timeout = PATIENCE
+            return ranks[0].open(backlog).number
         return ranks[0].next().number
 
     # Rank 1 is slow, so the stream is full. Rank 0 has read all of it.
@@ -51,13 +56,15 @@ def test_grown_group_deadlocks_full_stream(lab: Lab, trigger: bool, limit: str, 
     with ThreadPoolExecutor() as pool:
         quick = pool.submit(go_on)
         read(1, backlog)
-        for number in range(backlog) if trigger else []:
-            ranks[2].open(number).release()
 
         goes_on, status = eventually(put.done), cluster.sluice("status").text
         expect(goes_on, f"every rank has released every step, and the model waits:\n{status}")
         put.wait()
-        assert quick.result() == backlog
+        if trigger:
+            expect(isinstance(error_of(quick.result), ConflictError), "the old rank is not told")
+            assert clients[0].reader("s", "g", 0, ranks=3).next().number == backlog
+        else:
+            assert quick.result() == backlog
 
 
 def test_a_replaced_rank_that_had_waited_releases_nothing_for_its_successor(lab: Lab) -> None:
@@ -68,11 +75,10 @@ def test_a_replaced_rank_that_had_waited_releases_nothing_for_its_successor(lab:
     old.next().release()
     put = model.start_put(1, filled(8), declaration(8, consumers={"g": 3}, queue_limit=1))
     assert eventually(lambda: 1 in cluster.steps())
-    old.timeout = 1
-    assert eventually(lambda: isinstance(error_of(old.next), sluice.errors.NotYetError))
+    assert eventually(lambda: isinstance(error_of(old.next), ConflictError))
 
     for rank in (2, 1, 0):
-        step = cluster.connect().reader("s", "g", rank).next()
+        step = cluster.connect().reader("s", "g", rank, ranks=3).next()
         expect(step.number == 0, f"the new rank {rank} never gets its part of step 0")
         step.release()
     put.wait()

@@ -6,13 +6,13 @@ The old rank releases its backlog, and waits for the next step of the second str
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug, wait_until
+import sluice
+from lab import Lab, declaration, error_of, expect, filled, wait_until
 
 LIMIT = 3
 STEPS = LIMIT + 2
 
 
-@open_bug("grown_group_deadlocks_two_streams")
 def test_grown_group_deadlocks_two_streams(lab: Lab, trigger: bool) -> None:
     """In the control, the analysis opens the streams in the order in which the model puts them."""
     cluster = lab.up()
@@ -33,10 +33,12 @@ def test_grown_group_deadlocks_two_streams(lab: Lab, trigger: bool) -> None:
             released.append((rank, number))
 
     order = ("ice", "ocean") if trigger else ("ocean", "ice")
-    readers = [
-        [cluster.connect().reader(stream, "g", rank, timeout=20) for stream in order]
-        for rank in range(2)
-    ]
+
+    def readers_of(rank: int, ranks: int) -> list[sluice.Reader]:
+        own = cluster.connect()
+        return [own.reader(stream, "g", rank, ranks=ranks, timeout=20) for stream in order]
+
+    readers = [readers_of(0, 1), readers_of(1, 2)]
     run_model(range(LIMIT), 1)
     # The old rank is at work on step 0 as the model comes to the larger group.
     begun = [reader.open(0) for reader in readers[0]]
@@ -45,8 +47,9 @@ def test_grown_group_deadlocks_two_streams(lab: Lab, trigger: bool) -> None:
         model = pool.submit(run_model, range(LIMIT, STEPS), 2)
         wait_until(lambda: LIMIT in cluster.steps("ocean"), "the larger group's declaration")
         for step in begun:
-            step.release()
-        old = pool.submit(analyse, 0, range(1, STEPS))
+            step.unpin()
+        readers[0] = readers_of(0, 2)
+        old = pool.submit(analyse, 0, range(STEPS))
         wait_until(lambda: (0, LIMIT - 1) in released, "the old rank's backlog")
         added = pool.submit(analyse, 1, range(STEPS))
         wait_until(lambda: (1, LIMIT - 1) in released, "the added rank's backlog")
@@ -54,19 +57,3 @@ def test_grown_group_deadlocks_two_streams(lab: Lab, trigger: bool) -> None:
         expect(refusal is None, f"all have released steps 0 to 2, but the model gets {refusal!r}")
         old.result()
         added.result()
-
-
-def test_a_command_vouches_for_a_rank_that_waits_elsewhere(lab: Lab) -> None:
-    cluster = lab.up()
-    model, old = cluster.connect().writer("s"), cluster.connect().reader("s", "g", 0)
-    for number in range(2):
-        model.put(number, filled(4), declaration(4, consumers={"g": 1}))
-    first = old.open(0)
-    model.put(2, filled(4), declaration(4, consumers={"g": 2}))
-    first.release()
-    old.open(1).release()
-    added = cluster.connect().reader("s", "g", 1)
-    for number in range(2):
-        added.open(number).release()
-    cluster.sluice("release", "s", 0, "--group", "g", "--consumer", 0).must()
-    expect(cluster.steps() == [2], cluster.steps())

@@ -1,58 +1,20 @@
-"""A rank that runs on keeps its releases when its group grows, however it reads."""
-
-import os
+"""A rank that outlives a growth is told, however it reads, and then gets its new parts."""
 
 import pytest
 
-from lab import Lab, declaration, eventually, expect, filled, release
-
-LOOP = """
-    reader, seen = client.reader("s", "g", 0, timeout=20), []
-    while True:
-        try:
-            step = reader.next()
-        except sluice.errors.RewoundError as news:
-            seen = [number for number in seen if number < news.step]
-            continue
-        except sluice.errors.EndOfStreamError:
-            break
-        seen.append(step.number)
-        step.release()
-        if seen == [0]:
-            print(); input()
-    print(seen)
-"""
-BY_NUMBER = """
-    reader = client.reader("s", "g", 0, timeout=20)
-    reader.open(0).release()
-    print(); input()
-    reader.open(1).release()
-    print([0, 1])
-"""
-SCRIPT = """
-    import subprocess
-    seen = []
-    def command(*words):
-        return subprocess.run([SLUICE, *words, "--group=g", "--consumer=0"], stdout=subprocess.PIPE)
-    while (found := command("next", "s")).returncode == 0:
-        seen.append(int(found.stdout))
-        assert command("release", "s", str(seen[-1])).returncode == 0
-        if seen == [0]:
-            print(); input()
-    print(seen)
-"""
+from lab import Lab, declaration, error_of, eventually, expect, filled
+from sluice.errors import ConflictError
 
 
-@pytest.mark.parametrize("how", ["by_number", "rewound", "script", "old"])
-def test_growth_erases_releases(lab: Lab, trigger: bool, how: str) -> None:
+@pytest.mark.parametrize("stated", [None, 2])
+@pytest.mark.parametrize("how", ["next", "by_number", "rewound", "script"])
+def test_growth_erases_releases(lab: Lab, trigger: bool, how: str, stated: int | None) -> None:
     cluster = lab.up("--nodes", 3)
     client = cluster.connect()
     model = client.writer("s")
     model.put(0, filled(8), declaration(8, consumers={"g": 2}))
-    place = []
-    if how == "old":
-        place = ["env", f"PYTHONPATH={release('0.4.0')}/python:{os.environ['PYTHONPATH']}"]
-    ahead = lab.rank({"by_number": BY_NUMBER, "script": SCRIPT}.get(how, LOOP), *place)
+    ahead = cluster.connect().reader("s", "g", 0, ranks=stated)
+    ahead.next().release()
     if how == "rewound":
         client.rewind("s", 1)
         model = client.writer("s")
@@ -60,11 +22,23 @@ def test_growth_erases_releases(lab: Lab, trigger: bool, how: str) -> None:
     model.put(1, filled(8), declaration(8, consumers={"g": ranks}))
     model.close()
     for rank in range(1, ranks):
-        for step in client.reader("s", "g", rank):
+        for step in client.reader("s", "g", rank, ranks=ranks):
             step.release()
-    seen = ahead.communicate(b"\n", timeout=60)[0].decode().strip()
-    expect(seen == "[0, 1]", f"rank 0 was given the steps {seen}")
-    expect(
-        eventually(lambda: not cluster.status()["buffers"], 5),
-        "every rank has released step 0, and it is not freed",
-    )
+
+    if how == "script":
+        size = ("--ranks", stated) if stated else ()
+        got = cluster.sluice("next", "s", "--group", "g", "--consumer", 0, *size)
+        told = got.code != 0 and "ranks" in str(got)
+    else:
+        if how == "rewound":
+            error_of(lambda: ahead.open(1).unpin())
+        error = error_of(ahead.next if how == "next" else lambda: ahead.open(1))
+        told = isinstance(error, ConflictError) and "ranks" in str(error)
+    expect(told == trigger, f"rank 0 was told: {told}")
+
+    seen = []
+    for step in client.reader("s", "g", 0, ranks=ranks):
+        seen.append(step.number)
+        step.release()
+    expect(seen == ([0, 1] if trigger else [1]), f"rank 0 was then given the steps {seen}")
+    expect(eventually(lambda: not cluster.steps(), 5), "all have released step 0, and it stays")

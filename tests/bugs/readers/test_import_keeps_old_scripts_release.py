@@ -11,7 +11,7 @@ def test_import_keeps_old_scripts_release(lab: Lab, trigger: bool) -> None:
     cluster = lab.up()
     with cluster.connect().writer("s") as model:
         model.put(0, filled(4), declaration(4, consumers={"g": 2}))
-        old = ("--group", "g", "--consumer", 1)
+        old = ("--group", "g", "--consumer", 1, "--ranks", 2)
         cluster.sluice("get", "s", 0, *old, "--array", "a", "-o", "-").must()
         model.put(1, filled(4), declaration(4, consumers={"g": 4}))
         cluster.sluice("release", "s", 0, *old).must()

@@ -28,7 +28,7 @@ def test_old_job_releases_for_grown_group(lab: Lab, trigger: bool) -> None:
     old.stdout.readline()
     old.kill()
     for rank in range(4):
-        for step in client.reader("s", "g", rank):
+        for step in client.reader("s", "g", rank, ranks=4):
             read[step.number] |= {2 * rank, 2 * rank + 1}
             step.release()
     unread = {

@@ -5,10 +5,11 @@ The old job is still working through its backlog when the model declares the gro
 
 import pytest
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
+from sluice.errors import ConflictError
 
 OLD_RANK = """
-    step = client.reader("s", "g", 1).next()
+    step = client.reader("s", "g", 1, ranks=2).next()
     step.read()
     print()
     input()
@@ -30,7 +31,7 @@ def test_old_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
     assert old.returncode == 0
 
     # The next job has four ranks, so rank 1 now reads a part that was rank 0's.
-    readers = [cluster.connect().reader("s", "g", rank) for rank in range(4)]
+    readers = [cluster.connect().reader("s", "g", rank, ranks=4) for rank in range(4)]
     read: list[list[int]] = [[] for _ in readers]
     for own, reader in zip(read, readers, strict=True):
         for step in reader:
@@ -45,7 +46,7 @@ def test_a_new_rank_of_a_grown_group_keeps_its_releases(lab: Lab) -> None:
         for number, ranks in enumerate([2, 2, 4]):
             model.put(number, filled(4), declaration(4, consumers={"g": ranks}))
     for number in range(3):
-        step = cluster.connect().reader("s", "g", 1).next()
+        step = cluster.connect().reader("s", "g", 1, ranks=4).next()
         expect(step.number == number, f"a restarted rank gets step {step.number} again")
         step.release()
 
@@ -53,17 +54,20 @@ def test_a_new_rank_of_a_grown_group_keeps_its_releases(lab: Lab) -> None:
 def replace_job(lab: Lab, *, old_steps: int) -> None:
     """The new job's other ranks finish step 0 before rank 1 has made its first call."""
     cluster = lab.up()
-    old = cluster.connect().reader("s", "g", 1)
+    old = cluster.connect().reader("s", "g", 1, ranks=2)
     with cluster.connect().writer("s") as model:
         for number in range(2):
             model.put(number, filled(4), declaration(4, consumers={"g": 2}))
         first = old.next()
         model.put(2, filled(4), declaration(4, consumers={"g": 4}))
-    for number in range(old_steps):
+    for number in range(min(old_steps, 2)):
         (old.next() if number else first).release()
+    if old_steps > 2:
+        for call in (old.next, lambda: old.release(2)):
+            expect(isinstance(error_of(call), ConflictError), "the old job has the new one's step")
     old.close()
     for rank in (0, 2, 3, 1):
-        step = cluster.connect().reader("s", "g", rank).next()
+        step = cluster.connect().reader("s", "g", rank, ranks=4).next()
         expect(step.number == 0, f"the new rank {rank} never gets its part of step 0")
         step.release()
 
@@ -72,7 +76,6 @@ def test_slow_successor_of_old_rank_skips_step(lab: Lab, trigger: bool) -> None:
     replace_job(lab, old_steps=2 if trigger else 0)
 
 
-@open_bug("old_job_reads_step_of_grown_group")
 def test_old_job_reads_step_of_grown_group(lab: Lab, trigger: bool) -> None:
     replace_job(lab, old_steps=3 if trigger else 2)
 
@@ -87,6 +90,9 @@ def test_ranks_that_run_on_free_a_grown_groups_backlog(lab: Lab, order: tuple[in
         for reader in readers[:2]:
             reader.next().release()
         model.put(4, filled(4), declaration(4, consumers={"g": 3}))
+    for reader in readers:
+        expect("`ranks`" in str(error_of(reader.next)), "a reader goes on without saying its size")
+    readers = [cluster.connect().reader("s", "g", rank, ranks=3) for rank in range(3)]
     for number in range(1, 5):
         for rank in order:
             step = readers[rank].next()

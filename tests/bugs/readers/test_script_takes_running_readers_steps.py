@@ -27,7 +27,6 @@ def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
     )
 
 
-@open_bug("program_takes_scripts_steps")
 def test_program_takes_scripts_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     for number in range(3):
@@ -37,11 +36,12 @@ def test_program_takes_scripts_steps(lab: Lab, trigger: bool) -> None:
     if trigger:
         cluster.connect().reader("s", "consumers").next().release()
     got = cluster.sluice("next", "s", "--consumer", 0)
-    expect(got.code != 0 or int(got.out) == 1, got)
+    expect("sluice confirm" in str(got) if trigger else int(got.out) == 1, got)
+    expect((got.code != 0) == trigger, got)
 
 
 def test_a_script_may_hand_its_consumer_to_a_program_and_go_on(lab: Lab) -> None:
-    """It makes the calls of the test above, from the same job and the same parent process."""
+    """It makes the calls of the test above, and says that it knows."""
     cluster = lab.up("--nodes", 3)
     for number in range(3):
         cluster.put(number, b"x")
@@ -49,7 +49,27 @@ def test_a_script_may_hand_its_consumer_to_a_program_and_go_on(lab: Lab) -> None
     script = f"""
         {SLUICE} get s 0 --consumer 0 -o first && {SLUICE} release s 0 --consumer 0 &&
         {sys.executable} -c '{program}' &&
-        {SLUICE} next s --consumer 0
+        {SLUICE} confirm s --consumer 0 && {SLUICE} next s --consumer 0
     """
     got = run("sh", "-c", script, env={"SLURM_JOB_ID": "7"})
     expect(got.code == 0 and int(got.out) == 2, got)
+
+
+@open_bug("second_reader_takes_lower_steps")
+def test_second_reader_takes_lower_steps(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    for number in range(5):
+        cluster.put(number, b"x")
+    cluster.sluice("close", "s").must()
+    first, seen = cluster.connect().reader("s", "consumers"), [0, 4]
+    for number in seen:
+        first.open(number).release()
+    for step in cluster.connect().reader("s", "consumers") if trigger else []:
+        step.release()
+
+    def read() -> None:
+        for step in first:
+            seen.append(step.number)
+            step.release()
+
+    expect(error_of(read) or len(seen) == 5, f"the first ended cleanly with the steps {seen}")

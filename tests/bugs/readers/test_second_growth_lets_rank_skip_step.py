@@ -1,7 +1,6 @@
 """When a declared group grows, a rank that restarts gets the unfinished steps again (model.md).
 
-The group has grown once before, and that job has long caught up. The old job stops before it
-reaches a step that declares the larger group, as the manual asks.
+The group has grown once before, and that job has long caught up.
 """
 
 from lab import Lab, declaration, expect, filled
@@ -16,7 +15,7 @@ def test_second_growth_lets_rank_skip_step(lab: Lab, trigger: bool) -> None:
 
     put(0, 1 if trigger else 2)
     put(1, 2)
-    old = [cluster.connect().reader("s", "g", rank) for rank in range(2)]
+    old = [cluster.connect().reader("s", "g", rank, ranks=2) for rank in range(2)]
     for reader in old * 2:
         reader.next().release()
     assert cluster.steps() == []
@@ -30,6 +29,6 @@ def test_second_growth_lets_rank_skip_step(lab: Lab, trigger: bool) -> None:
 
     # The next job has four ranks, of which rank 1 is the last to start.
     for rank in (0, 2, 3, 1):
-        step = cluster.connect().reader("s", "g", rank).next()
+        step = cluster.connect().reader("s", "g", rank, ranks=4).next()
         expect(step.number == 2, f"rank {rank} never gets step 2, and {cluster.steps()} are left")
         step.release()

@@ -30,7 +30,7 @@ def test_silent_any_of_frees_successors_step(lab: Lab, trigger: bool) -> None:
 
     client.declare("s", 1, declaration(4, consumers={"g": 4}))
     for rank in (0, 2, 3):
-        cluster.connect().reader("s", "g", rank).next().release()
+        cluster.connect().reader("s", "g", rank, ranks=4).next().release()
     model.put(1, filled(4))
-    step = cluster.connect().reader("s", "g", 1).next()
+    step = cluster.connect().reader("s", "g", 1, ranks=4).next()
     expect(step.number == 0, f"the new rank 1 never gets step 0, and {cluster.steps()} are left")

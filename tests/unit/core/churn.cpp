@@ -48,7 +48,7 @@ core::Command Churn::Invent() {
     const core::Stream& record = rig_.StreamOf(stream);
     const auto& groups = record.subscriptions.groups;
     const auto found = groups.find(release->consumer.group);
-    if (found != groups.end()) release->subscribed_ranks = found->second.terms.ranks;
+    if (found != groups.end()) release->ranks = found->second.terms.ranks;
   }
   return rig_.About(stream, std::move(action));
 }

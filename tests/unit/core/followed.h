@@ -67,6 +67,7 @@ struct Followed {
     while (const Result<Step> step = Next(consumer)) {
       Open(consumer, *step);
       Must(core::Release{.step = read.emplace_back(*step), .consumer = consumer, .ranks = ranks});
+      if (testing::Test::HasFailure()) break;
     }
     return read;
   }

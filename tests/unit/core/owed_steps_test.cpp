@@ -80,50 +80,6 @@ TEST_F(OwedSteps, AreNotAbortedByTheLeaderOnceAFullGroupHasJoined) {
   EXPECT_THAT(ocean_.Live(), ElementsAre(0));
 }
 
-TEST_F(OwedSteps, GoToAllRanksOfAGroupThatHasGrown) {
-  ocean_.declaration.consumers = {{"g", 2}, {"other"}};
-  ASSERT_TRUE(ocean_.Puts(0, 3));
-  for (const Rank rank : {0, 1}) Read({"g", rank}, 0);
-  Read({"g", 1}, 1);
-  ocean_.declaration.consumers = {{"g", 3}};
-  ASSERT_TRUE(ocean_.Puts(3, 4));
-  EXPECT_EQ(ocean_.Next({"g", 1}), 2);
-  BeginReading({"g", 1});
-  for (const Rank rank : {0, 1, 2}) EXPECT_THAT(ocean_.ReadAll({"g", rank}), ElementsAre(1, 2, 3));
-}
-
-TEST_F(OwedSteps, StayUntilARankOfAGrownGroupShowsThatItRunsOn) {
-  ocean_.declaration.consumers = {{"g", 2}};
-  ASSERT_TRUE(ocean_.Puts(0, 1));
-  Read({"g", 1}, 0);
-  ocean_.declaration.consumers = {{"g", 3}};
-  ASSERT_TRUE(ocean_.Puts(1, 2));
-  BeginReading({"g", 0});
-  for (const Rank rank : {0, 2}) Read({"g", rank}, 0);
-  EXPECT_THAT(ocean_.Live(), ElementsAre(0, 1));
-  Read({"g", 1}, 1);
-  EXPECT_THAT(ocean_.Live(), ElementsAre(1));
-}
-
-TEST_F(OwedSteps, StayForTheRanksThatAGroupHasLost) {
-  ocean_.declaration.consumers = {{"g", 2}};
-  ASSERT_TRUE(ocean_.Puts(0, 1));
-  ocean_.declaration.consumers = {{"g", 1}};
-  ASSERT_TRUE(ocean_.Puts(1, 2));
-  EXPECT_THAT(ocean_.ReadAll({"g", 0}), ElementsAre(0, 1));
-  EXPECT_THAT(ocean_.ReadAll({"g", 1}), ElementsAre(0));
-}
-
-TEST_F(OwedSteps, GoToAsManyRanksAsHaveSubscribedUntilThoseLeave) {
-  ocean_.Subscribe("g", {.ranks = 2});
-  ocean_.declaration.consumers = {{"g", 1}};
-  ASSERT_TRUE(ocean_.Puts(0, 2));
-  EXPECT_THAT(ocean_.ReadAll({"g", 1}), ElementsAre(0, 1));
-  ocean_.Must(core::Unsubscribe{"g"});
-  EXPECT_THAT(ocean_.ReadAll({"g", 0}), ElementsAre(0, 1));
-  EXPECT_THAT(ocean_.Live(), IsEmpty());
-}
-
 TEST_F(OwedSteps, AGroupThatLeavesAndReturnsIsToldOfARewindOnce) {
   ocean_.Subscribe("g");
   ASSERT_TRUE(ocean_.Puts(0, 6));

@@ -10,6 +10,7 @@
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
 #include "core/rules/dormant_moves.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/portable.h"
@@ -125,8 +126,7 @@ TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
   ocean_.Subscribe("g");
   for (const Step step : {0, 1}) {
     ocean_.Open({"g"}, step);
-    core::Release release{
-        .step = step, .consumer = {"g"}, .opened_at = opened_at, .subscribed_ranks = 1};
+    core::Release release{.step = step, .consumer = {"g"}, .opened_at = opened_at, .ranks = 1};
     EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
     release = {.step = step, .consumer = {"g"}, .blind = true};
     EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
@@ -137,9 +137,9 @@ TEST_F(Subscriptions, AReleaseThatMayBeTheOldJobsMustSayItsRanks) {
   }
   core::Release unopened{.step = 2, .consumer = {"g"}};
   EXPECT_EQ(ocean_.Refusal(unopened), Code::kConflict);
-  unopened.subscribed_ranks = 2;
+  unopened.ranks = 2;
   EXPECT_EQ(ocean_.Refusal(unopened), Code::kConflict);
-  unopened.subscribed_ranks = 1;
+  unopened.ranks = 1;
   ocean_.Must(unopened);
   EXPECT_THAT(ocean_.Live(), IsEmpty());
 }
@@ -158,7 +158,10 @@ TEST_F(Subscriptions, AStepMayDeclareOtherRanksThanItsReadersSubscribedWith) {
   ocean_.declaration.consumers = {{"g", 2}};
   ASSERT_TRUE(ocean_.Puts(0, 1));
   for (const Rank rank : {0, 1}) {
-    ocean_.Must(core::Release{.step = 0, .consumer = {"g", rank}, .subscribed_ranks = 1});
+    core::Release release{.step = 0, .consumer = {"g", rank}, .ranks = 1};
+    EXPECT_EQ(ocean_.Refusal(release), Code::kConflict);
+    release.ranks = rank == 0 ? core::kReadsWholeSteps : 2;
+    ocean_.Must(release);
   }
   EXPECT_THAT(ocean_.Live(), IsEmpty());
 }
@@ -186,7 +189,7 @@ TEST_F(Subscriptions, CannotWeakenADeclaredGroupOrFailAPut) {
   ASSERT_TRUE(ocean_.Puts(0, 4));
   EXPECT_EQ(ocean_.Refusal(core::Subscribe{"analysis", {}}), Code::kConflict);
   ocean_.Must(core::Unsubscribe{"analysis"});
-  EXPECT_THAT(ocean_.ReadAll({"analysis", 1}), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(ocean_.ReadAll({"analysis", 1}, 2), ElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(Subscriptions, LateCommandsUndoNothing) {
