@@ -1,5 +1,6 @@
 // Release 0.5.0 noted only a group's largest size, and let releases of two sizes count together
 // until one of their ranks restarted.
+#include "core/budget/dormancy.h"
 #include "core/budget/reckoning.h"
 #include "core/steps/lifecycle.h"
 #include "core/streams/holders.h"

@@ -13,6 +13,9 @@ import sluice
 from sluice import Array, errors
 from support import MIB, declare, held_steps, put_steps, read_all, running_cluster, skip_all
 
+# An open is refused by the subscription, and a release by its step.
+OF_TWO_RANKS = "ranks=1, and this caller has ranks=2|has 1 ranks for .*, so a job of 2 cannot"
+
 
 def command(cluster: Path, *words: object, code: int = 0) -> str:
     arguments = ["sluice", "--cluster", str(cluster), *map(str, words)]
@@ -56,7 +59,7 @@ def test_a_rank_reads_a_step_again_once_its_group_is_cut_anew(
     step = reader.next()
     assert client.subscribe(stream, "g", ranks=1) == 0
     for call in (step.release, lambda: reader.release(0), lambda: reader.release(1), reader.next):
-        with pytest.raises(errors.ConflictError, match="ranks=1, and this caller has ranks=2"):
+        with pytest.raises(errors.ConflictError, match=OF_TWO_RANKS):
             call()
     assert read_all(client.reader(stream, "g")) == [0, 1]
 
@@ -100,7 +103,7 @@ def test_a_new_reader_of_a_resized_group_needs_a_client_that_subscribed(
         if leaves:
             client.unsubscribe(stream, "g")
         client.subscribe(stream, "g", ranks=1)
-        for job, told in ((old, "caller has ranks=2"), (silent, "subscribe with ranks=1")):
+        for job, told in ((old, OF_TWO_RANKS), (silent, "`ranks` set to 1")):
             with pytest.raises(errors.ConflictError, match=told):
                 job.reader(stream, "g").next()
             with pytest.raises(errors.ConflictError, match=told):
