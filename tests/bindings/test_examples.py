@@ -119,9 +119,9 @@ def test_the_manual_quotes_tested_code(page: str) -> None:
     def unindented(text: str) -> str:
         return re.sub(r"^ +", "", text, flags=re.MULTILINE)
 
-    files = [
-        file for pattern in ("*.c", "*.cpp", "*.f90", "*.py") for file in EXAMPLES.rglob(pattern)
-    ]
+    folders = (EXAMPLES, ROOT / "tests/bindings/together")
+    patterns = ("*.c", "*.cpp", "*.f90", "*.py")
+    files = [file for top in folders for pattern in patterns for file in top.rglob(pattern)]
     tested = unindented("".join(file.read_text() for file in files))
     manual = (ROOT / "docs" / page).read_text()
     # The Python package's test_docs.py runs the Python of these two pages itself.

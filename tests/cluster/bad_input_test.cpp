@@ -169,6 +169,9 @@ TEST_F(BadInput, BytesPastWhatWasDeclaredAreRefused) {
   const Writer& writer = flow().writer();
   EXPECT_TRUE(
       FailsWith(writer.Put(1, declaration(), {{Junk(0, 11)}}), Code::kInvalidArgument, "80 bytes"));
+  Must(writer.Put(1, declaration(), {{Junk(0, 6)}}, {.seal = false}));
+  EXPECT_TRUE(
+      FailsWith(writer.Put(1, declaration(), {{Junk(6, 5)}}), Code::kInvalidArgument, "80 bytes"));
   Must(flow().client().Abort(flow().stream(), 1));
 }
 

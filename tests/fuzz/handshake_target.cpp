@@ -36,7 +36,7 @@ bool Accepts(const Talk& talk) {
   for (const Bytes& head : talk.heads) stranger->Send(head);
   Check(world.RunUntil([&] { return guarded->closed.has_value(); }), "a stranger is hung up on");
   Check(guarded->frames.empty(), "nothing from a stranger is delivered");
-  return guarded->closed->message.ends_with("different cluster keys");
+  return guarded->closed->message.find("different cluster keys") != std::string::npos;
 }
 
 // A message of the given kind, in the envelope that docs/formats.md describes.

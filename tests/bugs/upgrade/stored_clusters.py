@@ -9,6 +9,7 @@ import shutil
 import socket
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,13 +30,15 @@ def values(step: int) -> NDArray[np.uint8]:
     return ((np.arange(STEP_BYTES) // 4096 * 7 + step) % 251).astype(np.uint8)
 
 
-def put(client: sluice.Client, stream: str, step: int, ranks: tuple[int, ...] = (0, 1)) -> None:
+def put(
+    client: sluice.Client, stream: str, step: int, ranks: tuple[int, ...] = (0, 1), **options: Any
+) -> None:
     array = sluice.Array("field", "uint8", (STEP_BYTES,), units="K")
     timeout = 1 if stream == "stalled" else 3600
     declared = sluice.Declaration([array], participants=2, consumers={"g": 1}, fill_timeout=timeout)
     for rank in ranks:
         piece = sluice.Piece("field", values(step)[rank * HALF :][:HALF], (rank * HALF,))
-        writer = client.writer(stream, rank)
+        writer = client.writer(stream, rank, **options)
         writer.put(step, [piece], declared)
         writer.detach()
 

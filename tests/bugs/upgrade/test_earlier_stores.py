@@ -43,7 +43,9 @@ def finish_and_read_all(cluster: LocalCluster, store: str) -> None:
     put(client, "ocean", 12)  # The first half is a repeat.
     read(ocean, range(12, 13))
 
-    put(client, "stalled", 0, ranks=(1,))
+    with pytest.raises(errors.InvalidArgumentError, match=r"--name 'before-0\.6\.0'"):
+        put(client, "stalled", 0, ranks=(1,))
+    put(client, "stalled", 0, ranks=(1,), run="before-0.6.0")
     read(client.reader("stalled", "g"), range(1))
 
     rewound = client.reader("rewound", "g")

@@ -145,7 +145,8 @@ TEST_F(HandshakeTest, NobodyInBetweenCanLowerTheVersion) {
   upstream.Adopt(client_.Connect(address_));
   world_.RunFor(10ms);
   Bytes hello = io::BytesOf(relay.heads.at(0));
-  std::byte& newest = hello[hello.size() - 3];  // Before the ends of its two structs.
+  // Before the end of its struct, and the release with its number, its length and the hello's end.
+  std::byte& newest = hello[hello.size() - Version().size() - 5];
   ASSERT_EQ(std::exchange(newest, std::byte{4}), std::byte{6});
   upstream.channel->Send({hello});
   world_.RunFor(10ms);
