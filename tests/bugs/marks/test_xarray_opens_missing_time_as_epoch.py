@@ -31,7 +31,7 @@ DAYS = "days since 2000-01-01"
 def shown(folder: str) -> dict[str, Any]:
     """By both releases of xarray, if the current one has cftime."""
     found: dict[str, Any] = json.loads(run(sys.executable, "-c", SHOW, folder).must().text)
-    if run(CURRENT, "-c", "import cftime").code == 0:
+    if CURRENT.exists() and run(CURRENT, "-c", "import cftime").code == 0:
         assert json.loads(run(CURRENT, "-c", SHOW, folder).must().text) == found
     return found
 
