@@ -39,6 +39,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Opening an earlier release's ledger](migration.md) | Each release's ledger is a sealed archive that replays its own log. Its state is converted by structure |
 | [A protocol that linked models can keep](client-protocol.md) | Numbered fields, a negotiated version, and commands that the gateway translates |
 | [Sealing 0.4.0](sealing-0.4.0.md) | Catalogs keep a format of their own, since lost pages are made again byte for byte |
+| [Programs of other releases](programs-of-other-releases.md) | They are linked again, a refusal names both releases, and C++ names have a version for each |
 
 ## Steps and streams
 
@@ -60,7 +61,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Calling a live producer lost](leases.md) | Only silence that the leader could have heard through counts |
 | [What a renewal says](what-a-renewal-says.md) | It lists the client's pins, and an excuse stands until one comes without it |
 | [Renewing a lease through the voters](renewing-through-voters.md) | A rank is blamed only if it had a way to be heard |
-| [One owner for a rank, and one run for a step](one-owner-and-one-run.md) | An open fences earlier writers, and a fenced writer that still calls shows a second copy |
+| [One owner for a rank, and one run for a step](one-owner-and-one-run.md) | An open fences earlier writers. Its guesses at runs are superseded by [names](named-writers.md) |
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
 | [Finding a reader's cells](directory-of-lists.md) | The nodes keep a directory of a step's lists, which they can always make again |
@@ -73,6 +74,10 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [An ensemble beside a greedy neighbour](ensembles.md) | 155 streams, and why backlogs do not give way on the links |
 | [Room for what nobody has declared](undeclared-needs.md) | Which needs admission can foresee, and why no rule covers every program |
 | [Who is owed a step](who-is-owed-a-step.md) | Subscribing frees no waiting step unasked, and a second reader of one consumer is told |
+| [A run is named, and not guessed](named-writers.md) | No name comes from a launcher, and a run adds to another's step only once it has repeated it |
+| [Naming a launch](sluice-run.md) | `sluice run`, and what each launcher forwards |
+| [Opening with a communicator](collective-open.md) | One collective operation, so that the library links no MPI |
+| [Readers say their size](readers-sizes.md) | A step is dealt to a group in one size, and a reader of the present size takes over the backlog |
 
 ## Moving bytes
 
@@ -151,6 +156,9 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Folders and mounts](folders-and-mounts.md) | A node writes nothing beneath a bare mount point, and follows mounts while it runs |
 | [What no survivor knows](what-no-survivor-knows.md) | Why five answers after a loss past the parity cannot be better |
 | [Never destroying what may be the only copy](only-copies.md) | Files stay until their end is on disk, consent names its loss, and a folder is known by its last start |
+| [Flash names its history](flash-history.md) | How a node tells a restore from an old job's flash |
+| [What proves a reboot](proof-of-a-reboot.md) | A log that has stayed in memory is kept, and a salvage waits for memory that is only out of sight |
+| [A copy is no witness](copies-as-witnesses.md) | The copy on disk says so itself, and counts as one with its source until a second witness agrees |
 
 ## Commands, sites and languages
 
@@ -182,6 +190,11 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [How arrays are stored](stored-forms.md) | One list of marks, and a record of each array's stored type |
 | [Judging an import](judging-imports.md) | Every step is judged before anything changes, and a restore's rewind has a kind of its own |
 | [When an ADIOS2 stream ends](when-an-adios2-stream-ends.md) | What `Close` means for a program that appends |
+| [A turn or a restart](adios2-turns.md) | How the ADIOS2 plugin knows whose run it is, with no launcher's variables |
+| [The fate of each step](fates-of-steps.md) | Doubted and lost numbers, a restore's roll call, and why an export that missed a rewind has no fix |
+| [What xarray misreads](what-xarray-misreads.md) | Missing times, and integers beyond 2^53 |
+| [An archive's times, places and signs](archive-coordinates.md) | What CF's attributes mean for `--arrays`, means and maxima, and why CDO needs a conversion |
+| [No wrong row stands](masked-rows.md) | Masking a period, the streams that a folder has left, and missed steps |
 
 ## Checking
 

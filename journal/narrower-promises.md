@@ -47,6 +47,27 @@ Nobody listed these when they were made. A review of the manual's changes found 
 The manual's ensemble reader releases the steps that a rewind brings again. An `Open` that waits behind its own consumer's steps still only waits. Failing it would be a guess, since another thread or process of
 that consumer may be about to release them.
 
+## In 0.6.0
+
+Most of these put a refusal or a wait in the place of a guess.
+
+| 0.5.0 said | Now | Why |
+|---|---|---|
+| Programs of 0.4.0 and later go on working | They need the new library | [Names and sizes](programs-of-other-releases.md) are fields that they do not send |
+| Most launches need no name | All of several processes do | [No rule can tell](named-writers.md) two unnamed copies from one model |
+| A new run that repeats an unfinished step finishes it, in any order | It is refused, and told the old name, if it adds to the step and its repeats are 5 s or a fill timeout behind, or if a rank adds before it repeats its own part | Those are the calls of a relaunched stage, which will never repeat |
+| Two clients of one process are two copies | They are one run, unless they give names | A program that fills its steps alone needs no name, however many clients it has |
+| A reader's rank runs on through a growth, and keeps its releases | It is refused, opens a reader with its size, and may read again | [Releases of two sizes](readers-sizes.md) must not count together |
+| A script may hand its consumer to a program and go on | It confirms first | A hand-over and a second reader look alike |
+| An ADIOS2 writer needs no parameter | It needs `EndOfStream`, and some restarts need a name | [One `Close` had two meanings](bugs/adios2_first_close_ends_reader.md) |
+| Most nodes with a new `/dev/shm` go on by themselves | Within one boot they wait for consent, unless they had stopped with no step only in memory | [The steps may still be on those hosts](proof-of-a-reboot.md) |
+| A subscriber opens a step on flash while the disks fail | That waits, as its release does | A reboot forgot the open, and a later `max_lag` skipped the step |
+| A damaged voter that returns to an original and its copy is mended | They tie, until a copy on disk or an operator settles it | [A copy is no witness](copies-as-witnesses.md) |
+| Steps on an overlay over a disk are durable | They are not | Nothing shows [what lies beneath an overlay](flash-history.md) |
+| Ended steps' files give way on full flash | Puts wait until the end is on disk | Otherwise a failed abort cost a durable step |
+| A restore waits for the fill timeout of a silent writer | It fences it after about 2 s | The close that it advised [ended consumers](fates-of-steps.md) |
+| An archive that joins late exits with 0 | With 1, unless it is told to leave those steps | A script took that for a whole archive |
+
 ## Where the manual promises less than was asked for, and stays so
 
 | Limit | Why there is no fix |
