@@ -9,6 +9,7 @@
 #include "core/budget/metadata_room.h"
 #include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/skips.h"
@@ -24,19 +25,6 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kMostLeaversNoted = 64;
-
-// As the newest step that still has a record, and declares it, has it.
-const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
-                                  const std::string& name) {
-  for (const auto& [steps, records] : {std::pair(&stream.steps.live, &state.steps),
-                                       std::pair(&stream.steps.remembered, &state.remembered)}) {
-    for (const Generation generation : *steps | std::views::reverse | std::views::values) {
-      const Declaration& declaration = records->at(generation).declaration();
-      if (const auto place = FindGroup(declaration, name)) return &declaration.consumers[*place];
-    }
-  }
-  return nullptr;
-}
 
 // A rewind may have discarded every record of the steps that declare it.
 bool WasInLastDeclaration(const Stream& stream, const std::string& name) {

@@ -30,15 +30,30 @@ std::uint32_t OnlySizeOf(const Stream& stream, const std::string& group) {
 
 }  // namespace
 
+const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
+                                  const std::string& group) {
+  const ConsumerGroup* newest = nullptr;
+  Step newest_step = 0;
+  for (const auto& [steps, records] : {std::pair(&stream.steps.live, &state.steps),
+                                       std::pair(&stream.steps.remembered, &state.remembered)}) {
+    for (const auto& [step, generation] : std::views::reverse(*steps)) {
+      if (step < newest_step) break;
+      const Declaration& declaration = records->at(generation).declaration();
+      if (const auto place = FindGroup(declaration, group)) {
+        newest = &declaration.consumers[*place];
+        newest_step = step;
+        break;
+      }
+    }
+  }
+  return newest;
+}
+
 std::uint32_t PresentRanks(const State& state, const Stream& stream, const std::string& group) {
   const auto& subscribers = stream.subscriptions.groups;
   const std::uint32_t ranks = subscribers.contains(group) ? subscribers.at(group).terms.ranks : 0;
-  for (const auto& [step, generation] : std::views::reverse(stream.steps.live)) {
-    const Declaration& declaration = state.steps.at(generation).declaration();
-    if (const auto place = FindGroup(declaration, group))
-      return std::max(ranks, declaration.consumers[*place].ranks);
-  }
-  return ranks;
+  const ConsumerGroup* const declared = FindDeclared(state, stream, group);
+  return std::max(ranks, declared != nullptr ? declared->ranks : 0);
 }
 
 void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks) {
@@ -113,10 +128,26 @@ Status CheckDealtTo(const State& state, const Stream& stream, const std::string&
     if (!dealt) continue;
     return Fail(Code::kConflict,
                 "group {} has {} ranks for {}, so a job of {} cannot read or release it. A new "
-                "reader with ranks={} takes over all that the group has yet to finish",
+                "reader of the size that was declared last, which is now ranks={}, takes over all "
+                "that the group has yet to finish. A job of a new size must open its readers after "
+                "the model has declared that size",
                 Quoted(group), *dealt, staged.Name(), stated, PresentRanks(state, stream, group));
   }
   return {};
+}
+
+Status CheckNotReplaced(const State& state, const std::string& name, const Stream& stream,
+                        const std::string& group, std::uint32_t stated) {
+  if (stated == kReadsWholeSteps || OnlySizeOf(stream, group) != GroupSizes::kSeveral ||
+      stream.subscriptions.groups.contains(group)) {
+    return {};
+  }
+  const std::uint32_t present = PresentRanks(state, stream, group);
+  if (present == 0 || present == stated) return {};
+  return Fail(Code::kConflict,
+              "group {} of stream {} has gone on with ranks={}, so a job of {} has not had all of "
+              "its steps",
+              Quoted(group), Quoted(name), present, stated);
 }
 
 }  // namespace sluice::core

@@ -10,7 +10,10 @@
 
 namespace sluice::core {
 
-// That of the group's subscription, or of the newest live step that declares it if that is more.
+// As the newest step that still has a record, and declares it, has it. That step may be freed.
+[[nodiscard]] const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
+                                                const std::string& group);
+// That of the group's subscription, or the declared one if that is more.
 [[nodiscard]] std::uint32_t PresentRanks(const State& state, const Stream& stream,
                                          const std::string& group);
 // `place` is in StepHolders::groups.
@@ -27,5 +30,9 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
 [[nodiscard]] Status CheckDealtTo(const State& state, const Stream& stream,
                                   const std::string& group, std::uint32_t stated, Step first,
                                   Step last);
+// For a reader at the end of the stream, whose successor may have freed every step that it lacks.
+[[nodiscard]] Status CheckNotReplaced(const State& state, const std::string& name,
+                                      const Stream& stream, const std::string& group,
+                                      std::uint32_t stated);
 
 }  // namespace sluice::core

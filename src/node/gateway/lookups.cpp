@@ -161,6 +161,12 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     return core::CheckDealtTo(state_, stream, consumer.group, open.ranks,
                               open.next_after ? 0 : open.pin.step,
                               open.next_after ? next : open.pin.step)
+        .and_then([&] {
+          const bool ends = open.next_after && !found && found.error().code == Code::kEndOfStream;
+          return ends ? core::CheckNotReplaced(state_, open.stream, stream, consumer.group,
+                                               open.ranks)
+                      : Status();
+        })
         .and_then([&] { return found; });
   });
 }

@@ -91,6 +91,19 @@ TEST_F(GroupRanks, StepsGoToAsManyRanksAsHaveSubscribedUntilThoseLeave) {
   EXPECT_THAT(ocean_.Live(), IsEmpty());
 }
 
+TEST_F(GroupRanks, TheSizeThatWasDeclaredLastOutlivesItsStep) {
+  Put(0, 1, 1);
+  Put(1, 2, 2);
+  Begin(0, 2);
+  for (const Rank rank : {0, 1}) ASSERT_FALSE(Release(1, rank, 2));
+  ASSERT_FALSE(Release(0, 0, 2));
+  Begin(0, 1);
+  EXPECT_EQ(Release(0, 0, 1), Code::kConflict);
+  EXPECT_EQ(ocean_.Refusal(core::Subscribe{"g", {.ranks = 1}, ocean_.now()}), Code::kConflict);
+  EXPECT_THAT(ReadAll(1, 2), ElementsAre(0));
+  EXPECT_THAT(ocean_.Live(), IsEmpty());
+}
+
 TEST_F(GroupRanks, InAnyOrderAStepIsFreedOnlyByAllRanksOfOneSize) {
   std::mt19937 random(1);  // NOLINT(cert-*,bugprone-*): the history must replay.
   const auto below = [&](std::size_t end) { return static_cast<std::uint32_t>(random() % end); };
