@@ -30,7 +30,7 @@ job's, and its generations are never evidence.
 - **The old history stays until the report is on disk.** Otherwise a reboot could take back both.
 - **The first note of an era waits for an entry of a reign.** The landmark of an earlier entry would name a reign that a power cut can still undo, and
   that would read as a restore. This was found by reading.
-- **The watch's thread writes it,** at most five times a second, and only when more of the ledger is on disk. A slow flash device so delays no sync of
+- **[A thread of its own](bugs/hung_flash_hides_other_folders.md) writes it,** at most five times a second, and only when more of the ledger is on disk. A slow flash device so delays no sync of
   the ledger. A restore goes unseen by flash only if the backup is no older than the last note.
 - **Folders that are joined bring their histories,** before their files.
 - **An absent device is waited for unless the folder has proof.** [Trusting one that named no founding](bugs/old_flash_copy_passes_after_upgrade.md) was the last guess there.

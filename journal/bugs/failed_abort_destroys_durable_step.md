@@ -13,7 +13,7 @@ can end.
 
 Release 0.5.0 still gave the files up after 2 s, if flash was full and puts waited for it, or if the ledger's copy found no room on the same file
 system. Now puts wait. On a shared disk that others have filled, the files and the copy would then wait for each other. So a node holds room there for
-one copy, in a file with no name, and gives that up when a write of the copy finds none.
+one copy, in a file with no name, and [gives some up](refilled_disk_stops_aborts.md) when a write of the copy finds none.
 
 **Tests.** `test_failed_abort_destroys_durable_step`, the same `_on_full_flash`, and `test_abort_makes_room_on_a_disk_that_others_have_filled`.
 

@@ -32,6 +32,7 @@ class KeptFlashNote {
  public:
   [[nodiscard]] FlashNote Get() const;
   void Change(const std::function<void(FlashNote&)>& change);
+  [[nodiscard]] bool HasChanged() const { return changed_; }  // Since it was written.
   [[nodiscard]] Status Write(const std::filesystem::path& folder);
   // Writes only what has changed, so that it seldom gets in the way of one who clears the folder.
   void WriteChanges(const std::filesystem::path& folder);

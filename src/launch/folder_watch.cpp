@@ -100,14 +100,25 @@ void FolderWatch::Run() {
 
 // The next write creates the folder again, and the store finds that its files are gone.
 void FolderWatch::FollowDeletedFlash() {
-  if (!flash_ || !flash_->WasDeleted()) return;
+  if (!flash_ || !flash_->WasDeleted() || writing_note_) return;
   if (io::IsForeign(record_().flash_folder) && !record_().LacksFlashDevice()) rename_flash_();
   if (DataFolder{record_().flash_folder}.Exists() && HoldFlash(record_()))
     std::ignore = paths_.flash_note->Write(flash_->Reach());
 }
 
-void FolderWatch::WriteFlashNote() const {
-  if (flash_) paths_.flash_note->WriteChanges(flash_->Reach());
+// On a thread of its own, so that the watch goes on while the flash hangs.
+void FolderWatch::WriteFlashNote() {
+  if (!flash_ || flash_->WasDeleted() || !paths_.flash_note->HasChanged()) return;
+  if (writing_note_.exchange(true)) return;
+  auto writer = io::Thread::Start([this, folder = flash_->Reach()] {
+    paths_.flash_note->WriteChanges(folder);
+    writing_note_ = false;
+  });
+  if (writer) {
+    note_writer_ = std::move(*writer);
+  } else {
+    writing_note_ = false;
+  }
 }
 
 // The next look tries again.
@@ -122,7 +133,8 @@ void FolderWatch::Stop() {
   }
   woken_.notify_all();
   thread_.Join();
-  WriteFlashNote();
+  note_writer_.Join();
+  if (flash_) paths_.flash_note->WriteChanges(flash_->Reach());
 }
 
 FolderWatch::Sight FolderWatch::Look(const NodeRecord& record) const {

@@ -5,6 +5,7 @@
 // from what any start would find there. It also does so to write back an arena that was deleted.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
@@ -83,7 +84,7 @@ class FolderWatch {
 
   void Run();
   void FollowDeletedFlash();
-  void WriteFlashNote() const;
+  void WriteFlashNote();
   void NoteRival(const Sight& sight, const NodeRecord& record) const;
   [[nodiscard]] Sight Look(const NodeRecord& record) const;
   [[nodiscard]] Finding LookAtState(const NodeRecord& record) const;
@@ -110,6 +111,8 @@ class FolderWatch {
   bool stopping_ = false;
   node::FolderTrouble trouble_;
   std::optional<Sight> prepared_;
+  std::atomic<bool> writing_note_ = false;  // Meanwhile `flash_` stays as it is.
+  io::Thread note_writer_;
   io::Thread thread_;
 };
 

@@ -17,12 +17,17 @@ class LedgerDirectory final : public GuardedDirectory {
   // Before the first write, with its own path.
   void KeepRoomIn(std::filesystem::path folder) { folder_ = std::move(folder); }
   Status Write(const std::string& name, ByteView contents) override;
+  Status AppendAndSync(const std::string& name, ByteView more) override;
 
  private:
-  void HoldRoom(std::uint64_t bytes);
+  void HoldRoom();
+  void CutRoomTo(std::uint64_t bytes);
 
   std::filesystem::path folder_;
-  io::Descriptor room_;  // Only the copy's writer uses it.
+  // Only the copy's writer uses these.
+  io::Descriptor room_;
+  std::uint64_t held_ = 0;
+  std::uint64_t wanted_ = 0;
 };
 
 }  // namespace sluice::launch

@@ -325,8 +325,7 @@ Bytes DiskCopy::WholeFile() {
 
 void DiskCopy::OnWritten(const Note& note, bool copied, bool whole, const Status& written) {
   writing_ = false;
-  lacks_room_ = !written && written.error().code == Code::kBackpressure;
-  fails_ = !written && !lacks_room_;
+  fails_ = !written && written.error().code != Code::kBackpressure;
   const bool in_vain = std::exchange(writing_in_vain_, false);
   if (!written) {
     StopFollowing();

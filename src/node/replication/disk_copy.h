@@ -65,9 +65,7 @@ class DiskCopy {
   // It reports nothing meanwhile, since the old disks could undo that.
   [[nodiscard]] bool NeedsToBeNoted() const;
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
-  // Its last write found the disk full.
-  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
-  // It failed in another way, so the next reboot may not find this copy.
+  // Its last write failed, and not for lack of room, so the next reboot may not find this copy.
   [[nodiscard]] bool fails() const { return fails_; }
   // Runs `note` on the disk's loop. In a new cluster that is after the first copy, so that no
   // reboot finds a founding without a ledger, and before that copy is reported, which the first put
@@ -129,7 +127,6 @@ class DiskCopy {
   std::size_t room_for_entries_ = 0;   // In the file, until a new snapshot is cheaper.
   std::uint64_t largest_in_file_ = 0;  // Of the states that reading it passes through.
   bool can_be_noted_ = true;
-  bool lacks_room_ = false;
   bool fails_ = false;
   bool is_damaged_ = false;
   bool reading_back_ = false;

@@ -62,3 +62,23 @@ def test_abort_makes_room_on_a_disk_that_others_have_filled(lab: Lab, trigger: b
     aborted = cluster.sluice("abort", "s", durable[0], "--wait", 10)
     expect(aborted.code == 0, aborted.err)
     expect(eventually(lambda: not files <= set(device.rglob("segment-*"))), "its files stay")
+
+
+def test_refilled_disk_stops_aborts(lab: Lab, trigger: bool) -> None:
+    """Others take the room that each abort makes."""
+    device = lab.device("shared", "400m")
+    cluster = lab.nodes(3, *FLASH)
+    for node in THREE:
+        cluster.start(node, "--state-dir", device / str(node))
+    cluster.await_protected(3)
+    durable = put_backlog(cluster)
+
+    for step in durable[:4]:
+        for _ in range(2):
+            if trigger:
+                fill_up(device)
+            for attempt in range(40):  # The first entries still fit in each file's last block.
+                rewound = cluster.sluice("rewind", f"other-{attempt}", 0, "--wait", 10, quiet=True)
+                expect(rewound.code == 0, rewound.err)
+        aborted = cluster.sluice("abort", "s", step, "--wait", 10)
+        expect(aborted.code == 0, aborted.err)
