@@ -107,6 +107,8 @@ def test_xarray_masks_the_holes_of_integers_and_nothing_that_was_put(
         least, most = np.iinfo(code).min, np.iinfo(code).max
         exact = min(most, 2**53 - 1)
         pieces[code] = np.array([0, 1, least, most, most - 1, exact, exact - 1], code)
+    pieces["exact i8"] = np.array([0, 1, -(2**53), 2**53, 2**53 - 1], "i8")
+    pieces["exact u8"] = np.array([0, 1, 2**53, 2**53 - 1], "u8")
     pieces["every byte"] = np.arange(256, dtype="u1")
     pieces["every short"] = np.arange(-(1 << 15), 1 << 15, dtype="i2")
     pieces["the highest"] = np.arange((1 << 32) - (1 << 17), 1 << 32, dtype="u4")
@@ -117,12 +119,18 @@ def test_xarray_masks_the_holes_of_integers_and_nothing_that_was_put(
     opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
     for name, put in pieces.items():
         np.testing.assert_array_equal(after[name][: len(put)], put)
-        np.testing.assert_array_equal(opened[name][: len(put)], put.astype("f8"))
-        assert np.isnan(opened[name][len(put)])
-        assert np.isnan(opened[name][-1]), "its chunk has no file"
         assert after[name].holes() == [(slice(len(put), 1 << 23),)]
+        assert opened[name][: len(put)].values.tolist() == put.tolist()
         stored = zarr.open(str(move.folder / stream / "0" / name), "r")
-        assert stored[: len(put) + 1].tolist() == [*put.tolist(), stored.fill_value]
+        holes = opened[name][[len(put), -1]].values  # Nothing was put of the last chunk.
+        if int(put.max()) > 2**53:  # To mask them, xarray would round them.
+            mark = opened[name].attrs["sluice_missing_value"]
+            assert holes.tolist() == [mark, mark]
+        else:
+            mark = stored.fill_value
+            assert np.isnan(holes).all()
+        assert mark not in put.tolist()
+        assert stored[: len(put) + 1].tolist() == [*put.tolist(), mark]
 
 
 @pytest.mark.filterwarnings("ignore:.*multiple fill values")
