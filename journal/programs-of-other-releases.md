@@ -12,7 +12,10 @@ Release 0.5.0 promised that programs of 0.4.0 go on working, and paid for that t
 
 The oldest clients' protocol is 5, and the code for older programs is deleted. Stored data is not affected: the [sealed ledgers](migration.md) open it.
 
-A refusal gave only protocol numbers, which no user knows. A hello and a refusal now carry their sender's release. One without it is from 0.5.0 or earlier, so whichever end is newer can name both.
+A refusal gave only protocol numbers, which no user knows. A refusal now carries its sender's release, and its receiver names both. A node writes both out for callers of 0.5.0 or earlier, which cannot.
+
+The hello carried its release too at first. Those seven bytes shifted the simulated histories of `Flow.DelaysThatAreNoQueueDoNotStarveAHost`, to 2.36 s against its limit of 1.8, and of `Flow.EverNewTransfersOfAnOlderStepDoNotShutANewerOneOut`, to 1.50 against 1.45.
+The hello did not need them, and the tests are unchanged. But flow control meets those two limits only in some histories, which was not traced.
 
 A stream's record travels with its format, and a program that reads another refuses it. Before, the program said which format it wanted, and the node converted.
 

@@ -26,6 +26,10 @@ constexpr Duration kRefusalPatience = 500ms;
 
 constexpr const char* kWrongKey = "the caller and the node hold different cluster keys";
 
+// Whoever is refused names both releases. Callers from before these versions do not.
+constexpr Versions kFirstToNameReleases{.clients = {5, 5}, .peers = 6};
+constexpr const char* kNamelessReleases = "0.5.0 or earlier";
+
 using Nonce = std::array<std::uint64_t, 2>;
 using Mac = std::array<std::byte, crypto_auth_hmacsha256_BYTES>;
 
@@ -43,7 +47,6 @@ struct Hello {
   Nonce nonce{};
   Protocol protocol{};
   VersionRange versions{};
-  std::string release{};
 };
 struct Challenge {
   Nonce nonce{};
@@ -79,10 +82,6 @@ std::string Printable(std::string text) {
   return text;
 }
 
-std::string ReleaseOfPeer(const std::string& said) {
-  return said.empty() ? "0.5.0 or earlier" : Printable(said);
-}
-
 std::string Mismatch(const Hello& caller, const VersionRange& node) {
   const auto text = [](const VersionRange& range) {
     return range.oldest == range.newest
@@ -91,9 +90,12 @@ std::string Mismatch(const Hello& caller, const VersionRange& node) {
   };
   std::string_view advice = "link the program with the library of the nodes' release";
   if (caller.protocol == Protocol::kPeers) advice = "run the same release on every node";
-  return fmt::format(
-      "the caller is Sluice {} and the node {}. The caller speaks protocol {} and the node {}; {}",
-      ReleaseOfPeer(caller.release), Version(), text(caller.versions), text(node), advice);
+  std::string why = fmt::format("the caller speaks protocol {} and the node {}; {}",
+                                text(caller.versions), text(node), advice);
+  const std::uint32_t first_naming = RangeOf(kFirstToNameReleases, caller.protocol).oldest;
+  if (caller.versions.newest >= first_naming) return why;
+  return fmt::format("{} (the caller is Sluice {} and the node {})", why, kNamelessReleases,
+                     Version());
 }
 
 class GuardedChannel final : public io::Channel, private io::Receiver {
@@ -107,7 +109,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   void Call(Protocol protocol) {
     const Hello hello{pending_->credentials.cluster_id, NewNonce(), protocol,
-                      RangeOf(pending_->spoken, protocol), std::string(Version())};
+                      RangeOf(pending_->spoken, protocol)};
     pending_->transcript.hello = codec::EncodeGrowable(Message(hello));
     Say(hello);
   }
@@ -234,9 +236,10 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 
   void On(const Refusal& refusal) {
     pending_->refusal = Printable(refusal.reason);
-    if (refusal.release.empty()) {
-      *pending_->refusal +=
-          fmt::format(" (that is Sluice {}, and this is {})", ReleaseOfPeer(""), Version());
+    if (refusal.release != Version()) {
+      const std::string other =
+          refusal.release.empty() ? kNamelessReleases : Printable(refusal.release);
+      *pending_->refusal += fmt::format(" (that is Sluice {}, and this is {})", other, Version());
     }
     Close({});
   }

@@ -53,10 +53,10 @@ std::string Player::Play(Line& line) {
       {"cluster", &Player::Cluster}, {"node", &Player::Node},       {"adopt", &Player::Adopt},
       {"writer", &Player::Writer},   {"declare", &Player::Declare}, {"put", &Player::Put},
       {"write", &Player::Write},     {"open", &Player::Open},       {"next", &Player::Next},
-      {"unpin", &Player::Unpin},     {"release", &Player::Release}, {"retire", &Player::Retire},
-      {"close", &Player::Close},     {"abort", &Player::Abort},     {"rewind", &Player::Rewind},
-      {"kill", &Player::Kill},       {"advance", &Player::Advance}, {"again", &Player::Again},
-      {"show", &Player::Show},       {"await", &Player::Await}};
+      {"unpin", &Player::Unpin},     {"resume", &Player::Resume},   {"release", &Player::Release},
+      {"retire", &Player::Retire},   {"close", &Player::Close},     {"abort", &Player::Abort},
+      {"rewind", &Player::Rewind},   {"kill", &Player::Kill},       {"advance", &Player::Advance},
+      {"again", &Player::Again},     {"show", &Player::Show},       {"await", &Player::Await}};
   std::string answer = std::invoke(kVerbs.at(line.verb), this, line);
   line.CheckAllUsed();
   return answer;
@@ -154,8 +154,16 @@ std::string Player::Await(Line& line) { return Send(line, core::AwaitStream{line
 
 std::string Player::Unpin(Line& line) { return Tell(line, core::Unpin{PinOf(line)}); }
 
+std::string Player::Resume(Line& line) {
+  core::Resume resume{ConsumerOf(line)};
+  resume.ranks = line.Number("ranks", 0);
+  return Tell(line, resume);
+}
+
 std::string Player::Release(Line& line) {
-  return Tell(line, core::Release{line.step(), ConsumerOf(line), line.Flag("saw-incomplete")});
+  core::Release release{line.step(), ConsumerOf(line), line.Flag("saw-incomplete")};
+  release.ranks = line.Number("ranks", 0);
+  return Tell(line, release);
 }
 
 std::string Player::Retire(Line& line) {

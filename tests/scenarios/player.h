@@ -27,6 +27,7 @@ class Player {
   std::string Next(Line& line);
   std::string Await(Line& line);
   std::string Unpin(Line& line);
+  std::string Resume(Line& line);
   std::string Release(Line& line);
   std::string Retire(Line& line);
   std::string Close(Line& line);

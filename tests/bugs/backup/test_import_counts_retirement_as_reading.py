@@ -14,5 +14,5 @@ def test_import_counts_retirement_as_reading(lab: Lab, trigger: bool) -> None:
     cluster = new if trigger else old
     cluster.sluice("rewind", "s", 0).must()
     cluster.put(0, b"anew", "--attempt", 1)
-    answer = cluster.sluice("next", "s", "--consumer", 0)
+    answer = cluster.sluice("next", "s", "--consumer", 0, "--ranks", 1)
     expect(answer.code == 0, f"a consumer whose group had read nothing got {answer}")

@@ -172,7 +172,8 @@ def test_import_gives_step_up(lab: Lab) -> None:
     client.reader("s", "g", 0).release(0)
     save(first).must()
     second = lab.up(name="second")
-    crashing = "w = client.writer('s'); w.put(9, filled(1), declaration(1, fill_timeout=1))"
+    declared = "declaration(1, fill_timeout=1, consumers={'g': 2})"
+    crashing = f"w = client.writer('s'); w.put(9, filled(1), {declared})"
     lab.rank(f"{crashing}; print(); time.sleep(1000)").kill()
     second.await_status(lambda now: now["streams"][0]["lost_count"] == 1)
 

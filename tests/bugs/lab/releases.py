@@ -8,8 +8,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar, cast
 
-import cloudpickle
-
 from lab.commands import ROOT, SLUICE
 
 T = TypeVar("T")
@@ -35,6 +33,8 @@ def call_beside(program: Path, function: Callable[[], T]) -> T:
     """Calls `function` in a process that has the Python package of `program`'s release."""
     if program == SLUICE:
         return function()
+    import cloudpickle  # The Python of the tests of tensors lacks it.
+
     build = program.parents[1]
     paths = os.pathsep.join([str(build / "python"), *sys.path])
     answer = subprocess.check_output(

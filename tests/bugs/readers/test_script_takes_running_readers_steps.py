@@ -64,8 +64,9 @@ def test_second_reader_takes_lower_steps(lab: Lab, trigger: bool) -> None:
     first, seen = cluster.connect().reader("s", "consumers"), [0, 4]
     for number in seen:
         first.open(number).release()
-    for step in cluster.connect().reader("s", "consumers") if trigger else []:
-        step.release()
+    if trigger:
+        for step in cluster.connect().reader("s", "consumers"):
+            step.release()
 
     def read() -> None:
         for step in first:

@@ -69,8 +69,10 @@ class Coupler {
       status = Subscribe(member, "g", {});
     }
     if (status) status = PutStep(member, true);
+    ReaderOptions job;
+    if (kind == Kind::kGrowing) job.ranks = 2;
     for (Rank rank = 0; rank < (kind == Kind::kGrowing ? 2 : 1); ++rank) {
-      readers_.push_back(client_.OpenReader(stream, "g", rank).value());
+      readers_.push_back(client_.OpenReader(stream, "g", rank, job).value());
       identities_.push_back({{"member", stream}, {"consumer", rank}});
     }
     return status;

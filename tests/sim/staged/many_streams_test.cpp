@@ -41,6 +41,7 @@ class ManyStreamsTest : public testing::TestWithParam<std::uint64_t> {
     PutStep(member);
     for (Rank rank = 0; rank < consumers; ++rank) {
       readers_.emplace_back(User::OpenReader(stream))->consumer.rank = rank;
+      if (readers == Readers::kGrowing) readers_.back()->ranks = consumers;
       read_.emplace_back(&member, 0);
     }
   }

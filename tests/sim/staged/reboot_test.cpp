@@ -380,6 +380,7 @@ TEST_P(RebootTest, ARankThatItsGroupHasGainedReleasesOnlyOnceTheDisksKnowIt) {
   Must(user().Wait(user().StartPut(writer_, 1, grown)));
   const User::ReaderPtr gained = User::OpenReader("s");
   gained->consumer.rank = 1;
+  gained->ranks = 2;
   EXPECT_TRUE(FailsWith(user().Release(gained, 1), Code::kUnavailable, "disk"));
   ResumeDisks(All());
   EXPECT_TRUE(Ok(user().Release(gained, 1)));

@@ -168,12 +168,12 @@ TEST_F(LogFileTest, OfAnEarlierFormatTakesThePresentOneBeforeItTakesAnEntry) {
   SetVersion(3);
   LogFile opened = Reopen();
   ASSERT_TRUE(Add(opened, 3));
-  EXPECT_EQ(contents()[8], std::byte{4});
+  EXPECT_EQ(contents()[8], std::byte{5});
   EXPECT_EQ(Reopen().log().last(), (Position{3, 13}));
 }
 
 TEST_F(LogFileTest, RefusesALaterFormat) {
-  SetVersion(5);
+  SetVersion(6);
   const Status loaded = LogFile(disk, *this).Load();
   ASSERT_FALSE(loaded);
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));

@@ -126,7 +126,7 @@ TEST_F(HandshakeTest, AClientWithNoVersionInCommonIsToldBothRanges) {
   caller_.Adopt(Dial(client_, address_, credentials_, Protocol::kClients, {{4, 4}, spoken_.peers}));
   world_.RunFor(1s);
   ExpectDenied(caller_, HasSubstr("version 4 and the node versions 5 to 6; link the program"));
-  ExpectDenied(caller_, HasSubstr(fmt::format("is Sluice {0} and the node {0}.", Version())));
+  ExpectDenied(caller_, HasSubstr(fmt::format("0.5.0 or earlier and the node {})", Version())));
 }
 
 TEST_F(HandshakeTest, NodesNeedTheSameVersion) {
@@ -145,8 +145,7 @@ TEST_F(HandshakeTest, NobodyInBetweenCanLowerTheVersion) {
   upstream.Adopt(client_.Connect(address_));
   world_.RunFor(10ms);
   Bytes hello = io::BytesOf(relay.heads.at(0));
-  // Before the end of its struct, and the release with its number, its length and the hello's end.
-  std::byte& newest = hello[hello.size() - Version().size() - 5];
+  std::byte& newest = hello[hello.size() - 3];  // Before the ends of its two structs.
   ASSERT_EQ(std::exchange(newest, std::byte{4}), std::byte{6});
   upstream.channel->Send({hello});
   world_.RunFor(10ms);
