@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXAMPLES, HANDOFF_OUTPUT, pkg_config, run
+from harness import BUILD, EXAMPLES, HANDOFF_OUTPUT, pkg_config, run
 
 import sluice
 from support import ROOT
@@ -96,7 +96,7 @@ def test_sizes_past_32_bits(build: Build) -> None:
 def test_python_reads_across_fortran_tiles(build: Build) -> None:
     tile = build(SOURCES / "tile.f90")
     for rank in range(4):
-        run(tile, rank)
+        run(BUILD / "bin/sluice", "run", "--name", "tiles", "--", tile, rank)
 
     k, j, i = np.indices((3, 10, 12)) + 1
     expected = 10000 * k + 100 * j + i

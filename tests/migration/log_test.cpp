@@ -8,6 +8,7 @@
 #include "core/recovery/withheld_steps.h"
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/holders.h"
 #include "core/sums.h"
 #include "ledger3/core/ledger.h"
 #include "ledger3/core/streams/streams.h"
@@ -128,6 +129,27 @@ void ExpectSameStage(const core::FlashRecord& flash, const ledger3::core::Buffer
   }
 }
 
+// The conversion adds only each group's size.
+void ExpectSameNews(auto groups, const auto& was) {
+  for (auto& [name, group] : groups) {
+    const std::uint32_t size = std::exchange(group.size, core::GroupSizes::kNone);
+    EXPECT_TRUE(size <= group.ranks || size == core::GroupSizes::kSeveral) << name;
+  }
+  ExpectSame(groups, was);
+}
+
+// Releases that were made in another size are void, and all others stand.
+void ExpectSameHolders(const core::StepHolders& is, const auto& was) {
+  auto groups = migration::OldValue(was.groups).template As<std::vector<core::GroupProgress>>();
+  if constexpr (requires { was.released_earlier; }) {
+    for (const auto& [place, earlier] : was.released_earlier) {
+      if (!earlier.in_other_size || !core::StillHolds(groups[place])) continue;
+      for (const Rank rank : earlier.in_other_size->Members()) groups[place].released.Erase(rank);
+    }
+  }
+  EXPECT_EQ(Encode(is.groups), Encode(groups));
+}
+
 class EarlierLog : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4, 5));
 
@@ -196,7 +218,7 @@ void ExpectConvertedWhole(int version, const auto& old_migration) {
                 std::tie(was.stream, was.step, was.epoch, was.contents.written_bytes));
       ExpectSame(is.sealed, was.sealed);
       ExpectSamePlacements(is.contents.placements, was.contents.placements);
-      ExpectSame(is.holders.groups, was.holders.groups);
+      ExpectSameHolders(is.holders, was.holders);
       // A page that is made again must fit those that the release wrote.
       if (is.catalog.present()) {
         EXPECT_EQ(core::EncodeCatalog(is), EncodeCatalog(was));
@@ -214,7 +236,8 @@ void ExpectConvertedWhole(int version, const auto& old_migration) {
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
       ExpectSame(is.history.freed, was.history.freed);
       const bool went_dormant = in_use != nullptr && kept == nullptr;
-      ExpectSame((went_dormant ? streams_before_entry.at(name) : is).news.groups, was.news.groups);
+      ExpectSameNews((went_dormant ? streams_before_entry.at(name) : is).news.groups,
+                     was.news.groups);
       if (went_dormant) {
         auto groups = streams_before_entry.at(name).news.groups;
         for (auto& [named, group] : groups) group.declared_at = 0;
@@ -316,7 +339,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
       ExpectSame(is.history.freed, was.freed);
-      ExpectSame(is.news.groups, was.groups);
+      ExpectSameNews(is.news.groups, was.groups);
       dormant += state.dormant.Find(name) != nullptr ? 1 : 0;
     }
   }
