@@ -42,11 +42,23 @@ The manual's XML has `Exit`: if that is the wrong choice a reader waits, whereas
 
 ## A failure after `MPI_Finalize`
 
-A program that calls `MPI_Finalize` and then exits with 1 has ended its streams. To wait for its exit code would hang a
-reader in the same MPI job, for which `MPI_Finalize` waits, and a program that then waits for its reader. Its readers
-have every step that it put, whole, as after any `Close`.
+In 0.5.0, a program that called `MPI_Finalize` and then exited with 1 had ended its streams. We held that no fix was possible,
+and a review agreed: to wait for the exit code would hang a reader in the same MPI job, for which `MPI_Finalize` waits, and a
+program that then waits for its reader.
 
-**Review.** Another model agrees. The exit code does not exist until `MPI_Finalize` has returned, which may need the reader's end.
+**A second review found that only half true.** A job whose ranks have all opened the stream to write has no rank that is there only
+to read it, and a program that waits for its reader now says so with `Close`. Such a stream therefore waits for the exit code, as
+a Python program's already did, and the code that looked for Python is deleted. Since `MPI_Finalize` waits for all ranks, that also
+keeps the stream open for ranks that have a turn to come.
+
+**Cost.** A program that leaves by `_exit(0)` is reported as lost. One that waits for its reader after `MPI_Finalize` needs `Close`.
+
+The claim stands for a stream that only a part of the job has opened, and [that stays open](bugs/adios2_part_of_job_ends_stream.md).
+
+| Rejected for it | Why |
+|---|---|
+| `Exit` always waits for the exit, and a third value serves a reader in the same job | `mpiexec writer : reader` is common, and would hang with the manual's XML |
+| Ask `MPI_APPNUM` whether the job has other programs | One program may split into writers and readers |
 
 ## A step of attributes alone took three tries
 

@@ -1,10 +1,8 @@
 #include "held_streams.h"
 
-#include <dlfcn.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <map>
@@ -58,18 +56,8 @@ void EndAllHolds() {
   holder.process = 0;
 }
 
-bool PythonIsEnding() {
-  return std::ranges::any_of(
-      std::array{"Py_IsFinalizing", "_Py_IsFinalizing"}, [](const char* name) {
-        const auto ask =
-            reinterpret_cast<int (*)()>(::dlsym(RTLD_DEFAULT, name));  // NOLINT(*-cast)
-        return ask != nullptr && ask() != 0;
-      });
-}
-
-// mpi4py finalizes as the interpreter ends, also after an exception. The exit code follows at once.
+// The others wait for the exit code. No rank exits until all have come to MPI_Finalize.
 void EndHoldsAtFinalize() {
-  if (!PythonIsEnding()) return EndAllHolds();
   Holder& holder = TheHolder();
   if (holder.process != ::getpid() || holder.has_failed) return;
   const std::scoped_lock lock(holder.mutex);
@@ -88,12 +76,12 @@ void EndHoldsUnlessFailed(int exit_code, void* /*unused*/) {
 }  // namespace
 
 void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
-                bool by_whole_job) {
+                bool may_be_awaited) {
   Holder& holder = TheHolder();
   const std::scoped_lock lock(holder.mutex);
   holder.holds[{settings.cluster_file, stream}].insert_or_assign(
       rank,
-      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience), !by_whole_job});
+      Hold{std::move(writer), std::max(settings.open_timeout, kLeastPatience), may_be_awaited});
   if (std::exchange(holder.process, ::getpid()) != 0) return;
   Ranks::AtFinalize(EndHoldsAtFinalize);
   std::ignore = ::on_exit(EndHoldsUnlessFailed, nullptr);

@@ -9,9 +9,10 @@
 
 namespace sluice::adios {
 
-// Closes the writer in MPI_Finalize, or else as the process exits.
+// Closes the writer as the process exits with 0, or in MPI_Finalize if a reader in the same job may
+// be waiting for that.
 void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
-                bool by_whole_job);
+                bool may_be_awaited);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.

@@ -262,6 +262,8 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
     if (found) {
       found->opening = Draw();
       found->by_whole_job = openers.AreWholeJob();
+      found->job_has_opened =
+          found->by_whole_job || std::ranges::any_of(earlier, &Run::job_has_opened);
     }
   }
   MustAll(ranks, found);

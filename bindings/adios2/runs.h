@@ -24,6 +24,7 @@ struct Run {
   bool torn = false;                 // The step's EndStep has failed.
   std::optional<Digest> sent{};      // Its declaration, if some ranks may have put it.
   bool by_whole_job = false;         // Of the last Open. So no other ranks can have put that step.
+  bool job_has_opened = false;       // In any Open. So none of its ranks is there only to read.
   bool passes_unknown_step = false;  // The step before may be their torn one, or another's.
   bool came_back = false;            // The last Open appends to what this program has put,
   bool had_ended = false;  // and found the stream ended, though nobody had asked for that.

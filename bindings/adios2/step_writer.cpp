@@ -200,7 +200,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
   if (began_) EndStep(attributes);
   if (run_.step == settings_.first_step.value_or(0) && any[1] > 0) LeaveAttributes(attributes);
   if (settings_.stream_end == StreamEnd::kExit) {
-    return HoldStream(stream_, settings_, ranks_.rank(), writer_, run_.by_whole_job);
+    return HoldStream(stream_, settings_, ranks_.rank(), writer_, !run_.job_has_opened);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }

@@ -7,9 +7,9 @@ reader ended without it.
 
 **Cause.** Each rank ends the streams that it holds, and under `Exit` nothing checked for a reader that had left.
 
-**Fix.** That check is made under `Exit` too. Ending later, at exit, would hang a job whose reader shares its
-`MPI_Finalize`.
+**Fix.** At first, only that check was added, so the `Append` threw. Now a stream that all of the job's ranks have opened ends
+at their exit, which follows every rank's last turn.
 
 **Test.** `test_adios2_finished_rank_ends_stream`.
 
-**Cost.** Such a program needs a barrier before `MPI_Finalize`.
+**Cost.** Ranks that [never opened it together](adios2_part_of_job_ends_stream.md) still need a barrier before `MPI_Finalize`.

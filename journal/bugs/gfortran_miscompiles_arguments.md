@@ -1,6 +1,6 @@
 # gfortran_miscompiles_arguments
 
-**Open,** for two of its three cases. **Found by** a model, testing the Fortran binding.
+**Open,** for two of its three cases, and for the third behind a wrapper. **Found by** a model, testing the Fortran binding.
 
 **How it showed.** A put stores other values, or puts them elsewhere, for three kinds of argument: a pointer to a section of a pointer to components, components that pass through `class(*)`, and an initialised array pointer.
 
@@ -10,9 +10,13 @@
 
 **Why the others stay.** [What arrives](../fortran-binding.md#three-arguments-that-cannot-be-mended) is what a right program passes for other values. Copy such an argument to an array first.
 
-**Test.** `test_gfortran_miscompiles_arguments`, which is expected to fail in both cases, and `tests/bindings/fortran/null_lists.f90`. The section used to start at 1, which works, so that case showed nothing.
+**Test.** `test_gfortran_miscompiles_arguments`, which is expected to fail in each case, and `tests/bindings/fortran/null_lists.f90`. The section used to start at 1, which works, so that case showed nothing.
 
 **Review.** Another model agrees. The values are wrong before the library is called.
+
+A second review printed the descriptors under gfortran 12, at `-O0` and `-O2`. The section's is word for word that of a right pointer to `salt`, with the
+same values. That of the `class(*)` differs from a plain array's only in its address. So no check can refuse either without refusing right programs.
+It also found that the initialised pointer is still dropped if it first passes through the program's own optional argument, which takes it for an absent one.
 
 ## For a report to GCC
 

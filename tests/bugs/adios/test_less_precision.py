@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from lab import Lab, expect
+from lab import Lab, expect, open_bug
 from lab.adios import adios, throws
 
 
@@ -49,3 +49,14 @@ def test_a_late_mark_that_was_not_rounded_is_taken(lab: Lab, earlier: int, mark:
     steps = f"begin; put a 2 0 {earlier} 2; end; mark a/_FillValue {mark}; begin; put a 1 0 2; end"
     assert adios(f"write s; trap; {steps}; close", KeepBits=3) == []
     assert adios("read s; all a") == [f"{earlier} 2", "2", "end"]
+
+
+@open_bug("adios2_mark_after_restart_is_rounded")
+def test_adios2_mark_after_restart_is_rounded(lab: Lab, trigger: bool) -> None:
+    """The model defines its mark only once it has been restarted."""
+    lab.up()
+    mark, output = "mark a/_FillValue -999;", "append s; begin; put a 1 0 -999; end; close"
+    assert adios(f"{'' if trigger else mark} {output}", KeepBits=3, FirstStep=0) == []
+    wrote = adios(f"{mark} {output}", KeepBits=3, FirstStep=1)
+    said = adios("read s; all a")
+    expect(throws(wrote, "only now") or said == ["-999", "-999", "end"], said)

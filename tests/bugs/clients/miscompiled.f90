@@ -9,6 +9,8 @@ program miscompiled
   end type
   type(cell), target :: cells(3)
   real(real64), pointer :: depth(:), section(:)
+  integer, target, save :: two(1) = [2]
+  integer, pointer :: initialised(:) => two
   type(sluice_client) :: client
   type(sluice_writer) :: writer
   type(sluice_declaration) :: layout
@@ -30,6 +32,8 @@ program miscompiled
     call writer%put(0, "a", section, status, declaration=layout, start=[2])
   case ("class")
     call put_any(cells(2:)%depth)
+  case ("wrapper")
+    call put_from(initialised)
   case default
     print *, 1, 2
     call writer%put(0, "a", cells(2:)%depth, status, declaration=layout, start=[2])
@@ -43,6 +47,12 @@ contains
       print *, values(1), values(2)
       call writer%put(0, "a", values, status, declaration=layout, start=[2])
     end select
+  end subroutine
+
+  subroutine put_from(start)
+    integer, intent(in), optional :: start(:)
+    print *, 1, 2
+    call writer%put(0, "a", cells(2:)%depth, status, declaration=layout, start=start)
   end subroutine
 
   subroutine check()

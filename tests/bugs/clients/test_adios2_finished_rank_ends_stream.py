@@ -1,6 +1,6 @@
-"""If the rank that wrote last ends a stream early, the next `Append` says so."""
+"""A stream whose ranks take turns does not end with the rank that wrote last."""
 
-from lab import Lab, expect, wait_until
+from lab import Lab, eventually, expect, open_bug, wait_until
 from lab.adios import Paused, throws
 
 
@@ -10,19 +10,27 @@ def turn(rank: int, value: int) -> str:
     )
 
 
-def test_adios2_finished_rank_ends_stream(lab: Lab, trigger: bool) -> None:
+def follow(lab: Lab, start: str, barrier: bool, **parameters: object) -> tuple[list[str], ...]:
+    """What the model and its reader say. Rank 1 is in `MPI_Finalize` before rank 0's turn."""
     cluster = lab.up()
-    calls = f"write s; close; split 1; {turn(1, 7)} barrier; pause; {turn(0, 8)}"
-    calls += "" if trigger else "barrier"
-    model = Paused(calls, 2, EndOfStream="Exit")
+    calls = f"{start} split 1; {turn(1, 7)} barrier; pause; {turn(0, 8)}"
+    model = Paused(calls + ("barrier" if barrier else ""), 2, EndOfStream="Exit", **parameters)
     reader = Paused("read s; pause; all t")
     reader.resume()
     wait_until(lambda: not cluster.steps(), "the first step's release")
-    if trigger:
-        reader.await_line("end")
-    wrote = model.finish()
-    said = reader.finish()
-    expect(
-        said == ["7", "8", "end"] or (trigger and throws(wrote, "barrier")),
-        f"the reader said {said}, and {cluster.steps()} is unread",
-    )
+    eventually(lambda: reader.has_said("end"), 3)  # Rank 0 computes.
+    return model.finish(), reader.finish()
+
+
+def test_adios2_finished_rank_ends_stream(lab: Lab, trigger: bool) -> None:
+    wrote, said = follow(lab, "write s; close;", not trigger)
+    expect(wrote == [] and said == ["7", "8", "end"], f"the reader said {said}, after {wrote}")
+
+
+@open_bug("adios2_part_of_job_ends_stream")
+def test_adios2_part_of_job_ends_stream(lab: Lab, trigger: bool) -> None:
+    """The ranks have never opened it together. At least the next `Append` says so."""
+    wrote, said = follow(lab, "", not trigger, FirstStep=0, Run="job")
+    assert wrote == [] or throws(wrote, "barrier")
+    assert wrote or said == ["7", "8", "end"]
+    expect(said == ["7", "8", "end"], f"the reader said {said}")

@@ -4,8 +4,6 @@ Promise: with `EndOfStream=Exit`, readers are told that the writer died if the p
 (docs/adios2.md). The model never calls `MPI_Finalize`, but mpi4py does as the interpreter ends.
 """
 
-from pathlib import Path
-
 import pytest
 
 from lab import BUILD, Lab, expect, run
@@ -45,24 +43,3 @@ def test_adios2_python_crash_ends_stream(lab: Lab, trigger: bool) -> None:
     said = adios("read s; all t", OpenTimeoutSecs=5)
     assert said[:2] == ["0", "1"]
     expect(throws(said, "sluice"), f"after 2 of 5 outputs, the reader said {said}")
-
-
-@pytest.mark.parametrize("fails", [True, False])
-def test_stream_of_ending_python_awaits_exit_code(
-    lab: Lab, monkeypatch: pytest.MonkeyPatch, fails: bool
-) -> None:
-    """With a stand-in for the interpreter."""
-    lab.up()
-    Path("ending.c").write_text("int Py_IsFinalizing(void) { return 1; }")
-    run("cc", "-shared", "-fPIC", "ending.c", "-o", "ending.so").must()
-    monkeypatch.setenv("LD_PRELOAD", str(lab.folder / "ending.so"), prepend=":")
-    end = "finalize; fail" if fails else ""
-    adios(f"write s; begin; put t 1 0 7; end; close; {end}", EndOfStream="Exit")
-    said = adios("read s; all t")
-    assert said[0] == "7"
-    assert throws(said, "sluice") if fails else said[1:] == ["end"]
-
-    # MPI_Finalize waits for a reader in the same job.
-    model = "@0 write t; @0 begin; @0 put t 1 0 8; @0 end; @0 close"
-    said = adios(f"split 1; {model}; @1 read t; @1 all t; @1 close", 2, EndOfStream="Exit")
-    assert said == []

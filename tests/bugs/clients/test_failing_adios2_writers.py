@@ -1,7 +1,15 @@
 """What the readers of an ADIOS2 model hear when it fails, or only seems to have ended."""
 
+import pytest
+
 from lab import Lab, expect, wait_until
 from lab.adios import Paused, adios, throws
+
+OUTPUT = "write s; begin; put t 1 0 7; end; close"
+
+
+def on(rank: int, calls: str) -> str:
+    return "".join(f"@{rank} {call};" for call in calls.split(";"))
 
 
 def test_adios2_close_pads_first_output(lab: Lab, trigger: bool) -> None:
@@ -23,13 +31,29 @@ def test_adios2_exit_with_error_ends_stream(lab: Lab, trigger: bool) -> None:
     expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
 
 
-def test_adios2_finalize_in_failing_exit_ends_stream(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_adios2_finalize_in_failing_exit_ends_stream(lab: Lab, trigger: bool, ranks: int) -> None:
     lab.up()
     handler = "finalize-at-exit;" if trigger else ""
-    adios(f"{handler} write s; begin; put t 1 0 7; end; close; fail", EndOfStream="Exit")
+    adios(f"{handler} split 1; {on(0, OUTPUT)} @0 fail", ranks, EndOfStream="Exit")
     said = adios("read s; all t")
     assert said[0] == "7"
     expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
+def test_adios2_failure_after_finalize_ends_stream(lab: Lab, trigger: bool) -> None:
+    """As Fortran's `call MPI_Finalize(error); stop 1`."""
+    lab.up()
+    adios(f"{OUTPUT}; {'finalize;' if trigger else ''} fail", 2)
+    said = adios("read s; all t")
+    assert said[0] == "7"
+    expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
+def test_a_stream_ends_for_a_reader_that_shares_its_writers_finalize(lab: Lab) -> None:
+    lab.up()
+    said = adios(f"split 1; {on(1, OUTPUT)} {on(0, 'read s; all t; close')}", 2)
+    assert said == ["7", "end"]
 
 
 def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:
