@@ -116,6 +116,17 @@ std::vector<std::string> CellsOf(const std::string& line) {
   return words;
 }
 
+// The tokenizer drops it, and would join the digits on its two sides.
+bool HasQuoteInsideCell(std::string_view row) {
+  constexpr std::string_view kBounds = " \t,;";
+  for (auto at = row.find('"', 1); at != std::string::npos; at = row.find('"', at + 1)) {
+    if (at + 1 < row.size() && kBounds.find(row[at - 1]) == std::string::npos &&
+        kBounds.find(row[at + 1]) == std::string::npos)
+      return true;
+  }
+  return false;
+}
+
 // Such as #NV, #N/D or ###, in any language.
 bool MayBeErrorCell(const std::string& cell) {
   return cell.starts_with('#') && cell.size() > 2 && !IntegerIn(cell.substr(1)) &&
@@ -161,6 +172,9 @@ Status AddPoint(std::span<const std::uint64_t> shape, const std::string& line, P
   if (std::ranges::all_of(indices, &std::string::empty)) return {};
   if (std::ranges::any_of(indices, &std::string::empty)) {
     return Fail(Code::kInvalidArgument, "{} has a cell without an index", Quoted(row));
+  }
+  if (HasQuoteInsideCell(row)) {
+    return Fail(Code::kInvalidArgument, "{} has a quote inside a cell", Quoted(row));
   }
   if (picked.points.empty()) picked.point_axes = std::min(indices.size(), shape.size());
   if (indices.size() != picked.point_axes) {

@@ -28,3 +28,11 @@ def test_points_in_utf_16_are_named(lab: Lab) -> None:
 def test_points_with_a_last_separator_name_the_empty_cell(lab: Lab) -> None:
     got, _ = get_points(up_with_places(lab), b"1010,9,\r\n")
     expect(got.code != 0 and "a cell without an index" in got.err, got)
+
+
+def test_points_joins_digits_around_a_quote(lab: Lab) -> None:
+    cluster = up_with_places(lab)
+    for content in (b'"1""2"', b'1"2"', b'"1"2,3'):
+        got, places = get_points(cluster, content)
+        expect(got.code == 1 and "a quote inside a cell" in got.err, places)
+    assert get_points(cluster, b'"1" "2"')[1] == profiles((1, 2))
