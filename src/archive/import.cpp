@@ -97,8 +97,9 @@ class StreamImport {
     const bool stops =
         !whole && !choices_.skip_gaps && std::any_of(at_, saved_.steps.cend(), is_saved);
     has_brought_any_ = has_brought_any_ || whole;
-    is_of_other_run_ = !whole && whole.error().code == Code::kConflict && !has_brought_any_ &&
-                       !verdicts_.began_with_folder;
+    is_of_other_run_ =
+        verdicts_.is_of_other_run || (!whole && whole.error().code == Code::kConflict &&
+                                      !has_brought_any_ && !verdicts_.began_with_folder);
     step_ = std::exchange(next_, nullptr);
     ++at_;
     if (stops) stops_with_ = unreadable ? whole.error().code : Code::kDataLost;
@@ -141,6 +142,7 @@ class StreamImport {
   Result<core::Epoch> BringRecord(const StreamNow& now) {
     const Timeout patience = context_.options.patience;
     if (Status judged = JudgeSteps(now); !judged) return Fail(judged.error());
+    if (verdicts_.is_of_other_run) return now.image.epoch;
     wire::ImportStream record = RecordToImport();
     if (choices_.restore && now.image.awaits_writer && saved_.cluster == context_.cluster) {
       const Result<core::Life> life = context_.calls.LifeOf(name_, patience);
@@ -374,7 +376,7 @@ class StreamImport {
 
   Status End() {
     const bool ends = (saved_.record.closed() || verdicts_.was_closed) && !verdicts_.discarded &&
-                      !verdicts_.was_reopened;
+                      !verdicts_.was_reopened && !verdicts_.is_of_other_run;
     if (ends && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
       const Result<core::Epoch> closed = context_.calls.Import(

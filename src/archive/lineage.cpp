@@ -137,6 +137,18 @@ bool Lineage::WasImportedAndForgotten() const {
                              [&](Step step) { return ReceiptOf(*this, step).has_value(); });
 }
 
+bool Lineage::IsOfOtherRun() const {
+  if (saved.cluster == context.cluster || BeganIn()) return false;
+  for (const auto& [step, entry] : saved.steps) {
+    if (!entry.fingerprint) continue;
+    if (ReceiptOf(*this, step)) return false;
+    const auto live = std::ranges::find(now.image.steps, step, &wire::StepImage::step);
+    if (live != now.image.steps.end()) return live->fingerprint != entry.fingerprint;
+    return now.record.history.freed.Has(step);
+  }
+  return false;
+}
+
 std::optional<Lineage::Mixture> Lineage::FirstMixture() const {
   core::StepSet used = now.record.history.freed;
   for (const wire::StepImage& live : now.image.steps) used.Add(live.step);

@@ -45,6 +45,8 @@ struct Lineage {
   [[nodiscard]] bool WasAborted(Step step) const;
 
   [[nodiscard]] bool WasImportedAndForgotten() const;
+  // Whether the folder is a stranger to the stream, which has used its first step's number.
+  [[nodiscard]] bool IsOfOtherRun() const;
 
   struct Mixture {
     Step saved = 0;    // Would be put,

@@ -118,6 +118,7 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   }
   Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
   verdicts.began_with_folder = lineage.BeganIn().has_value();
+  verdicts.is_of_other_run = !choices.skip_gaps && lineage.IsOfOtherRun();
   if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
   if (!choices.attempt) verdicts.aborted = AbortedAndRewound(lineage);
   const std::optional<Step>& kept = lineage.now.image.lost_to_observers;

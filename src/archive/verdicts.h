@@ -29,6 +29,7 @@ struct Verdicts {
   bool was_reopened = false;  // Since the export had it closed, and before a salvage.
   bool was_closed = false;    // When the cluster lost steps, all of which the folder brings back.
   bool began_with_folder = false;  // An earlier import has given the stream its record.
+  bool is_of_other_run = false;    // The import stops at its first step, and must change nothing.
   bool is_closed = false;  // As the import began. A writer that it still has counts as dead.
 };
 
