@@ -34,9 +34,11 @@ does the same through the same function, with no option, since it may refuse no 
 
 - **An array's own `_FillValue` rounds it too,** with no hole. So those marks move as well. A large mark among small values is still masked.
 - **Zarr does not say what a chunk without a file holds,** once there is no fill value. So empty chunks are written. A shape may be vastly larger than what
-  was put, so past 4,096 chunks, and 16 for each that has data, the array keeps its fill value, and the export says that xarray rounds it.
+  was put, so past 4,096 chunks, and 16 for each that has data, the array gets no `.zarray`, and the export says so. At first it kept its fill value, with a note
+  that xarray rounds it. But whoever opens the folder has not seen that note. The price is that plain Zarr, which read it rightly, does not see it either.
 - **Nanoseconds since 1970 are beyond 2^53.** A drawn mark that xarray does not know would be a date in February 1970. Their holes get NumPy's "not a time".
   Times with another mark keep it in Zarr's sight.
 
 The first try took any set top bit in a `uint64` array with `_Unsigned = "false"` for a large value. The drawn fields caught that: small negative numbers
-lost their mask. Statistics order such an array as unsigned, so a large value between a small positive and a small negative one still goes unnoticed.
+lost their mask. Statistics order such an array as unsigned, so a large value between a small positive and a small negative one went unnoticed. Such
+an array is now read once more to find out, and so is one with too many marks for statistics. Each part of an export reads all of it.

@@ -68,12 +68,16 @@ Status StepExport::Lead() {
     const std::string name = core::NameOf(live_.stream, live_.step);
     options_.tell(fmt::format("Exported {}: {}", name, FormatSize(manifest_.FilledBytes())));
     for (const std::size_t array : manifest_.findings.clashes) {
-      options_.tell(fmt::format(
-          "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
-          Quoted(manifest_.declaration.arrays[array].name), name));
+      const bool is_sparse =
+          manifest_.hidden_marks.contains(array) && !EmptyChunksOf(manifest_, array);
+      options_.tell(fmt::format("Zarr's tools do not see array {} of {}: {}",
+                                Quoted(manifest_.declaration.arrays[array].name), name,
+                                is_sparse ? "it is nearly all holes, and xarray would round its "
+                                            "integers beyond 2^53. An import brings it back"
+                                          : "it holds the number that marks its holes"));
     }
     for (const std::size_t array : manifest_.hidden_marks) {
-      if (!manifest_.HasHoles(array)) continue;
+      if (!manifest_.HasHoles(array) || manifest_.findings.clashes.contains(array)) continue;
       options_.tell(fmt::format(
           "Note: array {} of {} has integers beyond 2^53, so its holes hold the number in its "
           "attribute {}",
@@ -204,17 +208,12 @@ Status StepExport::SuitXarray(const OpenStep& step) {
       }
     }
     if (manifest_.FormOf(number).fill.empty()) continue;
-    const Result<bool> is_large = HasLargeIntegers(step, array, options_.patience);
+    const Result<bool> is_large = HasLargeIntegers(step, manifest_, number, options_.patience);
     if (!is_large) return Fail(is_large.error());
     if (!*is_large) continue;
-    if (EmptyChunksOf(manifest_, number)) {
-      manifest_.hidden_marks.insert(number);
-    } else if (options_.part.Leads()) {
-      options_.tell(
-          fmt::format("Note: array {} of {} is nearly all holes, and has integers beyond 2^53, "
-                      "which xarray rounds unless it is given mask_and_scale=False",
-                      Quoted(array.name), core::NameOf(live_.stream, live_.step)));
-    }
+    manifest_.hidden_marks.insert(number);
+    // With a fill value xarray would round it, and with none its holes would read as numbers.
+    if (!EmptyChunksOf(manifest_, number)) manifest_.findings.clashes.insert(number);
   }
   return {};
 }
