@@ -60,6 +60,8 @@ Most of these put a refusal or a wait in the place of a guess.
 | A reader's rank runs on through a growth, and keeps its releases | It is refused, opens a reader with its size, and may read again | [Releases of two sizes](readers-sizes.md) must not count together |
 | A script may hand its consumer to a program and go on | It confirms first | A hand-over and a second reader look alike |
 | An ADIOS2 writer needs no parameter | It needs `EndOfStream`, and some restarts need a name | [One `Close` had two meanings](bugs/adios2_first_close_ends_reader.md) |
+| With `EndOfStream=Exit`, a stream ends in `MPI_Finalize` | It ends at an exit with 0, so a program that waits for its reader in between needs `Close` | A failure after `MPI_Finalize` passed for a clean end |
+| Zarr's tools read every exported array | Not a huge, nearly empty one of integers beyond 2^53 | [xarray would round it](what-xarray-misreads.md) |
 | Most nodes with a new `/dev/shm` go on by themselves | Within one boot they wait for consent, unless they had stopped with no step only in memory | [The steps may still be on those hosts](proof-of-a-reboot.md) |
 | A subscriber opens a step on flash while the disks fail | That waits, as its release does | A reboot forgot the open, and a later `max_lag` skipped the step |
 | A damaged voter that returns to an original and its copy is mended | They tie, until a copy on disk or an operator settles it | [A copy is no witness](copies-as-witnesses.md) |

@@ -9,7 +9,6 @@ namespace sluice::test {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 class OwedSteps : public testing::Test {
  protected:
