@@ -14,4 +14,4 @@ so, and that waits. See [what proves a reboot](../proof-of-a-reboot.md).
 **Test.** `test_private_shm_counts_as_reboot` and its neighbours in `test_containers.py`, and `UnseenMemoryTest`.
 
 **Cost.** If most containers are killed and really lose their memory, the cluster now needs `--accept-loss-after`, or an operator. Nodes with no vote
-stop nothing: if more of them than the parity covers start without their memory, gets report `data_lost` until that is back.
+[needed a fix of their own](unseen_memory_is_called_lost.md).

@@ -13,9 +13,11 @@ struct MemorySite {
   std::string boot{};
   std::uint64_t device = 0;  // The kernel gives a number anew only once its file system has ended.
   std::string root{};        // As from MountRootOf.
+  std::string holder{};      // As from HolderOfArena.
 
   [[nodiscard]] static MemorySite Of(const std::filesystem::path& folder);
-  // Whether the host has kept its power since, and `folder` now lies elsewhere.
+  // Whether the host has kept its power since, and `folder` now lies elsewhere. An arena that had a
+  // holder has ended with that.
   [[nodiscard]] bool IsHiddenFrom(const std::filesystem::path& folder) const;
 };
 

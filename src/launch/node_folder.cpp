@@ -32,13 +32,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, st
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemorySite, boot, device, root)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemorySite, boot, device, root, holder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeRecord, id, machine, home, control, networks, cards, run, founders, cluster_id,
     cluster_file, memory, memory_folder, flash_folder, removed, has_left, stopped, discarded,
     logs_to_file, holdings, founding, founded_file, has_moved, signed_on, home_mount, folder_id,
     succeeded, unrelated, flash_mount, missing_flash, left_nothing, starts, flash_starts, home_root,
-    flash_root, flash_mark, moved_in_running, memory_site)
+    flash_root, flash_mark, moved_in_running, memory_site, misses_memory_of)
 
 namespace {
 

@@ -49,8 +49,9 @@ struct NodeRecord {
   std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
-  std::string signed_on;   // As in DataFolder::WasSignedOn, of that folder.
-  MemorySite memory_site;  // Of the last that it served from, unless that was meant to go.
+  std::string signed_on;         // As in DataFolder::WasSignedOn, of that folder.
+  MemorySite memory_site;        // Of the last that it served from, unless that was meant to go.
+  std::string misses_memory_of;  // A boot, while steps may need memory of it that is out of sight.
   std::string flash_folder;
   std::string flash_mount;              // As from MountPointOf, of that folder,
   std::string flash_root;               // and from MountRootOf.

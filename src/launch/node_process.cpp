@@ -164,14 +164,23 @@ class NodeProcess {
     record_.logs_to_file |= options_.log_to_file;
     if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
     stopped_before_ = record_.stopped || record_.memory_folder.empty();
+    NoteMissingMemory();
     unseen_memory_ = FindUnseenMemory();
     spares_notes_ = options_.unreleased == Unreleased::kRefuse && LastServedFromAnotherFolder();
     return {};
   }
 
+  // Also when its own memory is back, since steps may have been put into what stood in for that.
+  void NoteMissingMemory() {
+    const bool discards = record_.discarded || options_.unreleased == Unreleased::kDiscard;
+    if (discards) record_.memory_site = {};
+    if (discards || record_.misses_memory_of != node::BootId()) record_.misses_memory_of.clear();
+    if (record_.memory_site.IsHiddenFrom(record_.memory_folder))
+      record_.misses_memory_of = record_.memory_site.boot;
+  }
+
   // A folder that was moved brings its note along, and one that has only stood in has none.
-  [[nodiscard]] node::UnseenMemory FindUnseenMemory() {
-    if (record_.discarded || options_.unreleased == Unreleased::kDiscard) record_.memory_site = {};
+  [[nodiscard]] node::UnseenMemory FindUnseenMemory() const {
     if (!record_.memory_site.IsHiddenFrom(record_.memory_folder) ||
         ReadMemoryNote(record_.memory_folder)) {
       return node::UnseenMemory::kNone;
@@ -543,6 +552,7 @@ class NodeProcess {
       config.folder_in_memory = flash_place_;
     config.flash_mark = flash_mark_;
     config.some_flash_is_missing = !record_.missing_flash.empty();
+    config.some_memory_is_missing = !record_.misses_memory_of.empty();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, nodes_here_);
@@ -563,6 +573,7 @@ class NodeProcess {
           const std::scoped_lock lock(record_mutex_);
           GiveUpEmptyDevicesIfDue();
           RestoreRecordIfDue();
+          NoteHolder();
           return record_;
         },
         [this] { RenameFlash(); });
@@ -580,6 +591,7 @@ class NodeProcess {
          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
          .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
          .on_flash_given_up = [this] { ForgetMissingFlash(); },
+         .on_memory_given_up = [this] { ForgetMissingMemory(); },
          .on_flash_history =
              [this](const node::FlashHistory& history) {
                flash_note_.Change([&](FlashNote& note) { note.histories = {history}; });
@@ -634,6 +646,7 @@ class NodeProcess {
     record_.founding = founding;
     record_.left_nothing = spares_notes_ = false;
     record_.format = kRecordFormat;
+    has_served_ = true;
     record_.memory_site =
         options_.discard_on_exit ? MemorySite() : MemorySite::Of(record_.memory_folder);
     // Its host has rebooted in a cluster that goes on, so this is no new job.
@@ -677,6 +690,19 @@ class NodeProcess {
     const std::scoped_lock lock(record_mutex_);
     record_.missing_flash.clear();
     SaveOrWarn();
+  }
+
+  void ForgetMissingMemory() {
+    const std::scoped_lock lock(record_mutex_);
+    record_.misses_memory_of.clear();
+    SaveOrWarn();
+  }
+
+  // Until it has served, the record is of an earlier process's arena.
+  void NoteHolder() {
+    if (!has_served_) return;
+    const std::string holder = node::HolderOfArena(record_.memory_folder);
+    if (std::exchange(record_.memory_site.holder, holder) != holder) SaveOrWarn();
   }
 
   void SaveOrWarn() {
@@ -737,6 +763,7 @@ class NodeProcess {
   // This folder may be one that was given up, so the notes stay another's until it has served.
   bool spares_notes_ = false;
   bool kept_memory_ = false;
+  bool has_served_ = false;
   node::UnseenMemory unseen_memory_ = node::UnseenMemory::kNone;
   bool has_flash_folder_ = false;  // It was there at this start.
   std::uint64_t flash_mark_ = RandomId();

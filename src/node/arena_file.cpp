@@ -105,9 +105,18 @@ Result<HeldArena> HoldArena(const fs::path& memory_folder, pid_t node) {
   return Fail(wire::FileError("replace", arena, errno));
 }
 
+fs::path HolderOfArena(const fs::path& memory_folder) {
+  std::error_code none;
+  return fs::read_symlink(ArenaIn(memory_folder), none);
+}
+
+bool StillHoldsArena(const fs::path& holder, const fs::path& memory_folder) {
+  std::error_code ended;
+  return NamesDeletedArena(fs::read_symlink(holder, ended), memory_folder);
+}
+
 bool IsArenaOf(const fs::path& memory_folder, const io::Descriptor& held) {
-  std::error_code gone;
-  return held && fs::read_symlink(ArenaIn(memory_folder), gone) == PathOf(held);
+  return held && HolderOfArena(memory_folder) == PathOf(held);
 }
 
 }  // namespace sluice::node

@@ -32,6 +32,11 @@ struct HeldArena {
 // Makes the arena last only while the result, or the node, has it open. Empty if there is no arena
 // to be taken yet.
 [[nodiscard]] Result<HeldArena> HoldArena(const std::filesystem::path& memory_folder, pid_t node);
+// The path of the descriptor that holds it, or nothing.
+[[nodiscard]] std::filesystem::path HolderOfArena(const std::filesystem::path& memory_folder);
+// Needs no sight of the folder.
+[[nodiscard]] bool StillHoldsArena(const std::filesystem::path& holder,
+                                   const std::filesystem::path& memory_folder);
 // False once the node has deleted it.
 [[nodiscard]] bool IsArenaOf(const std::filesystem::path& memory_folder,
                              const io::Descriptor& held);

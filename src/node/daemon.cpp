@@ -280,6 +280,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   node_io.on_founded = options.on_founded;
   node_io.on_disk_counts = options.on_disk_counts;
   node_io.on_flash_given_up = options.on_flash_given_up;
+  node_io.on_memory_given_up = options.on_memory_given_up;
   node_io.on_flash_history = options.on_flash_history;
   node_io.folder_trouble = options.folder_trouble;
   std::optional<Error> refusal;

@@ -61,6 +61,7 @@ class Daemon {
     std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;
     std::function<void(FoundingId, core::Landmark)> on_disk_counts;
     std::function<void()> on_flash_given_up;
+    std::function<void()> on_memory_given_up;
     std::function<void(const FlashHistory&)> on_flash_history;
     std::function<FolderTrouble()> folder_trouble;
     std::function<bool()> wants_restart;  // Ends the run, with kRestarting.

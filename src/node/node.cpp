@@ -23,6 +23,7 @@
 #include "node/replication/replica_checker.h"
 #include "node/replication/true_folder.h"
 #include "node/upkeep/missing_flash.h"
+#include "node/upkeep/missing_memory.h"
 #include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
@@ -129,6 +130,7 @@ class StagingNode final : public Node {
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
+    if (config.some_memory_is_missing) missing_memory_.emplace(self_, state(), *store_, keeper_);
     clocks_.Load();
     enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_, impasse_,
                        config.past, !store_->Generations().empty());
@@ -391,6 +393,7 @@ class StagingNode final : public Node {
     report.loss_at_stake = impasse_.AtStake(lack);
     const FolderTrouble trouble = io_.folder_trouble();
     report.folder_trouble = TroubleWithDisks(trouble);
+    if (missing_memory_ && !keeper_.Whole()) report.memory_trouble = MissingMemory::kTrouble;
     if (trouble.is_only_memory) report.memory_trouble = trouble.cause;
     report.folder_in_memory = folder_in_memory_;
     report.ledger_copy_fails = disk_copy_.fails() || disk_copy_.is_damaged();
@@ -471,7 +474,12 @@ class StagingNode final : public Node {
     } else if (folder_warnings_.Due(now, kWarningPeriod)) {
       spdlog::error("{}", trouble);
     }
-    if (!missing_flash_ || replica_checker_.differs()) return;
+    if (replica_checker_.differs()) return;
+    if (missing_memory_ && !missing_memory_->MayBeNeeded()) {
+      missing_memory_.reset();
+      io_.disk_loop->Post(io_.on_memory_given_up);
+    }
+    if (!missing_flash_) return;
     if (missing_flash_->MayBeNeeded()) return missing_flash_->GiveRoomBack();
     missing_flash_.reset();
     store_->GiveUpMissingFlash();
@@ -550,6 +558,7 @@ class StagingNode final : public Node {
   PageKeeper page_keeper_;
   PageSender page_sender_{self_, state(), proposer_, page_keeper_};
   std::optional<MissingFlash> missing_flash_;
+  std::optional<MissingMemory> missing_memory_;
   Gateway gateway_;
   Surveyor surveyor_;
   LogClock log_clock_;

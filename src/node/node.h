@@ -58,6 +58,7 @@ struct NodeConfig {
   // See StoreOptions for these two.
   std::uint64_t flash_mark = 0;
   bool some_flash_is_missing = false;
+  bool some_memory_is_missing = false;  // Steps may need an arena that is out of its sight.
   FlashPast flash_past{};
   CatalogLimits catalogs{};
   UpkeepLimits upkeep{};
@@ -101,6 +102,7 @@ struct NodeIo {
   std::function<void(FoundingId, core::Landmark)> on_disk_counts;
   // Called on the disk's loop, once no step needs the flash that was missing at the start.
   std::function<void()> on_flash_given_up;
+  std::function<void()> on_memory_given_up = [] {};  // Likewise.
   // Called on the control loop, with all that NodeConfig::flash_past is to name from now on.
   std::function<void(const FlashHistory&)> on_flash_history;
   std::function<FolderTrouble()> folder_trouble = [] { return FolderTrouble(); };

@@ -165,7 +165,12 @@ FragmentIndex::Found FragmentIndex::Find(const FragmentId& id) {
 
 bool FragmentIndex::ProvablyAbsent(const FragmentId& id) const {
   const std::scoped_lock lock(mutex_);
-  return !Get(id).held() && (!unread_through_ || id.generation > *unread_through_);
+  return !Get(id).held() && id.generation > std::max(unread_through_, unseen_through_);
+}
+
+void FragmentIndex::SetUnseenThrough(std::optional<Generation> newest) {
+  const std::scoped_lock lock(mutex_);
+  unseen_through_ = newest;
 }
 
 bool FragmentIndex::Scanning(Generation generation) const {

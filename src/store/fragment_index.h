@@ -83,8 +83,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] Found Find(const FragmentId& id);
   // Likewise, for all that start in these granules.
   void Verify(Extent stretch, Which which = Which::kUnverified);
-  // No copy is held, and none can be in a segment that has yet to be read.
+  // No copy is held, and none can be in a segment that has yet to be read, or in unseen memory.
   [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
+  void SetUnseenThrough(std::optional<Generation> newest);
 
   // Each names the copy that was found bad, in case it has been replaced since.
   void DiscardFromMemory(const FragmentId& id, const RecordPin& copy);
@@ -225,6 +226,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   GenerationSet spilling_;  // The same generations.
   bool flash_has_work_ = false;
   std::optional<Generation> unread_through_;
+  std::optional<Generation> unseen_through_;
   bool scan_progressing_ = false;
   bool flash_hung_ = false;
   GenerationSet written_, spilled_, damaged_;

@@ -91,6 +91,9 @@ class TieredStore final : public Store {
   void GiveUpMissingFlash() override {
     if (flash_) flash_->GiveUpMissing();
   }
+  void SetUnseenThrough(std::optional<Generation> newest) override {
+    index_->SetUnseenThrough(newest);
+  }
   void LeaveDiskRoom(std::uint64_t bytes) override {
     if (flash_) flash_->LeaveDiskRoom(bytes);
   }

@@ -140,6 +140,8 @@ class Store {
   virtual void HurrySpills(bool hurry) = 0;
   // Ends StoreOptions::some_flash_is_missing.
   virtual void GiveUpMissingFlash() = 0;
+  // Memory that is out of reach may hold generations up to this one, so none is proven absent.
+  virtual void SetUnseenThrough(std::optional<Generation> newest) = 0;
   // Spills leave this much of the file system free, and count it as full otherwise.
   virtual void LeaveDiskRoom(std::uint64_t bytes) = 0;
   // Gives up memory, of fragments that are synced on flash only, until the generation has at most

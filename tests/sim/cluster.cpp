@@ -125,6 +125,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .disk_is_absent = machine.disk_is_absent || machine.paths.state == Leads::kToBareMountPoint,
       .flash_mark = plan_.mounts ? machine.starts : 0,
       .some_flash_is_missing = machine.misses_flash,
+      .some_memory_is_missing = machine.unseen_memory != node::UnseenMemory::kNone,
       .flash_past = machine.flash_past,
       .catalogs = plan_.catalogs,
       .upkeep = plan_.upkeep,
