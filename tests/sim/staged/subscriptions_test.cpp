@@ -52,6 +52,23 @@ TEST_P(SubscriptionsTest, AStepThatWasOpenAtARebootIsNotSkippedUnderLaterTerms) 
   EXPECT_TRUE(Ok(Read(opened)));
 }
 
+TEST_P(SubscriptionsTest, OnlyAStepOnFlashWaitsForDisksThatHang) {
+  Start(3);
+  Must(Subscribe("s"));
+  Must(Put(0));
+  HangDisks(All());
+  EXPECT_TRUE(Ok(Read(0)));
+  ResumeDisks(All());
+  for (Step step = 1; step <= kBacklog; ++step) Must(Put(step));
+  const Steps evicted = Evicted();
+  HangDisks({1});
+  EXPECT_TRUE(Ok(Read(*evicted.rbegin())));
+  HangDisks({0, 2});
+  EXPECT_TRUE(FailsWith(Open(*evicted.begin()), Code::kUnavailable));
+  ResumeDisks(All());
+  EXPECT_TRUE(Ok(Read(*evicted.begin())));
+}
+
 TEST_P(SubscriptionsTest, TheFirstIsToldOfStepsThatWereLostWhileTheyWaited) {
   Start(3);
   for (const Step step : {0, 1}) Must(Put(step));
