@@ -257,6 +257,7 @@ Status FolderWatch::PrepareState(Way way, const NodeRecord& record) const {
   next->memory = record.memory;
   next->memory_folder = record.memory_folder;
   next->memory_site = record.memory_site;
+  next->misses_memory_of = record.misses_memory_of;
   return paths_.state.Create().and_then([&] { return paths_.state.Write(*next); });
 }
 
