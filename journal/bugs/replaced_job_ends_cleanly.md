@@ -8,4 +8,6 @@
 
 **Fix.** The last freed steps' records count too, and a reader of another size gets `conflict` in place of the end. A full ledger forgets those records, and so does a dormant stream. No part is freed unread then either. A size in the group's own record would last, but each rewind would have to undo it.
 
-**Tests.** `test_replaced_job_ends_cleanly`, `test_replaced_job_takes_the_backlog_back` and `GroupRanks.TheSizeThatWasDeclaredLastOutlivesItsStep`.
+A reboot of all hosts could also undo a takeover, so that the new job's next release was refused. That entry now reaches disk first.
+
+**Tests.** `test_replaced_job_ends_cleanly`, `test_reboot_hands_the_backlog_back`, `test_replaced_job_takes_the_backlog_back` and `GroupRanks.TheSizeThatWasDeclaredLastOutlivesItsStep`.

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/budget/metadata_room.h"
 #include "core/budget/reckoning.h"
+#include "core/cluster/disk_copies.h"
 #include "core/records/metadata.h"
 #include "core/steps/lifecycle.h"
 #include "core/streams/holders.h"
@@ -85,6 +86,8 @@ Status DealToJob(State& state, Stream& stream, const std::string& group, std::ui
                 "steps, or raise the nodes' --memory",
                 Quoted(group), ranks);
   }
+  // A reboot must not hand the backlog back to the job that had it before.
+  if (!owed.empty()) MakeEntryDue(state, stream);
   for (const Generation generation : owed) {
     StagedStep& staged = state.steps.at(generation);
     SetRanks(state, staged, FindGroup(staged, group).value(), ranks);

@@ -1,6 +1,7 @@
 """A job that another of a different size has replaced is told so, and takes nothing back."""
 
-from lab import Lab, declaration, error_of, expect, filled
+from lab import MIB, Lab, declaration, error_of, expect, filled
+from lab.flash import FLASH
 from sluice.errors import ConflictError, EndOfStreamError
 
 
@@ -33,3 +34,20 @@ def test_replaced_job_takes_the_backlog_back(lab: Lab, trigger: bool) -> None:
     refusal = error_of(client.reader("s", "g", 0, ranks=1).next)
     expect(isinstance(refusal, ConflictError), f"the old rank gets {refusal!r}")
     expect(new[1].next().number == 0, "the new job has lost step 0")
+
+
+def test_reboot_hands_the_backlog_back(lab: Lab, trigger: bool) -> None:
+    """All hosts reboot while the new job has a durable step of the backlog open."""
+    cluster = lab.up("--nodes", 3, *FLASH)
+    client = cluster.connect()
+    client.set_quota("s", memory=6 * MIB)  # So that steps go to flash.
+    with client.writer("s") as model:
+        for number in range(14):
+            layout = declaration(MIB, consumers={"g": 2 if number < 5 else 3})
+            model.put(number, filled(MIB, number), layout)
+    cluster.await_status(lambda now: now["buffers"][3]["durable"])
+    held = client.reader("s", "g", 0, ranks=3).open(3)
+    if trigger:
+        cluster.reboot()
+    refusal = error_of(held.release)
+    expect(refusal is None, f"the new job's release gives {refusal!r}")
