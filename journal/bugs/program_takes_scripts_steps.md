@@ -18,4 +18,6 @@ Another model proposed to name a script after its job or its parent process. Tha
 
 **Fix.** The two histories do look alike, so the script is told in both, and one that handed over on purpose says so with `sluice confirm`. It needs no name. See [the decision](../readers-sizes.md#one-owner).
 
-**Tests.** `test_program_takes_scripts_steps`, and `test_a_script_may_hand_its_consumer_to_a_program_and_go_on`, which now confirms.
+**What the first fix broke.** A loop that takes a step's number from `sluice next`, and runs a program that opens and releases that step, was fenced on its second turn, though it lacked nothing. So a step notes that a script has opened it. Its note that some reader had dropped it would not do, since a program that was restarted leaves that too.
+
+**Tests.** `test_program_takes_scripts_steps`, `test_a_script_may_run_a_program_on_each_step`, and `test_a_script_may_hand_its_consumer_to_a_program_and_go_on`, which now confirms.

@@ -14,7 +14,7 @@ namespace {
 constexpr Timeout kLeastWaitForTurn = 250ms;
 
 wire::StreamCommand UnpinOf(const StepState& step) {
-  wire::Unpin unpin{step.pin};
+  wire::Unpin unpin{.pin = step.pin, .of_script = step.reader->of_script};
   unpin.pin.serial = std::numeric_limits<std::uint32_t>::max();
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }

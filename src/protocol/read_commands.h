@@ -25,6 +25,7 @@ struct Pin {
 struct Unpin {
   Pin pin;
   bool unseen = false;  // The program never had the step.
+  bool of_script = false;
 };
 // Ends the pins of an open that failed, and refuses any that it has yet to make. Its caller may not
 // know which step they are on.

@@ -84,6 +84,7 @@ struct Pin {
 };
 struct Unpin {
   Pin pin;
+  bool of_script = false;
 };
 struct WithdrawPins {
   core::Consumer consumer;

@@ -201,7 +201,8 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
              kShare +
          staged.flash.unwritten.size() * kNodeInList + staged.fences.puts.size() * kNote +
          (staged.opens.pins.size() + staged.opens.unpinned_at.size() +
-          staged.opens.told_incomplete.size() + staged.opens.dropped.size()) *
+          staged.opens.told_incomplete.size() + staged.opens.dropped.size() +
+          staged.opens.dropped_by_script.size()) *
              pin;
 }
 

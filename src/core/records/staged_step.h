@@ -141,8 +141,9 @@ struct Opens {
   std::map<Consumer, LogIndex> unpinned_at;
   // Those that were told that it was incomplete, and when each has had it since, or kWhenApplied.
   std::map<Consumer, LogIndex> told_incomplete;
-  std::set<Consumer> dropped;  // They have had it, and let go of it without a release.
-  bool awaited = false;        // By a reader that waits for any of many streams, and pins nothing.
+  std::set<Consumer> dropped;            // They have had it, and let go of it without a release.
+  std::set<Consumer> dropped_by_script;  // Those of them that did so in a script's command.
+  bool awaited = false;  // By a reader that waits for any of many streams, and pins nothing.
 };
 
 // What it costs the ledger, in bytes. budget/reckoning.h has its rules.

@@ -262,6 +262,7 @@ struct Tags<core::StagedStep> {
     field(1000, staged.authors);
     field(1001, staged.repeats);
     field(1002, staged.suspected);
+    field(1022, staged.opens.dropped_by_script);
   }
 };
 

@@ -162,7 +162,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   if (unpin.unseen) {
     NoteUnseen(context.stream, staged->step, unpin.pin.consumer.group, unpin.pin.token);
   } else {
-    NoteDropped(*staged, unpin.pin);
+    NoteDropped(*staged, unpin);
   }
   staged->opens.unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = staged->opens.pins.find({unpin.pin.consumer, unpin.pin.token});
@@ -212,9 +212,10 @@ Status Apply(StreamContext& context, const Release& release) {
   const Result<bool> verdict = GivesUp(context.stream, release, *staged, *index);
   if (!verdict) return Fail(verdict.error());
   NoteRead(context.stream, consumer, *staged);
+  const bool script_had_it = staged->opens.dropped_by_script.erase(consumer) > 0;
   if ((staged->opens.dropped.erase(consumer) > 0 && release.blind) || release.opened_at != 0) {
     NoteReadAndReleased(context.stream, consumer, release.step);
-    if (!release.of_script) NoteScriptDisplaced(context.stream, consumer);
+    if (!release.of_script && !script_had_it) NoteScriptDisplaced(context.stream, consumer);
   }
 
   const bool gives_up = *verdict;

@@ -36,9 +36,11 @@ bool MayHaveOpened(const StagedStep& staged, const Consumer& consumer) {
 
 }  // namespace
 
-void NoteDropped(StagedStep& staged, const Pin& pin) {
-  if (staged.opens.pins.contains({pin.consumer, pin.token}))
-    staged.opens.dropped.insert(pin.consumer);
+void NoteDropped(StagedStep& staged, const Unpin& unpin) {
+  const Pin& pin = unpin.pin;
+  if (!staged.opens.pins.contains({pin.consumer, pin.token})) return;
+  staged.opens.dropped.insert(pin.consumer);
+  if (unpin.of_script) staged.opens.dropped_by_script.insert(pin.consumer);
 }
 
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step) {

@@ -6,6 +6,7 @@
 // in different processes. A release with no open at all, as an operator's is, counts for nothing.
 //
 // A script remembers nothing, so the stream notes for it that a program has read since it began.
+// A step that the script had opened first does not count: it may have run the program on that one.
 #pragma once
 
 #include "core/records/state.h"
@@ -13,7 +14,7 @@
 namespace sluice::core {
 
 // Before the pin of a step that its program has had is ended.
-void NoteDropped(StagedStep& staged, const Pin& pin);
+void NoteDropped(StagedStep& staged, const Unpin& unpin);
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step);
 void ForgetReadFrom(Stream& stream, Step first);
 

@@ -17,15 +17,14 @@ using Counterparts = mp::mp_list<
     std::pair<wire::Declare, core::Declare>, std::pair<wire::Commit, core::Commit>,
     std::pair<wire::SetWriter, core::SetWriter>, std::pair<wire::SetLost, core::SetLost>,
     std::pair<wire::WithdrawWriter, core::WithdrawWriter>, std::pair<wire::Pin, core::Pin>,
-    std::pair<wire::Unpin, core::Unpin>, std::pair<wire::WithdrawPins, core::WithdrawPins>,
-    std::pair<wire::Delivered, core::Delivered>, std::pair<wire::Release, core::Release>,
-    std::pair<wire::Resume, core::Resume>, std::pair<wire::Confirm, core::Confirm>,
-    std::pair<wire::Postpone, core::Postpone>, std::pair<wire::CloseStream, core::CloseStream>,
-    std::pair<wire::Abort, core::Abort>, std::pair<wire::Retire, core::Retire>,
-    std::pair<wire::Rewind, core::Rewind>, std::pair<wire::Mark, core::Mark>,
-    std::pair<wire::JoinStream, core::Subscribe>, std::pair<wire::LeaveStream, core::Unsubscribe>,
-    std::pair<wire::ClaimGroup, core::ClaimGroup>, std::pair<wire::Import, core::Import>,
-    std::pair<wire::ImportStream, core::ImportStream>,
+    std::pair<wire::WithdrawPins, core::WithdrawPins>, std::pair<wire::Delivered, core::Delivered>,
+    std::pair<wire::Release, core::Release>, std::pair<wire::Resume, core::Resume>,
+    std::pair<wire::Confirm, core::Confirm>, std::pair<wire::Postpone, core::Postpone>,
+    std::pair<wire::CloseStream, core::CloseStream>, std::pair<wire::Abort, core::Abort>,
+    std::pair<wire::Retire, core::Retire>, std::pair<wire::Rewind, core::Rewind>,
+    std::pair<wire::Mark, core::Mark>, std::pair<wire::JoinStream, core::Subscribe>,
+    std::pair<wire::LeaveStream, core::Unsubscribe>, std::pair<wire::ClaimGroup, core::ClaimGroup>,
+    std::pair<wire::Import, core::Import>, std::pair<wire::ImportStream, core::ImportStream>,
     std::pair<wire::ImportStep, core::ImportStep>,
     std::pair<wire::ContinueImport, core::ContinueImport>,
     std::pair<wire::MissStep, core::MissStep>, std::pair<wire::CloseImported, core::CloseImported>,
@@ -39,6 +38,10 @@ using Counterpart = mp::mp_second<mp::mp_map_find<Counterparts, Sent>>;
 
 template <class Sent>
 Counterpart<Sent> Translated(Sent& sent);
+
+core::Unpin Translated(wire::Unpin& sent) {
+  return {.pin = Translated(sent.pin), .of_script = sent.of_script};
+}
 
 template <class Sent, class Field>
 void TranslateField(Sent& sent, Field& field) {

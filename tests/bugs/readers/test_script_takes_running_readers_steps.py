@@ -55,6 +55,23 @@ def test_a_script_may_hand_its_consumer_to_a_program_and_go_on(lab: Lab) -> None
     expect(got.code == 0 and int(got.out) == 2, got)
 
 
+def test_a_script_may_run_a_program_on_each_step(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    for number in range(5):
+        cluster.put(number, b"x")
+    client = cluster.connect()
+    for number in range(3):
+        got = cluster.sluice("next", "s", "--consumer", 0)
+        expect(got.code == 0 and int(got.out) == number, got)
+        client.reader("s", "consumers").open(number).release()
+
+    # A step that only a program had dropped is still one that the script lacks.
+    client.reader("s", "consumers").open(3).unpin()
+    client.reader("s", "consumers").open(3).release()
+    got = cluster.sluice("next", "s", "--consumer", 0)
+    expect(got.code != 0 and "sluice confirm" in str(got), got)
+
+
 @open_bug("second_reader_takes_lower_steps")
 def test_second_reader_takes_lower_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
