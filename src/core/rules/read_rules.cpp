@@ -190,7 +190,7 @@ Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
   if (Status own = CheckNotTaken(state, context.name, context.stream, release); !own) return own;
-  const Status of_present_job = CheckOfPresentJob(context, release);
+  Status of_present_job = CheckOfPresentJob(context, release);
   if (of_present_job) AcknowledgeGiveUp(context.stream, release);
   StagedStep* staged = state.FindLive(context.stream, release.step);
   if (staged == nullptr || staged->declared_at > release.as_of) {
