@@ -311,6 +311,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
   begin.unrefused = !call.refused_since;
+  begin.seals = call.seal;
   begin.declare.first_step = writer.terms.first_step;
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());

@@ -37,6 +37,7 @@ struct Begin {
   std::optional<core::Life> life{};
   core::Author author{};
   bool unrefused = false;  // No try of the put has yet found the nodes full.
+  bool seals = false;
 };
 struct Grant {
   bool needs_body = false;  // As in Outcome.

@@ -262,7 +262,8 @@ std::string HowToGoOn(const StagedStep& staged) {
   return fmt::format(
       "To continue the run that began the step, {}use `sluice run --name {} -- COMMAND`. To put "
       "the step anew, rewind first with `sluice rewind {} {}`. To go on without it, abort it. A "
-      "second copy of a model needs a stream of its own",
+      "second copy of a model needs a stream of its own. The ranks of one launch need one name, so "
+      "`sluice run` goes before `srun` or `mpiexec`",
       accept, ShellWord(staged.authors.run.name), stream, staged.step);
 }
 

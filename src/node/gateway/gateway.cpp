@@ -262,18 +262,15 @@ std::optional<Destination> Gateway::GuessDestination(const wire::Begin& begin) {
 io::Coroutine<Status> Gateway::AwaitOwnRun(const wire::Begin& begin, Instant deadline,
                                            OnHeld& on_held) {
   constexpr Duration kLookEvery = 50ms;  // A repeat changes nothing that others sleep on.
-  std::optional<std::pair<Timeout, std::uint64_t>> last;
-  Instant since;
-  for (bool current = false;;) {
+  for (bool current = false, told = false;;) {
     std::optional<core::Objection> objection = lookups_.ObjectionTo(begin);
-    if (!objection) co_return Status();
-    const Instant now = self_.loop.Now();
-    if (const std::pair terms(objection->patience, objection->progress); last != terms) {
-      last = terms;
-      since = now;
-      if (objection->patience > Timeout()) on_held(objection->WhileWaiting());
+    if (!objection) {
+      held_puts_.Forget(begin);
+      co_return Status();
     }
-    const bool is_patient = std::chrono::floor<Timeout>(now - since) < objection->patience;
+    const Instant now = self_.loop.Now();
+    const bool is_patient = held_puts_.Waited(begin, *objection, now) < objection->patience;
+    if (is_patient && !std::exchange(told, true)) on_held(objection->WhileWaiting());
     if (is_patient && now < deadline) {
       current = false;
       auto moment = io::Sleep(self_.loop, std::min(kLookEvery, deadline - now));
@@ -281,6 +278,7 @@ io::Coroutine<Status> Gateway::AwaitOwnRun(const wire::Begin& begin, Instant dea
     } else if (is_patient && objection->refusal.code != Code::kInvalidArgument) {
       co_return Fail(objection->WhileWaiting());
     } else if (std::exchange(current, true)) {
+      held_puts_.Forget(begin);
       co_return Fail(std::move(objection->refusal));
     } else {
       auto synced = CatchUp();
@@ -753,6 +751,7 @@ void Gateway::Tick() {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
   }
   std::erase_if(awaited_, [&](const auto& entry) { return entry.second <= self_.loop.Now(); });
+  held_puts_.Tick(self_.loop.Now());
   for (const std::string& stream : streams) Wake(stream);
 }
 

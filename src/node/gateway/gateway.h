@@ -9,6 +9,7 @@
 #include "node/gateway/catalog_requests.h"
 #include "node/gateway/courier.h"
 #include "node/gateway/forerunner.h"
+#include "node/gateway/held_puts.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
 #include "node/replication/proposer.h"
@@ -128,6 +129,7 @@ class Gateway {
   Courier courier_;
   Forerunner forerunner_;
   CatalogRequests catalogs_;
+  HeldPuts held_puts_;
   std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::vector<std::weak_ptr<Deferred>> deferred_;

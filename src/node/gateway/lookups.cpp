@@ -72,10 +72,11 @@ bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
          put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
-// Then it is for the ledger to judge.
+// Then it is for the ledger to judge. That has no clock, so a seal that is to wait does so here.
 bool MayAddNothing(const core::StagedStep& staged, const wire::Begin& begin,
-                   const core::Putter& putter) {
+                   const core::Putter& putter, const core::Objection& objection) {
   if (staged.repeats.awaited || (putter.unnamed_script && core::IsMixed(staged))) return true;
+  if (begin.seals && objection.patience > Timeout()) return false;
   if (begin.outline) return NeedsNoBytes(staged, *begin.outline);
   return !begin.declare.declaration &&
          std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
@@ -104,7 +105,7 @@ std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) co
       // Without its lease, only the commit tells the writer's run.
       if (begin.author.tenure != 0 && putter.opened_at == 0) return staged;
       objection = core::ObjectionTo(state_, stream, step, putter);
-      if (objection && staged != nullptr && MayAddNothing(*staged, begin, putter))
+      if (objection && staged != nullptr && MayAddNothing(*staged, begin, putter, *objection))
         objection.reset();
     }
     return staged;

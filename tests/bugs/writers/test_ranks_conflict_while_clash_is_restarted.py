@@ -1,24 +1,26 @@
 """Two copies that have met leave nothing that stops the next start."""
 
-from functools import partial
-
-import sluice
 from lab import Lab, declaration, error_of, expect, filled
+
+COPY = """
+    writers = [sluice.connect().writer("s", rank) for rank in range(3)]
+    print()
+    if input() == "put":
+        print(repr(error_of(lambda: writers[0].put(0, filled(1), declaration(3, participants=3)))))
+    for writer in writers:
+        error_of(writer.detach)
+"""
 
 
 def test_ranks_conflict_while_clash_is_restarted(lab: Lab, trigger: bool) -> None:
     """Both copies have ended. Two of the new ranks put before the third has opened."""
     cluster = lab.up("--nodes", 3)
+    first, second = lab.rank(COPY), lab.rank(COPY)
+    assert b"FencedError" in first.communicate(b"put\n")[0]
+    second.communicate(b"\n")
+
     thirds = declaration(3, participants=3)
-
-    def put(writer: sluice.Writer, rank: int) -> sluice.SluiceError | None:
-        return error_of(partial(writer.put, 0, filled(1), thirds, start=(rank,)))
-
-    first, second = ([cluster.connect().writer("s", rank) for rank in range(3)] for _ in range(2))
-    assert isinstance(put(first[0], 0), sluice.errors.FencedError)
-    for writer in first + second:
-        error_of(writer.detach)
-
     again = [cluster.connect().writer("s", rank) for rank in range(2 if trigger else 3)]
-    refusals = [put(writer, rank) for rank, writer in enumerate(again[:2])]
-    expect(refusals == [None, None], refusals)
+    for rank in range(2):
+        refusal = error_of(again[rank].start_put(0, filled(1), thirds, start=(rank,)).wait)
+        expect(refusal is None, refusal)
