@@ -28,6 +28,9 @@ The ADIOS2 plugin declared only the attributes that decode a number, so an ADIOS
 The obvious place for CF's rule was `TypeAsRead`. But that also decides how an export widens an array with holes, and the checksums of stored exports are of those bytes.
 So the archive adds `_Unsigned` to a step's declaration as it reads it, and all its other rules follow. xarray knows only that attribute, so it reads the store rightly too.
 
+Exports, `to_xarray` and statistics stay signed, as other readers are. In a netCDF file with the bytes 10, 200 and 240 and a range of 0 to 250, xarray, netCDF4 1.6.2 and CDO all read 10, -56 and -16.
+With the range written as 0 to -6, netCDF4 masks all three, and the others read the same as before. A model that wants them unsigned everywhere gives `_Unsigned`.
+
 A scaled array is the hard case, since many programs give its range in decoded numbers. It stays signed if the range has floats, or if it decodes to signed elements that include negative ones.
 
 The netCDF user guide also derives a valid range from `_FillValue` alone. That was left out: xarray does not apply it, and a fill value of -999 would turn a depth of -4000 into a hole.

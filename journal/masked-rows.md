@@ -30,4 +30,4 @@ Noting the stream in each line of the log was considered. It would say nothing o
 The archive now keeps them in its log, since a requeued job would otherwise succeed, and fails at the stream's end, so that it saves all it can first.
 A plain switch for accepting them would stay in a job script and hide the next gap, so `--accept-missed-before` takes a step.
 
-A model may name the archive's group in only some steps, and the ledger does not remember whom a freed step named. There, a gap counts only if the group's own progress ends in it, or the group was retired.
+A model may name the archive's group in only some steps, and the ledger does not remember whom a freed step named. There, a gap counts only if the group's own progress ends in it, or [the history of steps shows it](bugs/restarted_archive_calls_steps_missed.md).

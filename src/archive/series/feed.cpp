@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <thread>
 
+#include "archive/records.h"
 #include "archive/series/joining.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
 #include "core/streams/portable.h"
+#include "launch/data_folder.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -25,6 +27,11 @@ constexpr Timeout kStalledPause = 200ms;
 constexpr Timeout kYieldPause = 1s;
 // Between tries to save such a step, each of which may fill the disk for a moment.
 constexpr Timeout kFullDiskPause = 30s;
+
+bool Exists(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return std::filesystem::exists(path, ignored);
+}
 
 // The stream's first step that waits for room. 0 if something else does, such as another stream of
 // the model, which says nothing of this one's next step.
@@ -50,8 +57,13 @@ Status Feed::Join(const Catalog& catalog, const StreamView& view) {
       known != view.record.news.groups.end()) {
     reached_ = known->second.reached;
   }
+  if (!recipe_.arrays.empty() && catalog.id != 0) {
+    passed_before_ = std::min(reached_, view.image.end);
+  }
   // Whoever had the group has had those.
-  if (choices_.take_over && catalog.series.empty() && reached_ <= kMaxStep) {
+  const bool follows_other_folder = catalog.id == 0 && view.ClaimOn(group_).beat != 0;
+  if ((choices_.take_over || follows_other_folder) && catalog.series.empty() &&
+      reached_ <= kMaxStep) {
     accepted_before_ = std::max(accepted_before_, reached_);
   }
   const bool was_provisional = groups.contains(group_) && groups.at(group_).is_provisional;
@@ -141,8 +153,9 @@ Result<Timeout> Feed::YieldToModel() {
 }
 
 // Where steps may leave no row, or the model may name the group in only some, a gap in the log
-// shows nothing. There it counts only the steps from before the group's present terms.
-void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
+// shows nothing. There it counts the steps from before the group's present terms, and those that
+// the stream's history shows to have been the group's.
+Status Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
   const Step from = accounted_to_.value_or(log.steps().empty() ? 0 : log.steps().back().step + 1);
   Step to = end;
   if (!subscribed_from_) {
@@ -150,29 +163,51 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
   } else if (!recipe_.arrays.empty()) {
     to = std::min(end, *subscribed_from_);
   }
+  core::StepSet absent;
+  // An earlier process has had those that it saved beside the store.
+  std::vector shelves = launch::EntriesStartingWith(OwnFolder(folder_), "before-");
+  shelves.push_back(LeftOutOf(folder_));
+  std::erase_if(shelves, [](const auto& shelf) { return !Exists(shelf); });
   core::StepSet missed;
-  for (auto step = view.FirstOfferedFrom(from); step && *step < to;
+  for (auto step = view.FirstOfferedFrom(std::max(from, passed_before_)); step && *step < end;
        step = view.FirstOfferedFrom(*step + 1)) {
-    const bool came = came_.Has(*step) || log.unsummed().contains(*step);
-    if (recipe_.Takes(*step) && !came) missed.Add(*step);
+    if (!recipe_.Takes(*step) || came_.Has(*step) || log.unsummed().contains(*step)) continue;
+    const auto has_it = [&](const auto& shelf) {
+      return Exists(FolderOf(shelf, recipe_.stream, *step));
+    };
+    if (std::ranges::any_of(shelves, has_it)) continue;
+    absent.Add(*step);
+    if (*step < to) missed.Add(*step);
   }
+  const Result<core::StepSet> due =
+      StepsOnceDue(recipe_.stream, group_, absent, view, client_, options_.patience);
+  if (!due) return Fail(due.error());
   accounted_to_ = std::max(from, end);
   came_.TakeBefore(end);
-  if (missed.empty()) return;
   // A model that names the group has left the other steps out, unless the group has had them.
   const bool is_named = is_named_ || !subscribed_from_ || log.source().is_named_by_model;
-  if (!is_named || reached_ > kMaxStep || (reached_ > 0 && missed.Has(reached_ - 1)))
-    missed_.AddAll(missed);
+  // A loss hides the group's progress, and a rewind moves it, which only a new folder must doubt.
+  const bool is_vague =
+      reached_ > kMaxStep ||
+      std::ranges::count(view.record.epochs.rewinds, reached_, &core::PastRewind::first) > 0;
+  const bool group_had_them = (reached_ > kMaxStep || (reached_ > 0 && missed.Has(reached_ - 1))) &&
+                              !(is_vague && log.source().is_named_by_model);
+  if (is_named && !group_had_them) missed = {};
+  missed.AddAll(*due);
+  if (missed.empty()) return {};
+  missed_.AddAll(missed);
   options_.tell(
       fmt::format("Missed {} step{} of stream {}, from step {} to step {}: group {} had yet to "
                   "subscribe, was retired, or "
                   "was released by another program",
                   missed.Count(), missed.Count() == 1 ? "" : "s", Quoted(recipe_.stream),
                   missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
+  return {};
 }
 
 void Feed::AccountFrom(Step first, const StepLog& log) {
   missed_.EraseFrom(first);
+  passed_before_ = std::min(passed_before_, first);
   if (log.CountBelow(first) < log.steps().size() || first < accounted_to_) accounted_to_ = first;
 }
 

@@ -25,7 +25,8 @@ class Feed {
 
   Feed(const std::filesystem::path& folder, const Recipe& recipe, const FollowChoices& choices,
        const Client& client, const Options& options, Crew& crew)
-      : recipe_(recipe),
+      : folder_(folder),
+        recipe_(recipe),
         choices_(choices),
         group_(choices.group),
         client_(client),
@@ -47,7 +48,7 @@ class Feed {
   [[nodiscard]] Status Release(const Steps& steps);
 
   // Names the steps between the log's last and `end` that never came, though the recipe takes them.
-  void TellOfMissed(const StreamView& view, const StepLog& log, Step end);
+  [[nodiscard]] Status TellOfMissed(const StreamView& view, const StepLog& log, Step end);
   // The steps from there on are due again, if the log has had them or they were missed.
   void AccountFrom(Step first, const StepLog& log);
   // Adds those that have been missed, but for the ones that the user accepts.
@@ -66,6 +67,7 @@ class Feed {
   [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step) const;
   void TellOnce(const std::string& line);
 
+  const std::filesystem::path& folder_;
   const Recipe& recipe_;
   const FollowChoices& choices_;
   const std::string& group_;
@@ -88,6 +90,8 @@ class Feed {
   core::StepSet missed_;
   bool is_named_ = false;  // By a step's declaration.
   Step reached_ = 0;       // By the group, before this process.
+  // An earlier process may have released these with no row, for lack of the arrays.
+  Step passed_before_ = 0;
   Step accepted_before_ = choices_.accept_missed_before;
   std::string last_told_;
 };

@@ -9,6 +9,7 @@
 #include "archive/series/growing_chunk.h"
 #include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
+#include "archive/series/roles.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
 #include "archive/series/valid_range.h"
@@ -95,6 +96,8 @@ class IntegerMarker {
 
   // True if the series has changed.
   Result<bool> Update() {
+    if (HasOwnMarks()) return HideOwnMarks();
+    if (series_.coordinate) return false;
     if (series_.form.fill.empty()) {
       Result<bool> misses = MissesSome() ? true : MayLeaveValidRange();
       return misses.value_or(false) ? GiveMark().map([] { return true; }) : misses;
@@ -103,10 +106,30 @@ class IntegerMarker {
     return NoteSteps().map([&] { return series_.hides_mark = held_.pass_doubles(); });
   }
 
+  [[nodiscard]] bool HasOwnMarks() const {
+    return !series_.form.fill.empty() && !packing::StoredMarks(series_.declared).empty();
+  }
+
  private:
   [[nodiscard]] bool MayHideMark() const {
     return series_.has_late_mark && series_.form.fill.size() == sizeof(std::uint64_t) &&
            !series_.HasOnlyMeans() && packing::StoredMarks(series_.declared).empty();
+  }
+
+  // A time keeps its marks, which would otherwise be shown as dates.
+  Result<bool> HideOwnMarks() {
+    const bool shows_integers = series_.coordinate || !series_.HasOnlyMeans();
+    if (series_.hides_mark || !shows_integers || series_.spans || IsTime(series_.declared)) {
+      return false;
+    }
+    for (SourceStep& step : steps_) {
+      const std::optional<std::size_t> array = step.Find(series_.declared.name);
+      Result<bool> is_large = array ? step.HasLargeIntegers(*client_, *array) : false;
+      if (!is_large) return is_large;
+      // From now on each chunk needs its file, as with a late mark.
+      if (*is_large) return series_.has_late_mark = series_.hides_mark = true;
+    }
+    return false;
   }
 
   // A mean has NaN for a period that lacks the array.
@@ -255,12 +278,12 @@ Result<bool> MarkIntegers(const std::filesystem::path& archive, const StepLog& l
   bool changed = false;
   for (std::size_t number = 0; number < catalog.series.size(); ++number) {
     const Series& series = catalog.series[number];
-    if (series.coordinate) continue;
     if (geometry::Elements(series.declared.shape) == 0) continue;
     const bool hid_mark = series.hides_mark;
-    Result<bool> updated = IntegerMarker(archive, log, steps, client, catalog, number).Update();
+    IntegerMarker marker(archive, log, steps, client, catalog, number);
+    Result<bool> updated = marker.Update();
     if (!updated) return updated;
-    if (series.hides_mark && !hid_mark && !may_hide_marks) {
+    if (series.hides_mark && !hid_mark && !may_hide_marks && !marker.HasOwnMarks()) {
       return Fail(Code::kDenied,
                   "array {} has integers beyond 2^53, and is absent or has holes in some step. "
                   "xarray cannot show both. Give --exact-integers to store it with a number in "

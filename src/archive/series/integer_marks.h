@@ -13,7 +13,8 @@ namespace sluice::archive {
 
 // For steps that the catalog has taken in, and that follow the log's. True if it has changed the
 // catalog. Fails with kConflict if an array leaves no number free, and with kDenied if one needs a
-// mark that readers cannot mask without rounding its values, unless `may_hide_marks`.
+// mark that readers cannot mask without rounding its values, unless `may_hide_marks`. The marks
+// that the model has declared for such an array are hidden in any case, as in an export.
 [[nodiscard]] Result<bool> MarkMissingIntegers(const std::filesystem::path& archive,
                                                const StepLog& log, std::deque<SourceStep>& steps,
                                                const Client& client, bool may_hide_marks,

@@ -100,9 +100,12 @@ class LeadingPart {
       const Step cut =
           std::min(ruling.replaced_from.value_or(kNoStep), ruling.rewound_from.value_or(kNoStep));
       feed_.AccountFrom(cut, store_.log());
-      if (due_to && ruling.in_order) feed_.TellOfMissed(view, store_.log(), *due_to);
+      const Status told =
+          due_to && ruling.in_order ? feed_.TellOfMissed(view, store_.log(), *due_to) : Status();
       feed_.NoteMissed(ruling.source);
-      return store_.Obey(ruling).map([&] { return std::move(ruling); });
+      return told.and_then([&] { return store_.Obey(ruling); }).map([&] {
+        return std::move(ruling);
+      });
     });
   }
 

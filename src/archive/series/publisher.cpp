@@ -123,8 +123,8 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
       if (hides_mark) HideMarks(stored);
       if (ShowsTimesAsNumbers(number)) stored.units = series.times.plain_units;
       Variable& variable = all.emplace_back(stored, chunks);
-      if (!hides_mark) continue;
-      variable.prepare = [this, &series, statistic] { return WriteEarlyChunks(series, statistic); };
+      if (!hides_mark || series.coordinate) continue;
+      variable.prepare = [this, number, statistic] { return WriteEmptyChunks(number, statistic); };
     }
     if (NeedsCount(number)) all.push_back(CountOf(number));
   }
@@ -151,18 +151,21 @@ Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row
   return status.and_then([&] { return SyncFolder(folder); });
 }
 
-// Without a fill value, Zarr does not say what a chunk that has no file holds. Only those that end
-// before the array came can lack one, and no other part writes those.
-Status Publisher::WriteEarlyChunks(const Series& series, std::size_t statistic) const {
+// Without a fill value, Zarr does not say what a chunk that has no file holds. Only those whose
+// rows all lack the array can lack one, and the other parts write nothing meanwhile.
+Status Publisher::WriteEmptyChunks(std::uint32_t number, std::size_t statistic) const {
+  const Series& series = catalog_.series[number];
   const std::size_t element = series.form.fill.size();
   const ChunkForm form(geometry::Elements(series.tile) * element, element, series.form.fill);
-  const std::size_t first = log_.CountBelow(series.since);
-  const std::uint64_t rows = first < log_.steps().size() ? log_.steps()[first].row : log_.rows();
-  // While its first period is open, nothing has been written to that row's chunk either.
-  const std::uint64_t early = rows < log_.rows() ? rows - rows % form.rows : rows;
+  const std::uint64_t chunks = DivideUp(log_.rows(), form.rows);
+  const std::vector<fs::path> files =
+      ChunkFilesOf(archive_, catalog_, series, statistic, log_.rows());
   Status status;
-  for (const fs::path& file : ChunkFilesOf(archive_, catalog_, series, statistic, early)) {
-    if (status) status = EnsureChunk(file, form);
+  for (std::size_t each = 0; status && each < files.size(); ++each) {
+    const std::uint64_t first = each % chunks * form.rows;
+    const std::uint64_t end = std::min(first + form.rows, log_.rows());
+    if (log_.FilledTo(number, series.since, first, end) == 0)
+      status = EnsureChunk(files[each], form);
   }
   return status;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/large_integers.h"
 #include "archive/series/valid_range.h"
 #include "archive/survey.h"
 #include "base/text.h"
@@ -69,6 +70,12 @@ Result<Statistics> SourceStep::GetStatistics(const Client& client, const std::st
   return OpenFor(client)
       .and_then([&](const OpenStep& step) { return step.GetStatistics(whole, patience_); })
       .map([](const std::vector<Statistics>& found) { return found.front(); });
+}
+
+Result<bool> SourceStep::HasLargeIntegers(const Client& client, std::size_t array) {
+  return OpenFor(client).and_then([&](const OpenStep& step) {
+    return archive::HasLargeIntegers(step, manifest_.declaration.arrays[array], patience_);
+  });
 }
 
 Result<bool> SourceStep::NoteTimes(const Client& client, std::span<Series> series) {

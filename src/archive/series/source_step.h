@@ -29,6 +29,8 @@ class SourceStep {
                            bool masks_invalid = false);
   // Of all that was put of the array, its marks included.
   [[nodiscard]] Result<Statistics> GetStatistics(const Client& client, const std::string& array);
+  // See large_integers.h.
+  [[nodiscard]] Result<bool> HasLargeIntegers(const Client& client, std::size_t array);
   // Adds what the step shows to the `times` of each series. True if that has changed any.
   [[nodiscard]] Result<bool> NoteTimes(const Client& client, std::span<Series> series);
 

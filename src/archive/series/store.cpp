@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "archive/compression.h"
 #include "archive/files.h"
+#include "archive/large_integers.h"
 #include "archive/series/intake.h"
 #include "archive/series/integer_marks.h"
 #include "archive/series/masked_rows.h"
@@ -154,11 +156,20 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
     status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_.series); })
                  .map([&](bool changed) { has_new_times = has_new_times || changed; });
   }
+  const auto hidden_before = catalog_.series | std::views::transform(&Series::hides_mark);
+  const std::vector<bool> was_hidden(hidden_before.begin(), hidden_before.end());
   const Result<bool> marked = status.and_then([&] {
     return MarkMissingIntegers(folder_, log_, steps, arrival.client, context_.exact_integers,
                                catalog_);
   });
   if (!marked) return Fail(marked.error());
+  for (std::size_t each = 0; each < was_hidden.size(); ++each) {
+    if (was_hidden[each] || !catalog_.series[each].hides_mark) continue;
+    context_.options.tell(fmt::format(
+        "Note: array {} has integers beyond 2^53, which xarray would round if it masked any. So "
+        "what is missing holds a number from its attribute {}, which you must mask yourself",
+        Quoted(catalog_.series[each].declared.name), kHiddenMarkAttribute));
+  }
   if (*marked || has_new_times || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(
         [&] { return MakeFolders(std::span(catalog_.series).subspan(known), coordinates); });
