@@ -53,6 +53,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Leads of languages and recipes](leads-clients.md), and [of sites](leads-sites.md) | What became of each |
 | [Leads of backup](leads-backup.md), and [of the archive](leads-archive.md) | What became of each |
 | [Leads of recovery](leads-recovery.md), and [of missing values](leads-marks.md) | What became of each |
+| [Leads after the fixes of 0.6.0](leads-0.6.0.md) | What was seen or suspected, and not settled |
 | [Where the documents disagreed](documents-that-disagreed.md) | Each now says what the code does. Some narrowed promises are back |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
 | [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |

@@ -63,6 +63,7 @@ Most of these put a refusal or a wait in the place of a guess.
 | With `EndOfStream=Exit`, a stream ends in `MPI_Finalize` | It ends at an exit with 0, so a program that waits for its reader in between needs `Close` | A failure after `MPI_Finalize` passed for a clean end |
 | Zarr's tools read every exported array | Not a huge, nearly empty one of integers beyond 2^53 | [xarray would round it](what-xarray-misreads.md) |
 | Most nodes with a new `/dev/shm` go on by themselves | Within one boot they wait for consent, unless they had stopped with no step only in memory | [The steps may still be on those hosts](proof-of-a-reboot.md) |
+| Steps in a `/dev/shm` that ended with its container are `data_lost` at once | Past the parity they are `unavailable`, until they are released or `--accept-loss-after` has passed | [Memory that is out of sight](bugs/unseen_memory_is_called_lost.md) looks the same |
 | A subscriber opens a step on flash while the disks fail | That waits, as its release does | A reboot forgot the open, and a later `max_lag` skipped the step |
 | A damaged voter that returns to an original and its copy is mended | They tie, until a copy on disk or an operator settles it | [A copy is no witness](copies-as-witnesses.md) |
 | Steps on an overlay over a disk are durable | They are not | Nothing shows [what lies beneath an overlay](flash-history.md) |
