@@ -74,7 +74,7 @@ Result<Statistics> SourceStep::GetStatistics(const Client& client, const std::st
 
 Result<bool> SourceStep::HasLargeIntegers(const Client& client, std::size_t array) {
   return OpenFor(client).and_then([&](const OpenStep& step) {
-    return archive::HasLargeIntegers(step, manifest_.declaration.arrays[array], patience_);
+    return archive::HasLargeIntegers(step, manifest_, array, patience_);
   });
 }
 
