@@ -28,6 +28,7 @@ struct Options {
   bool only_recovery = false;
   bool only_mounts = false;
   bool verbose = false;
+  bool traces = false;
 };
 
 struct Child {
@@ -119,6 +120,7 @@ int RunSeeds(const Options& options) {
       totals[what].times += times;
       ++totals[what].seeds;
     }
+    if (options.traces) fmt::print("trace of {}: {:016x}\n", child.seed, report.trace);
     if (report.failure.empty()) continue;
     ++failures;
     fmt::print("seed {} FAILED: {}\n", child.seed, report.failure);
@@ -154,6 +156,7 @@ int main(int argc, char** argv) {
                "Skip the seeds in which few faults reboot hosts or wipe them");
   app.add_flag("--only-mounts", options.only_mounts, "Skip the seeds that mount no device late");
   app.add_flag("--verbose", options.verbose, "Print the plan, faults, calls and nodes' logs");
+  app.add_flag("--traces", options.traces, "Print a hash of each seed's events, to compare builds");
   CLI11_PARSE(app, argc, argv);
   return sluice::sim::RunSeeds(options);
 }
