@@ -6,7 +6,7 @@
 
 #include "base/text.h"
 #include "client/archive_calls.h"
-#include "client/tries.h"
+#include "client/waiting/tries.h"
 #include "io/threads.h"
 #include "launch/interrupt.h"
 

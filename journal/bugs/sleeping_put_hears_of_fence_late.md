@@ -6,7 +6,7 @@
 writer. Trigger: over a thousand puts wait at one gateway, several of them from one client for one step, and one of
 those ranks is opened elsewhere.
 
-**Cause.** `kAllAskAfter` in src/client/turned_away.cpp. All but one of a client's puts that were turned away from a
+**Cause.** `kAllAskAfter` in src/client/writing/turned_away.cpp. All but one of a client's puts that were turned away from a
 step sleep, and only room wakes them.
 
 **Fix.** The stream notes when an open last took a rank from a writer that had not ended. While puts sleep, their client

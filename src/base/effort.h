@@ -1,5 +1,5 @@
 // Lets computations that may take long be stopped by whoever began them. See
-// client/background_work.h.
+// client/waiting/background_work.h.
 #pragma once
 
 #include <atomic>

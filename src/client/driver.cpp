@@ -6,9 +6,9 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "client/cluster_source.h"
+#include "client/gateway/cluster_source.h"
+#include "client/gateway/spare_renewals.h"
 #include "client/packing_setting.h"
-#include "client/spare_renewals.h"
 #include "io/threads.h"
 #include "transfer/parallel_path.h"
 

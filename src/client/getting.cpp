@@ -2,13 +2,13 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "client/converted_get.h"
-#include "client/enclosed_get.h"
-#include "client/every.h"
 #include "client/lists/listed_get.h"
+#include "client/pieces/converted_get.h"
+#include "client/pieces/enclosed_get.h"
+#include "client/pieces/every.h"
+#include "client/pieces/shared_values.h"
 #include "client/session.h"
-#include "client/shared_values.h"
-#include "transfer/whereabouts.h"
+#include "transfer/jobs/whereabouts.h"
 
 namespace sluice::client {
 

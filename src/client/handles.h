@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "client/driver.h"
-#include "client/put_buffer.h"
+#include "client/writing/put_buffer.h"
 
 namespace sluice::client {
 

@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "base/periods.h"
-#include "client/put_buffer.h"
 #include "client/session.h"
-#include "client/turn.h"
+#include "client/writing/put_buffer.h"
+#include "client/writing/turn.h"
 
 namespace sluice::client {
 namespace {

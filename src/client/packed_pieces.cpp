@@ -2,7 +2,7 @@
 
 #include "client/handles.h"
 #include "client/packing_setting.h"
-#include "transfer/packed_copy.h"
+#include "transfer/memory/packed_copy.h"
 #include "transfer/parallel_path.h"
 
 namespace sluice::client {

@@ -2,7 +2,7 @@
 // engine keeps its blocks so.
 #pragma once
 
-#include "client/states.h"
+#include "client/states/states.h"
 #include "sluice/client.h"
 
 namespace sluice::client {

@@ -1,7 +1,7 @@
 // $SLUICE_PACKING, which overrides the client's own choice of what to pack.
 #pragma once
 
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::client {
 

@@ -3,7 +3,7 @@
 #include <limits>
 #include <ranges>
 
-#include "client/plan_pages.h"
+#include "client/pieces/plan_pages.h"
 #include "client/session.h"
 #include "protocol/declaration.h"
 

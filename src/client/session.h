@@ -9,22 +9,22 @@
 #include <string>
 #include <vector>
 
-#include "client/alarm.h"
-#include "client/attendance.h"
-#include "client/background_work.h"
-#include "client/gateway_link.h"
+#include "client/gateway/gateway_link.h"
+#include "client/gateway/met_streams.h"
 #include "client/lists/covering.h"
 #include "client/lists/cut_turn.h"
 #include "client/lists/known_cuts.h"
 #include "client/lists/memory_turn.h"
-#include "client/met_streams.h"
-#include "client/own_pins.h"
-#include "client/states.h"
-#include "client/tries.h"
-#include "client/turned_away.h"
+#include "client/reading/own_pins.h"
+#include "client/states/states.h"
+#include "client/waiting/alarm.h"
+#include "client/waiting/background_work.h"
+#include "client/waiting/tries.h"
+#include "client/writing/attendance.h"
+#include "client/writing/turned_away.h"
 #include "io/coroutine.h"
 #include "sluice/statistics.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::directory {
 class Enquiry;
@@ -169,7 +169,7 @@ class Session {
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
-  // For client/spare_renewals.h. Any thread may ask for the id.
+  // For client/gateway/spare_renewals.h. Any thread may ask for the id.
   [[nodiscard]] SessionId id() const { return id_; }
   [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
     return gateway_.way_to_voters();

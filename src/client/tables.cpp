@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/lists/coverage.h"
-#include "client/plan_pages.h"
+#include "client/pieces/plan_pages.h"
 #include "client/session.h"
 #include "geometry/box.h"
 

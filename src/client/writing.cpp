@@ -5,14 +5,14 @@
 
 #include "base/text.h"
 #include "client/lists/coverage.h"
-#include "client/put_buffer.h"
+#include "client/pieces/shared_values.h"
 #include "client/session.h"
-#include "client/shared_values.h"
-#include "client/turn.h"
+#include "client/writing/put_buffer.h"
+#include "client/writing/turn.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
-#include "transfer/commit.h"
-#include "transfer/converted.h"
+#include "transfer/jobs/commit.h"
+#include "transfer/memory/converted.h"
 
 namespace sluice::client {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "directory/cells.h"
 #include "io/coroutine.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::directory {
 

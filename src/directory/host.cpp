@@ -1,7 +1,7 @@
 #include "directory/host.h"
 
 #include "base/codec.h"
-#include "transfer/consultation.h"
+#include "transfer/links/consultation.h"
 
 namespace sluice::directory {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "geometry/picks.h"
 #include "protocol/listing.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::directory {
 

@@ -26,7 +26,7 @@
 #include "node/upkeep/missing_memory.h"
 #include "port/data_server.h"
 #include "store/served.h"
-#include "transfer/stand_in.h"
+#include "transfer/links/stand_in.h"
 
 namespace sluice::node {
 namespace {

@@ -9,7 +9,7 @@
 #include "io/event_loop.h"
 #include "io/shortage.h"
 #include "io/threads.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::transfer {
 

@@ -6,9 +6,9 @@
 
 #include "io/shortage.h"
 #include "io/threads.h"
+#include "transfer/jobs/partial_put.h"
 #include "transfer/lane.h"
-#include "transfer/partial_put.h"
-#include "transfer/sections.h"
+#include "transfer/stripes/sections.h"
 
 namespace sluice::transfer {
 namespace {

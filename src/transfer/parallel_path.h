@@ -8,7 +8,7 @@
 #include <functional>
 #include <memory>
 
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::transfer {
 

@@ -23,7 +23,7 @@ namespace sluice::wire {
 struct Ping {
   using Growable = void;
   SessionId session{};
-  // Writers that are not late for a step, or for later ones: see client/attendance.h.
+  // Writers that are not late for a step, or for later ones: see client/writing/attendance.h.
   std::vector<std::pair<Token, Step>> putting;
   bool attached = false;  // A node of the cluster has taken it as a client before.
   core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.

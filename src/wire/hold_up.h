@@ -1,4 +1,4 @@
-// Time that does not count against a writer. See client/attendance.h.
+// Time that does not count against a writer. See client/writing/attendance.h.
 #pragma once
 
 #include "protocol/terms.h"

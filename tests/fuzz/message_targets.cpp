@@ -1,5 +1,5 @@
 // What arrives at a control port, and what a client makes of a gateway's reply.
-#include "client/pieces.h"
+#include "client/pieces/pieces.h"
 #include "fuzz/target.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/put_buffer.h"
+#include "client/writing/put_buffer.h"
 #include "geometry/box.h"
 #include "sim/dataset.h"
 

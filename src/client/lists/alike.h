@@ -7,8 +7,8 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "client/lists/sorted_list.h"
-#include "client/pieces.h"
+#include "client/pieces/pieces.h"
+#include "client/pieces/sorted_list.h"
 
 namespace sluice::client {
 

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "client/lists/known_cuts.h"
-#include "client/tries.h"
+#include "client/waiting/tries.h"
 
 namespace sluice::client {
 

@@ -7,9 +7,9 @@
 
 #include "base/effort.h"
 #include "base/text.h"
-#include "client/every.h"
 #include "client/lists/alike.h"
 #include "client/lists/coverage.h"
+#include "client/pieces/every.h"
 #include "geometry/box.h"
 
 namespace sluice::client {

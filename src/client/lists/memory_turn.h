@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "client/tries.h"
+#include "client/waiting/tries.h"
 
 namespace sluice::client {
 

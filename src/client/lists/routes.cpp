@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/effort.h"
-#include "client/lists/sorted_list.h"
+#include "client/pieces/sorted_list.h"
 #include "geometry/box.h"
 
 namespace sluice::client {

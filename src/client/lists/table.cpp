@@ -3,8 +3,8 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "client/lists/alike.h"
-#include "transfer/converted.h"
-#include "transfer/packed_copy.h"
+#include "transfer/memory/converted.h"
+#include "transfer/memory/packed_copy.h"
 
 namespace sluice::client {
 namespace {

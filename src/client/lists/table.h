@@ -4,7 +4,7 @@
 // (directory/table_format.h). A put so depends on no other put or step.
 #pragma once
 
-#include "client/pieces.h"
+#include "client/pieces/pieces.h"
 #include "directory/table_format.h"
 #include "protocol/packed_layout.h"
 

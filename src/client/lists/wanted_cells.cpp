@@ -4,8 +4,8 @@
 
 #include "base/codec.h"
 #include "base/effort.h"
-#include "client/every.h"
-#include "client/lists/sorted_list.h"
+#include "client/pieces/every.h"
+#include "client/pieces/sorted_list.h"
 #include "geometry/box.h"
 
 namespace sluice::client {

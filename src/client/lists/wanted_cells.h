@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/pieces.h"
+#include "client/pieces/pieces.h"
 #include "directory/cells.h"
 
 namespace sluice::client {

@@ -2,7 +2,7 @@
 
 #include "core/membership/membership.h"
 #include "node/gateway/translation.h"
-#include "transfer/commit.h"
+#include "transfer/jobs/commit.h"
 
 namespace sluice::node {
 namespace {

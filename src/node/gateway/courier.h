@@ -8,7 +8,7 @@
 
 #include "io/coroutine.h"
 #include "node/replication/proposer.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::node {
 

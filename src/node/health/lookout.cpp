@@ -7,7 +7,7 @@
 #include "io/ways.h"
 #include "node/health/opinion.h"
 #include "node/health/watch_ring.h"
-#include "transfer/channel_link.h"
+#include "transfer/links/channel_link.h"
 
 namespace sluice::node {
 namespace {

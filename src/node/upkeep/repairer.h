@@ -11,7 +11,7 @@
 #include "core/records/overview.h"
 #include "node/self.h"
 #include "store/store.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::node {
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "base/basics.h"
-#include "transfer/round_trip.h"
+#include "transfer/flow/round_trip.h"
 
 namespace sluice::transfer {
 

@@ -8,10 +8,10 @@
 #include <map>
 
 #include "io/loop.h"
-#include "transfer/errand.h"
+#include "transfer/flow/answer.h"
 #include "transfer/flow/board.h"
-#include "transfer/link.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/errand.h"
+#include "transfer/jobs/transfer.h"
 
 namespace sluice::transfer {
 

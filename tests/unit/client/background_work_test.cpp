@@ -1,4 +1,4 @@
-#include "client/background_work.h"
+#include "client/waiting/background_work.h"
 
 #include <gtest/gtest.h>
 

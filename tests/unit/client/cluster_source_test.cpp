@@ -1,4 +1,4 @@
-#include "client/cluster_source.h"
+#include "client/gateway/cluster_source.h"
 
 #include <gtest/gtest.h>
 

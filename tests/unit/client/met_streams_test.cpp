@@ -1,4 +1,4 @@
-#include "client/met_streams.h"
+#include "client/gateway/met_streams.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/past_plans.h"
+#include "client/states/past_plans.h"
 
 #include <gtest/gtest.h>
 

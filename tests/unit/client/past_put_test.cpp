@@ -1,4 +1,4 @@
-#include "client/past_put.h"
+#include "client/states/past_put.h"
 
 #include <gtest/gtest.h>
 

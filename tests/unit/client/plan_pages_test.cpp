@@ -1,5 +1,5 @@
 // A plan comes in bounded pages, which add up to the whole of it.
-#include "client/plan_pages.h"
+#include "client/pieces/plan_pages.h"
 
 #include <gtest/gtest.h>
 

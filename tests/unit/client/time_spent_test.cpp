@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/basics.h"
-#include "client/tries.h"
+#include "client/waiting/tries.h"
 #include "io/loop.h"
 
 namespace sluice::client {

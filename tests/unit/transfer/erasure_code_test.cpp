@@ -1,4 +1,4 @@
-#include "transfer/erasure_code.h"
+#include "transfer/stripes/erasure_code.h"
 
 #include <gtest/gtest.h>
 

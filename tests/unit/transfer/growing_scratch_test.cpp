@@ -1,4 +1,4 @@
-#include "transfer/growing_scratch.h"
+#include "transfer/memory/growing_scratch.h"
 
 #include <gtest/gtest.h>
 

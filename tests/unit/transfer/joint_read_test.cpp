@@ -1,5 +1,5 @@
 // A get that wants a little of very many puts.
-#include "transfer/joint_read.h"
+#include "transfer/stripes/joint_read.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "transfer/packed_copy.h"
+#include "transfer/memory/packed_copy.h"
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 // Packed puts through the whole data path: every kind of read, and every fault.
 #include "packing/packed_fragment.h"
-#include "transfer/sections.h"
+#include "transfer/stripes/sections.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <set>
 
-#include "transfer/placer.h"
+#include "transfer/stripes/placer.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {

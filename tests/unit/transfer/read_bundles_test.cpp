@@ -1,4 +1,4 @@
-#include "transfer/read_bundles.h"
+#include "transfer/stripes/read_bundles.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // A try that is cut short again and again, and goes on each time.
-#include "transfer/partial_put.h"
+#include "transfer/jobs/partial_put.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {

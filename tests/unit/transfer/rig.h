@@ -9,8 +9,8 @@
 #include "port/data_server.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "transfer/stand_in.h"
-#include "transfer/transfer.h"
+#include "transfer/jobs/transfer.h"
+#include "transfer/links/stand_in.h"
 
 namespace sluice::transfer {
 

@@ -1,0 +1,203 @@
+// What a session knows of each writer, reader, open step and put. Used only on its loop.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/pieces/pieces.h"
+#include "client/states/cut_short_put.h"
+#include "client/states/past_plans.h"
+#include "client/states/past_put.h"
+#include "client/states/unsaved_puts.h"
+#include "client/states/untaken_rewind.h"
+#include "wire/commands.h"
+#include "wire/read_messages.h"
+
+namespace sluice::client {
+
+class PutBuffer;
+class Tries;
+struct PutCall;
+
+// Copies that stand in for pieces' memory, by the `data` that such a piece gives. It has no
+// strides.
+using CopiesOfPieces = std::map<const void*, std::shared_ptr<const transfer::PackedCopy>>;
+
+// A writer's call, running or waiting its turn.
+struct Queued {
+  std::function<void(bool)> wake;
+  const PutCall* put = nullptr;  // Null if it ends the writer.
+};
+
+// What a writer says of itself.
+struct WriterTerms {
+  core::RunName run{};
+  std::optional<Step> first_step{};
+  std::uint32_t process = 0;
+};
+
+struct WriterState {
+  std::string stream;
+  Rank participant = 0;
+  core::Epoch epoch = 0;
+  Token token{};
+  LogIndex opened_at = 0;
+  bool ended = false;
+  std::optional<core::Life> life{};
+  WriterTerms terms{};
+  core::Tenure tenure = 0;  // 0 if it has no lease.
+  bool closed = false;
+  bool reclaiming = false;  // In the background.
+  std::list<Queued> queue;  // See turn.h.
+  Step highest_queued = 0;  // Since that was last empty.
+  UnsavedPuts unsaved{};
+  std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
+  std::vector<Digest> known_layouts;
+  PastPut past_put{};
+  CutShortPut cut_short{};
+  NodeId reader_at = kNoNode;                             // See wire::Grant.
+  std::vector<std::weak_ptr<const PutBuffer>> buffers{};  // Of puts that may not have succeeded.
+  // Whether packing saves time, going by the last put. Before any, whether there is a link at all.
+  bool packing_pays = false;
+  // Its calls run in order, so each is spared while one of them moves.
+  std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
+
+  [[nodiscard]] core::Author author(bool lease_dropped = false) const {
+    if (tenure != 0 && !lease_dropped) return {tenure};
+    return {tenure, terms.run.name, terms.run.unnamed};
+  }
+};
+
+// An Open or a Next in progress.
+struct Opening {
+  bool next = false;
+  std::shared_ptr<const std::atomic<bool>> awaited{};  // By its caller. Null if the call blocks.
+  std::function<void()> restart{};
+  std::optional<Error> news{};  // It ends with this instead.
+};
+
+// How much of a stream's news somebody has. The ledger tells whatever comes after it.
+struct Heard {
+  core::Epoch epoch = 0;
+  std::optional<Step> lost_from{};  // That steps from there on were lost as the epoch's era began.
+  std::uint64_t gaps_told = 0;      // The stream's count of them, when it heard that.
+  bool operator==(const Heard&) const = default;
+};
+
+// What a reader has told its caller.
+struct TakenNews {
+  std::string stream;
+  core::Consumer consumer;
+  core::Life life = 0;
+  Heard heard;
+  bool operator==(const TakenNews&) const = default;
+};
+
+// When a reader opened a step.
+struct OpenedAt {
+  core::Epoch epoch = 0;
+  LogIndex index = 0;
+  bool refused = false;  // That open counts no more, so Next may give the step again.
+  bool dropped = false;  // Its handle was unpinned or freed.
+  bool releasing = false;
+  bool doubted = false;        // A salvage may have lost the step, and another may have its number.
+  std::uint64_t identity = 0;  // Of the step. One that is imported again has another.
+
+  [[nodiscard]] bool counts() const { return !refused && !doubted; }
+};
+
+struct ReaderState {
+  std::string stream;
+  core::Consumer consumer;
+  // Set once it has a step or an attempt of the stream, which a later one of that name would not.
+  std::optional<core::Life> life{};
+  core::Life first_life = 0;  // Of the stream that it first met.
+  // News passes from the ledger to a call, from that to its caller, and is then confirmed.
+  std::optional<Heard> heard{};
+  Heard taken{};
+  Heard confirmed{};
+  std::uint64_t gaps_told = 0;        // The stream's count of them, when it last resumed.
+  std::size_t news_in_calls = 0;      // Results that the caller has yet to take or drop.
+  bool blind = true;                  // No open has been called.
+  bool resumed = false;               // Next has given it a step.
+  std::map<Step, OpenedAt> opened{};  // And not released.
+  std::set<Step> incomplete{};        // Reported as such, and not opened or released since.
+  std::list<Opening> opening{};       // Oldest first.
+  std::shared_ptr<const Schema> schema{};
+  PastPlans past_plans{};
+  std::optional<std::pair<core::Epoch, Step>> newest_observed{};
+  std::uint32_t ranks = 0;  // Of its job, if that is known.
+  wire::ReaderRole role = wire::ReaderRole::kRank;
+  Instant last_turn{};     // When a wait for any of many readers last chose it.
+  Instant dropped_at{};    // When it last dropped a step.
+  Step known_to = 0;       // See core/streams/read_marks.h.
+  bool of_script = false;  // Its rank has a new reader for each call.
+  std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
+
+  [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
+  // The steps that it has opened, and may still release.
+  [[nodiscard]] std::set<Step> OwnSteps() const;
+  [[nodiscard]] bool HoldsAStep() const;
+  // Adds what decides which step the gateway gives.
+  void Inform(wire::Open& open, bool next, Instant now) const;
+};
+
+// Whether an open's error is one that a consumer is told only once.
+[[nodiscard]] inline bool IsNews(const Error& error) {
+  return error.code == Code::kRewound || error.code == Code::kDataLost;
+}
+
+// A plan that came with the opening of a step, so that the usual get need not ask for it.
+struct Foreseen {
+  core::Layout wanted;
+  core::Plan plan;
+};
+
+struct StepState {
+  std::shared_ptr<ReaderState> reader;
+  core::Epoch epoch = 0;
+  wire::Pin pin;
+  LogIndex index = 0;  // The latest that its gets have seen.
+  std::shared_ptr<const Schema> schema;
+  bool pinned = true;
+  bool first_open = false;  // Its reader had not opened the step before.
+  bool read = false;
+  std::optional<Foreseen> foreseen{};
+  core::Attempt attempt = 0;
+  std::uint64_t fingerprint = 0;
+  std::vector<std::vector<Rank>> released{};
+  core::SharedValues shared{};
+  std::optional<Digest> listed_cut{};  // If it has index lists.
+  core::Life life = 0;
+  Instant opened_at{};
+  LogIndex open_index = 0;  // The ledger's at that time. A release is judged by it.
+  std::vector<StepRange> skipped{};
+  std::vector<wire::EnclosedPut> enclosed{};
+  std::uint32_t delivery = 1;
+};
+
+struct PutCall {
+  Step step = 0;
+  std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
+  std::vector<Source> pieces;
+  bool seal = true;
+  std::shared_ptr<UnsavedPuts::Notice> notice{};  // Null if the call blocks.
+  std::optional<wire::Commit> offered{};  // What a try may have committed, without its placement.
+  Status valid{};                         // What was found wrong before the call reached the loop.
+  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
+  bool lists_lost = false;                // of those that it could read.
+  core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
+  PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
+  std::optional<Instant> waits_since{};   // For its step's room.
+  std::shared_ptr<PutBuffer> buffer{};
+  CopiesOfPieces copies{};
+  std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
+  const Tries* tries = nullptr;            // Once it runs.
+};
+
+}  // namespace sluice::client

@@ -1,0 +1,141 @@
+#include "client/states/unsaved_puts.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/codec.h"
+#include "client/pieces/sorted_list.h"
+#include "geometry/box.h"
+#include "io/shortage.h"
+
+namespace sluice::client {
+namespace {
+
+Bytes EncodePlaces(const std::vector<Source>& pieces) {
+  Bytes encoded;
+  for (const Source& piece : pieces) {
+    codec::Writer(encoded).Write(piece.array);
+    codec::Writer(encoded).Write(piece.list ? std::pair(piece.list.sorted().name, piece.axis)
+                                            : std::pair(Digest{}, 0U));
+    codec::Writer(encoded).Write(piece.box);
+  }
+  return encoded;
+}
+
+bool IsSound(const Box& box, std::size_t axes) {
+  return geometry::Inside(box, std::vector<std::uint64_t>(axes, UINT64_MAX));
+}
+
+// The boxes of a put that has failed may overlap, so each is taken away alone.
+void AddUncovered(const Box& box, const std::vector<Box>& covers, std::vector<Box>& to) {
+  const std::size_t axes = box.count.size();
+  std::vector<Box> left{box};
+  for (const Box& cover : covers) {
+    if (!IsSound(box, axes)) break;
+    if (!IsSound(cover, axes) || !geometry::Intersect(box, cover)) continue;
+    for (const Box& part : std::exchange(left, {})) {
+      std::ranges::move(geometry::Uncovered(part, {cover}), std::back_inserter(left));
+    }
+  }
+  std::ranges::move(left, std::back_inserter(to));
+}
+
+auto CornersOf(const Box& box) { return std::tie(box.start, box.count); }
+
+bool IsRefusalForGood(const Error& error) {
+  return !IsRetryable(error.code) && error.code != Code::kCancelled && error.code != Code::kSystem;
+}
+
+}  // namespace
+
+UnsavedPuts::Call::Call(UnsavedPuts& unsaved, Step step, const std::vector<Source>& pieces,
+                        std::shared_ptr<const Notice> notice)
+    : unsaved_(unsaved), step_(step), serial_(unsaved.puts_++), notice_(std::move(notice)) {
+  if (notice_) places_ = EncodePlaces(pieces);
+}
+
+UnsavedPuts::Call::~Call() {
+  if (!notice_ || places_.empty()) return;
+  io::Survive([this] {
+    Places places = Decoded(places_);
+    unsaved_.ForgetRepeated(step_, places);
+    unsaved_.failures_.emplace(step_, Failure{std::move(places), notice_});
+  });
+}
+
+Status UnsavedPuts::Call::Begin(const std::vector<Source>& pieces, bool seals, Rank participant) {
+  const auto [first, end] = unsaved_.failures_.equal_range(step_);
+  if (first != end && !notice_) places_ = EncodePlaces(pieces);
+  const auto would_be_hole = [this](const auto& entry) {
+    const Failure& failure = entry.second;
+    return serial_ < failure.notice->first_put_after &&
+           !Without(failure.places, Decoded(places_)).empty();
+  };
+  if (!seals || std::none_of(first, end, would_be_hole)) return {};
+  return Fail(Code::kCancelled,
+              "rank {} did not seal, because an earlier non-blocking put of the step failed; "
+              "repeat that put first, or open the writer again to seal without it",
+              participant);
+}
+
+void UnsavedPuts::Call::End(const Status& outcome) {
+  if (!outcome && (notice_ || !IsRefusalForGood(outcome.error()))) return;
+  const Bytes encoded = std::exchange(places_, {});
+  if (!unsaved_.failures_.contains(step_)) return;
+  const Places places = Decoded(encoded);
+  outcome ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
+}
+
+void UnsavedPuts::ForgetRepeated(Step step, const Places& places) {
+  const auto is_repeated = [&](const Places::value_type& unsaved) {
+    const auto repeat = places.find(unsaved.first);
+    return repeat != places.end() && std::ranges::all_of(unsaved.second, [&](const Box& box) {
+             return std::ranges::binary_search(repeat->second, CornersOf(box), {}, CornersOf);
+           });
+  };
+  std::erase_if(failures_, [&](const auto& failure) {
+    return failure.first == step && std::ranges::all_of(failure.second.places, is_repeated);
+  });
+}
+
+void UnsavedPuts::NoteSeen(Notice& notice, const Error& error) const {
+  if (IsRefusalForGood(error)) notice.first_put_after = std::min(notice.first_put_after, puts_);
+}
+
+UnsavedPuts::Places UnsavedPuts::Decoded(ByteView encoded) {
+  Places places;
+  for (codec::Reader reader(encoded); reader.ok() && !reader.Finished();) {
+    std::vector<Box>& boxes = places[reader.Next<Places::key_type>()];
+    boxes.push_back(reader.Next<Box>());
+  }
+  for (std::vector<Box>& boxes : std::views::values(places))
+    std::ranges::sort(boxes, {}, CornersOf);
+  return places;
+}
+
+UnsavedPuts::Places UnsavedPuts::Without(const Places& places, const Places& saved) {
+  Places rest;
+  for (const auto& [array, boxes] : places) {
+    const auto covers = saved.find(array);
+    std::vector<Box> left;
+    for (const Box& box : boxes) {
+      if (std::ranges::count(box.count, 0) > 0) continue;
+      if (covers == saved.end()) {
+        left.push_back(box);
+      } else if (!std::ranges::binary_search(covers->second, CornersOf(box), {}, CornersOf)) {
+        AddUncovered(box, covers->second, left);
+      }
+    }
+    if (!left.empty()) rest.emplace(array, std::move(left));
+  }
+  return rest;
+}
+
+void UnsavedPuts::Forget(Step step, const Places& saved) {
+  for (auto [entry, end] = failures_.equal_range(step); entry != end;) {
+    entry->second.places = Without(entry->second.places, saved);
+    entry = entry->second.places.empty() ? failures_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,75 @@
+#include "client/writing/put_buffer.h"
+
+#include <algorithm>
+
+#include "protocol/listing.h"
+#include "transfer/memory/packed_copy.h"
+#include "transfer/parallel_path.h"
+
+namespace sluice::client {
+namespace {
+
+// What a thread copies before the loop turns to its other work. Several have first to be started.
+constexpr std::uint64_t kLoneSpellBytes = kMiB;
+constexpr std::uint64_t kSharedSpellBytes = 8 * kMiB;
+
+PutContents ReadingFrom(const std::shared_ptr<const transfer::PackedCopy>& copy,
+                        PutContents contents) {
+  std::uint64_t offset = 0;
+  for (transfer::PutJob::Part& part : contents.parts) {
+    const std::uint64_t bytes = part.pattern.bytes();
+    part = {.pattern = {.offset = static_cast<std::int64_t>(offset), .run_bytes = bytes},
+            .grid = part.grid,
+            .copy = copy};
+    offset += bytes;
+  }
+  return contents;
+}
+
+}  // namespace
+
+void PutBuffer::NoteAwaited() { threads_ = transfer::Parallelism::OfThisProcess().most_threads; }
+
+io::Coroutine<Status> PutBuffer::Fill(Means means, transfer::Errand& errand, PutCall call) {
+  Check(!copied_, "arrays that were given back are not read again");
+  const std::uint64_t bytes = core::BytesOf(call.contents->layout);
+  const StripePolicy usual;
+  const Striping likely =
+      means.path.StripingFor(bytes).value_or(Striping::For(bytes, usual.data, usual));
+  // The caller cannot know what its index lists take, so its bound is for the values alone.
+  const std::uint64_t room = std::min(bytes_, bytes) + core::TableBytesOf(call.contents->layout);
+  const auto copy =
+      std::make_shared<transfer::PackedCopy>(call.contents->parts, likely.fragment_bytes, room,
+                                             means.packing != transfer::Packing::kNever);
+  while (copy->CopyMore(threads_ > 1 ? kSharedSpellBytes : kLoneSpellBytes, threads_)) {
+    errand.NoteMoved(means.loop.Now());
+    io::Signal<bool> turned;
+    means.loop.Post([wake = turned.Setter()] { wake(true); });
+    co_await turned;
+  }
+  if (Status sound = call.contents->TakeFlaws(); !sound) co_return sound;
+  if (!copy->whole()) uncopied_ = call.contents;
+  call.contents = std::make_shared<const PutContents>(ReadingFrom(copy, *call.contents));
+  call.buffer = nullptr;
+  filled_ = std::move(call);
+  copied_ = copy->whole();
+  if (copied_ && on_copied_) on_copied_();
+  co_return Status();
+}
+
+void PutBuffer::StandIn(PutCall& call) const {
+  const PutCall& filled = filled_.value();
+  call.schema = filled.schema;
+  call.pieces = filled.pieces;
+  call.shared = filled.shared;
+  call.contents = filled.contents;
+}
+
+std::optional<Step> PutBuffer::UnseenStep() const {
+  if (!copied_ || !filled_ || end_seen_) return std::nullopt;
+  return filled_->step;
+}
+
+Status PutBuffer::TakeFlaws() const { return uncopied_ ? uncopied_->TakeFlaws() : Status(); }
+
+}  // namespace sluice::client

@@ -1,0 +1,35 @@
+// A place in a writer's queue of calls.
+//
+// They run one at a time, in order. But a put that waits for room may be waiting for an earlier
+// step to go, so it lets the puts of earlier steps pass.
+#pragma once
+
+#include "client/states/states.h"
+#include "io/coroutine.h"
+
+namespace sluice::client {
+
+class Turn {
+ public:
+  // `put` outlives it.
+  Turn(io::Loop& loop, WriterState& writer, const PutCall* put = nullptr);
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn();
+
+  io::Signal<bool> reached;
+
+ private:
+  [[nodiscard]] bool MayPass() const;
+  void PassWhenItMay();
+
+  io::Loop& loop_;
+  WriterState& writer_;
+  std::list<Queued>::iterator place_;
+  std::optional<io::Lifetime> watching_;
+};
+
+// Whether the program waits for any of the writer's calls, or has asked after one.
+[[nodiscard]] bool IsAwaited(const WriterState& writer);
+
+}  // namespace sluice::client

@@ -1,0 +1,271 @@
+#include "transfer/links/links.h"
+
+#include <algorithm>
+
+#include <boost/container/flat_set.hpp>
+
+#include "base/periods.h"
+#include "base/recent_peak.h"
+
+namespace sluice::transfer {
+namespace {
+
+constexpr std::size_t kMaxOpenLinks = 128;
+// A program may be allowed only 1,024 descriptors.
+constexpr std::size_t kMaxOpenWays = 2 * kMaxOpenLinks;
+
+// When several domains fall silent together, the cause is more likely load than failure.
+constexpr Duration kCrowdPatience = 1s;
+constexpr Duration kLastResortPatience = 4s;
+// A node may be silent this many times as long as others lately were before they answered.
+constexpr int kLullFactor = 3;
+
+constexpr Duration kFirstProbeDelay = 20ms;
+constexpr Duration kMaxProbeDelay = 1s;
+
+}  // namespace
+
+struct Links::Peer {
+  Peer(Links& links, NodeId id)
+      : node(id),
+        link(links.loop_, links.credentials_, links,
+             links.flow_ != nullptr ? links.flow_->cards() : links.loads_without_flow_, id,
+             links.map_.nodes[id]) {}
+
+  NodeId node;
+  Bond link;
+  std::uint64_t last_use = 0;  // 0: not among the open.
+  Duration silence{};
+  bool pinged = false;  // in this silence
+  RecentPeak lull{};    // Silences that ended well.
+  RecentPeak cut{};     // Silences that did not.
+  std::optional<std::string> suspected_for{};
+  bool probing = false;
+  bool replied = false;  // since the last tick
+  bool ever_replied = false;
+};
+
+Links::Links(io::Loop& loop, wire::Credentials credentials, Flow* flow)
+    : loop_(loop), credentials_(std::move(credentials)), flow_(flow) {}
+
+Links::~Links() = default;
+
+AddressBook Links::addresses() const {
+  return flow_ != nullptr ? flow_->addresses() : AddressBook();
+}
+
+void Links::SetMap(const ClusterMap& map) {
+  const ClusterMap old = std::exchange(map_, map);
+  // Transfers under way may still name any node that was ever known.
+  for (std::size_t node = map_.nodes.size(); node < old.nodes.size(); ++node) {
+    map_.nodes.push_back(old.nodes[node]);
+    map_.nodes.back().state = NodeState::kDead;
+  }
+  peers_.resize(map_.nodes.size());
+  for (const auto& peer : peers_) {
+    if (!peer) continue;
+    const ClusterMap::Node& now = map_.nodes[peer->node];
+    const ClusterMap::Node& before = old.nodes[peer->node];
+    const bool moved = now.data != before.data || now.cards != before.cards;
+    if (moved) peer->link.MoveTo(now);
+    if (moved || now.state != before.state) peer->suspected_for.reset();
+    if ((now.ailment != before.ailment || now.state != before.state) &&
+        StandingOf(peer->node) != Standing::kGood) {
+      loop_.Post(lifetime_.Guard([&link = peer->link] { link.Shun(); }));
+    }
+  }
+}
+
+Standing Links::StandingOf(NodeId node) const {
+  if (node == kNoNode) return Standing::kRemoved;
+  if (node >= map_.nodes.size()) return Standing::kUnknown;
+  const NodeState state = map_.nodes[node].state;
+  if (state == NodeState::kRemoved) return Standing::kRemoved;
+  if (peers_[node] && peers_[node]->suspected_for) return Standing::kSuspect;
+  if (state == NodeState::kDead) return Standing::kDead;
+  const Ailment ailment = map_.nodes[node].ailment;
+  if (ailment == Ailment::kSilent) return Standing::kSilent;
+  return ailment == Ailment::kNone || ailment == Ailment::kMending ? Standing::kGood
+                                                                   : Standing::kSlow;
+}
+
+bool Links::Prompt(NodeId node) const {
+  return StandingOf(node) == Standing::kGood && map_.nodes[node].ailment == Ailment::kNone &&
+         (!peers_[node] || peers_[node]->silence < kPingAfter);
+}
+
+std::optional<NodeId> Links::WitnessTo(NodeId node) const {
+  const auto fit = [&](NodeId other) { return Prompt(other) && DomainOf(other) != DomainOf(node); };
+  const Peer* latest = nullptr;
+  for (const Peer* peer : open_) {
+    if (fit(peer->node) && (latest == nullptr || peer->last_use > latest->last_use)) latest = peer;
+  }
+  if (latest != nullptr) return latest->node;
+  const std::uint64_t first = loop_.Random() % kMaxNodes;
+  for (std::size_t i = 0; i < map_.nodes.size(); ++i) {
+    if (const NodeId other = (first + i) % map_.nodes.size(); fit(other)) return other;
+  }
+  return std::nullopt;
+}
+
+NodeId Links::DomainOf(NodeId node) const {
+  return node < map_.nodes.size() ? map_.nodes[node].domain : kNoNode;
+}
+
+bool Links::OutOfReach(NodeId node) const {
+  return StandingOf(node) == Standing::kSuspect && !peers_[node]->ever_replied &&
+         TakesPuts(map_.nodes[node].state) && map_.nodes[node].ailment == Ailment::kNone;
+}
+
+std::string Links::Describe(NodeId node) const {
+  const Standing standing = StandingOf(node);
+  if (standing == Standing::kUnknown) return fmt::format("node {} (address unknown)", node);
+  if (standing == Standing::kRemoved) return fmt::format("node {} (removed)", node);
+  const Address& address = map_.nodes[node].data;
+  std::string text = fmt::format("node {} at {}:{}", node, address.host, address.port);
+  if (standing == Standing::kSuspect) text += fmt::format(" ({})", *peers_[node]->suspected_for);
+  return text;
+}
+
+void Links::Suspect(NodeId node) {
+  if (StandingOf(node) > Standing::kSilent || Use(node).busy()) return;
+  OnFailure(node, "silent on its control port");
+}
+
+void Links::OnReply(NodeId node) {
+  peers_[node]->suspected_for.reset();
+  peers_[node]->replied = peers_[node]->ever_replied = true;
+  NoteLife(*peers_[node]);
+}
+
+// The long silence of a suspect or a slow node says nothing about the load on the rest.
+void Links::NoteLife(Peer& peer) {
+  if (peer.silence == 0s || peer.probing || StandingOf(peer.node) != Standing::kGood) return;
+  peer.lull.Note(peer.silence, loop_.Now());
+}
+
+void Links::OnFailure(NodeId node, const std::string& why) {
+  Peer& peer = *peers_[node];
+  peer.suspected_for = why;
+  peer.silence = {};
+  peer.pinged = false;
+  if (!peer.probing) ProbeLater(node, kFirstProbeDelay);
+}
+
+Bond& Links::Use(NodeId node) {
+  Check(node < peers_.size(), "only nodes in the map are asked");
+  std::unique_ptr<Peer>& peer = peers_[node];
+  if (!peer) peer = std::make_unique<Peer>(*this, node);
+  if (std::exchange(peer->last_use, ++uses_) == 0) {
+    CloseSurplus();
+    open_.push_back(peer.get());
+  }
+  if (!ticking_) TickLater();
+  return peer->link;
+}
+
+void Links::CloseSurplus() {
+  std::size_t ways = 0;
+  for (const Peer* peer : open_) ways += peer->link.ways();
+  while (open_.size() >= kMaxOpenLinks || ways >= kMaxOpenWays) {
+    const auto stalest = std::ranges::min_element(
+        open_, {}, [](const Peer* peer) { return std::pair(peer->link.busy(), peer->last_use); });
+    if ((*stalest)->link.busy()) return;
+    (*stalest)->link.Disconnect();
+    (*stalest)->last_use = 0;
+    ways -= (*stalest)->link.ways();
+    open_.erase(stalest);
+  }
+}
+
+void Links::TickLater() {
+  ticking_ = true;
+  last_tick_ = loop_.Now();
+  loop_.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
+}
+
+void Links::Tick() {
+  // If this process was held up, replies may be waiting unread: that time is not the node's.
+  const Duration elapsed = std::min(loop_.Now() - last_tick_, kTickPeriod);
+  for (Peer* peer : open_) Listen(*peer, elapsed);
+
+  std::vector<Peer*> overdue;
+  for (Peer* peer : open_) {
+    if (peer->silence >= kLinkPatience && peer->silence >= PatienceWith(*peer))
+      overdue.push_back(peer);
+  }
+  for (Peer* peer : overdue) {
+    if (StandingOf(peer->node) <= Standing::kSilent) peer->cut.Note(peer->silence, loop_.Now());
+    peer->link.GiveUp(fmt::format("silent for {} ms", peer->silence / 1ms));
+  }
+
+  ticking_ = false;
+  if (std::ranges::any_of(open_, [](const Peer* peer) { return peer->link.busy(); })) {
+    TickLater();
+  } else {
+    CloseSurplus();
+  }
+}
+
+void Links::Listen(Peer& peer, Duration elapsed) {
+  const Duration silence = peer.link.Listen(elapsed);
+  const bool replied = std::exchange(peer.replied, false);  // Perhaps only to a ping.
+  if (silence == 0s && peer.link.busy()) {
+    NoteLife(peer);
+    if (flow_ != nullptr && !replied) flow_->NoteBytesUnderWay();
+  }
+  if (silence == 0s) peer.pinged = false;
+  peer.silence = silence;
+  if (peer.silence >= kPingAfter && !std::exchange(peer.pinged, true)) {
+    peer.link.Tell(wire::DataPing{});
+  }
+}
+
+Duration Links::PatienceWith(const Peer& peer) const {
+  if (StandingOf(peer.node) > Standing::kSilent) return kLastResortPatience;
+  const Instant now = loop_.Now();
+  Duration patience = std::max(kLinkPatience, 2 * peer.cut.At(now));
+  boost::container::flat_set<NodeId> silent_domains;
+  for (const Peer* other : open_) {
+    if (StandingOf(other->node) != Standing::kGood) continue;
+    if (other != &peer) patience = std::max(patience, kLullFactor * other->lull.At(now));
+    if (other->silence >= kLinkPatience / 2) silent_domains.insert(DomainOf(other->node));
+  }
+  if (silent_domains.size() > map_.policy.parity) patience = std::max(patience, kCrowdPatience);
+  return std::min(patience, kLastResortPatience);
+}
+
+void Links::ProbeLater(NodeId node, Duration delay) {
+  peers_[node]->probing = true;
+  loop_.After(delay, lifetime_.Guard([this, node, delay] {
+    Peer& peer = *peers_[node];
+    // The map tells when a dead node returns.
+    if (StandingOf(node) != Standing::kSuspect || map_.nodes[node].state == NodeState::kDead) {
+      peer.probing = false;
+      peer.silence = {};
+      return;
+    }
+    // Padded, since some paths pass only small packets.
+    if (!peer.link.busy()) Tell(node, wire::PaddedPing{Bytes(wire::kPingPaddingBytes)});
+    ProbeLater(node, std::min(2 * delay, kMaxProbeDelay));
+  }));
+}
+
+std::string DescribeAll(const Links& links, std::span<const NodeId> nodes) {
+  constexpr std::size_t kMaxNamed = 8;
+  std::string text;
+  for (const NodeId node : nodes.first(std::min(nodes.size(), kMaxNamed))) {
+    if (!text.empty()) text += ", ";
+    text += links.Describe(node);
+  }
+  if (nodes.size() > kMaxNamed) text += fmt::format(" and {} more", nodes.size() - kMaxNamed);
+  if (!nodes.empty() &&
+      std::ranges::all_of(nodes, [&](NodeId node) { return links.OutOfReach(node); })) {
+    text +=
+        "; this client has never got through there, so if `sluice status` finds all well, check "
+        "firewalls, routes and NAT";
+  }
+  return text;
+}
+
+}  // namespace sluice::transfer
