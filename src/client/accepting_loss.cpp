@@ -10,7 +10,7 @@ namespace client {
 Session::Steps<void> Session::AcceptLoss(Tries& tries) {
   std::optional<Error> why;  // It says more than a node that is down would.
   for (wire::AcceptLoss accepted{{}, LossAtStake::kNothing};;) {
-    auto asked = Insist<ClusterStatus>(tries, accepted);
+    auto asked = liaison_.Insist<ClusterStatus>(tries, accepted);
     const Result<ClusterStatus> status = co_await asked;
     if (!status) co_return Fail(why.value_or(status.error()));
     if (status->has_quorum) co_return Status();

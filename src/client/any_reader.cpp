@@ -138,7 +138,7 @@ Session::Steps<std::size_t> Session::PeekAtAll(Tries& tries, const std::vector<R
         round.Note(place, std::get_if<Error>(&reply), loop_.Now());
         if (verdict() || round.next_due() < was_due) woken.Setter()(true);
       };
-      wire::Open peek = PeekOf(*readers[*due], id_, has_a_step, now);
+      wire::Open peek = PeekOf(*readers[*due], liaison_.id(), has_a_step, now);
       peek.waited = tries.Spent();
       peeks[*due].emplace(gateway_, waits ? tries.Left() : Timeout(), std::move(peek),
                           listening.Guard(on_reply));

@@ -23,7 +23,7 @@ Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout 
 
 Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
   tries.Concern(request.stream, request.only);
-  auto asked = Insist<wire::StreamImage>(tries, std::move(request));
+  auto asked = liaison_.Insist<wire::StreamImage>(tries, std::move(request));
   Result<wire::StreamImage> image = co_await asked;
   if (!image) co_return image;
   if (image->record_format != wire::kRecordFormat) {
@@ -33,26 +33,26 @@ Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadSt
                    image->record_format, Version(), wire::kRecordFormat);
   }
   for (wire::StepImage& step : image->steps) {
-    step.fingerprint = FingerprintOf(step.fingerprint, step.put_in, step.generation);
+    step.fingerprint = liaison_.FingerprintOf(step.fingerprint, step.put_in, step.generation);
   }
   co_return image;
 }
 
 Session::Steps<wire::StreamHistory> Session::ReadHistory(Tries& tries, wire::ReadHistory request) {
-  return Insist<wire::StreamHistory>(tries, std::move(request));
+  return liaison_.Insist<wire::StreamHistory>(tries, std::move(request));
 }
 
 Session::Steps<wire::StreamListing> Session::ListStreams(Tries& tries, wire::ListStreams request) {
-  return Insist<wire::StreamListing>(tries, std::move(request));
+  return liaison_.Insist<wire::StreamListing>(tries, std::move(request));
 }
 
 Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
   tries.Concern(command.stream);
-  return Submit(tries, std::move(command));
+  return liaison_.Submit(tries, std::move(command));
 }
 
 Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::ImportDormant dormant) {
-  return Submit(tries, std::move(dormant));
+  return liaison_.Submit(tries, std::move(dormant));
 }
 
 Result<wire::StreamImage> ArchiveCalls::Read(wire::ReadStream request, Timeout timeout) const {

@@ -116,7 +116,7 @@ std::uint32_t Session::DirectoryPartsFor(const Declaration& declaration) const {
   std::uint64_t readers = 0;
   for (const ConsumerGroup& group : declaration.consumers) readers += group.ranks;
   const std::uint64_t ranks = std::max<std::uint64_t>(declaration.participants, readers);
-  const std::uint32_t most = std::min(nodes_, directory::kMostParts);
+  const std::uint32_t most = std::min(liaison_.nodes(), directory::kMostParts);
   if (always_asks_directory_) return most;
   return ranks < 2 * kRanksPerPart ? 0 : std::min<std::uint64_t>(ranks / kRanksPerPart, most);
 }
@@ -124,7 +124,7 @@ std::uint32_t Session::DirectoryPartsFor(const Declaration& declaration) const {
 Session::Steps<Session::CutPtr> Session::CutFor(Tries& tries, StepState& step, Targets pieces) {
   const std::uint32_t parts = DirectoryPartsFor(step.schema->declaration());
   if (step.listed_cut && parts > 0 && !known_cuts_.Find(*step.listed_cut)) {
-    const Enquiry bands(*data_,
+    const Enquiry bands(liaison_.data(),
                         {step.reader->stream, step.pin.step, step.index, *step.listed_cut, parts},
                         Question::Of::kBand);
     Result<CutPtr> known = co_await ExcerptFor(tries, step, bands, pieces);
@@ -190,7 +190,7 @@ Session::Steps<bool> Session::CheckByDirectory(const Lookup& lookup, const PutCa
   } else if (commit.layout) {
     subject.cut = core::CutWithout(subject.cut, commit.layout->digest);
   }
-  const Enquiry bands(*data_, std::move(subject), Question::Of::kBand);
+  const Enquiry bands(liaison_.data(), std::move(subject), Question::Of::kBand);
   std::vector<directory::Answer> answers(bands.parts());
   auto asking =
       bands.ForEachPart(0, std::bind_front(CheckBand, std::cref(bands), std::span(answers)));

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "client/carriers/fetch.h"
 #include "client/lists/listed_get.h"
 #include "client/pieces/converted_get.h"
 #include "client/pieces/enclosed_get.h"
@@ -75,7 +76,7 @@ Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Target
   }
   std::size_t part_size = 0;
   auto fetched = Fetch(
-      tries, step->reader->stream, step->index,
+      liaison_, carrier_, tries, step->reader->stream, step->index,
       [&] { return PrepareBoxes(tries, *step, targets, part_size); },
       [&](transfer::Whereabouts& found) { return FollowRepair(*step, {&targets.layout}, found); });
   const Status got = co_await fetched;
@@ -123,7 +124,7 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
   const MakeJob make_job = std::bind_front(&ListedGet::Prepare, &get);
   const core::Layout listings = get.layouts().empty() ? core::Layout() : core::AllListings();
   auto fetched = Fetch(
-      tries, step->reader->stream, step->index,
+      liaison_, carrier_, tries, step->reader->stream, step->index,
       [&] { return PrepareListed(tries, *step, get, make_job); },
       [&](transfer::Whereabouts& found) {
         return FollowRepair(*step, {&listings, &get.boxes()}, found);
@@ -161,53 +162,6 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
   co_return co_await preparing;
 }
 
-Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, LogIndex& index,
-                                    std::function<Steps<transfer::GetJob>()> prepare,
-                                    std::function<Steps<void>(transfer::Whereabouts&)> follow) {
-  Status outcome;
-  // Fragments also go missing because they have moved. They are lost only if the ledger, asked
-  // afterwards, still places them where they were sought, and knows of no other copy.
-  std::optional<std::pair<Bytes, std::uint64_t>> missed;
-  const auto errand = std::make_shared<transfer::Errand>(stream);
-  tries.Follow(errand);
-  for (std::optional<Instant> redo_until;;) {
-    auto prepared = prepare();
-    Result<transfer::GetJob> job = co_await prepared;
-    if (!job) co_return Fail(job.error());
-    if (job->parts.empty()) co_return Status();
-    std::pair sought(Encode(job->puts), gateway_.map_version());
-    if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
-
-    const wire::CheckLoss check{job->generation};
-    job->errand = errand;
-    const auto whereabouts = std::make_shared<transfer::Whereabouts>();
-    job->whereabouts = whereabouts;
-    std::optional<Steps<void>> following;
-    if (follow) following.emplace(follow(*whereabouts)).Start([](const Status& /*ended*/) {});
-    auto running = RunGet(tries, std::move(*job), index);
-    outcome = co_await running;
-    following.reset();
-    if (outcome) co_return outcome;
-    if (outcome.error().code == Code::kDataLost) {
-      const Result<wire::Outcome> synced = co_await Sync(tries, stream);
-      if (!synced) co_return Fail(synced.error());
-      auto checking = Insist<wire::Outcome>(tries, check);
-      const Result<wire::Outcome> checked = co_await checking;
-      if (!checked) co_return Fail(checked.error());
-      index = checked->index;
-      if (!checked->error) {
-        missed = std::move(sought);
-        continue;
-      }
-      outcome = Fail(*checked->error);
-    }
-    // The next `prepare` fails, and says how it ended.
-    if (outcome.error().code == Code::kAlreadyFreed) outcome.error().code = Code::kUnavailable;
-    const bool again = co_await tries.Redo(outcome.error(), redo_until);
-    if (!again) co_return outcome;
-  }
-}
-
 Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
                                            transfer::Whereabouts& whereabouts) {
   constexpr Duration kLeastRest = 1s;
@@ -216,7 +170,7 @@ Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const co
   std::optional<std::uint64_t> sound_in;  // The version of the map.
   for (Duration rest = kLeastRest;;) {
     Alarm::Sleeper sleeper;
-    node_is_gone_.Add(sleeper);
+    liaison_.node_is_gone().Add(sleeper);
     co_await sleeper.woken;
     auto rested = io::Sleep(loop_, rest);
     co_await rested;
@@ -225,7 +179,7 @@ Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const co
     const Instant began = loop_.Now();
     for (const core::Layout* layout : wanted) {
       if (layout->empty() || !step.pinned) continue;
-      Tries tries(loop_, suspensions_, kDefaultTimeout);
+      Tries tries(loop_, liaison_.suspensions(), kDefaultTimeout);
       auto located = Locate(tries, step, *layout);
       Result<core::Plan> plan = co_await located;
       if (!plan) co_return Fail(plan.error());
@@ -235,37 +189,6 @@ Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const co
       }
     }
     rest = kLeastRest + kRestPerLook * (loop_.Now() - began);
-  }
-}
-
-Session::Steps<void> Session::RunGet(Tries& tries, transfer::GetJob job, LogIndex& index) {
-  io::Signal<Status> done;
-  io::Signal<bool> absences;
-  Steps<void> ending = AwaitEnd(tries, job.generation, absences, index);
-  ending.Start(done.Setter());
-  const io::Lifetime running;
-  job.on_absent = running.Guard([&absences] { absences.Setter()(true); });
-  const auto transfer = data_->Get(std::move(job), done.Setter());
-  co_return co_await done;
-}
-
-Session::Steps<void> Session::AwaitEnd(Tries& tries, Generation generation,
-                                       io::Signal<bool>& absences, LogIndex& index) {
-  // A node that has come back empty lacks every fragment, and each of its readers asks.
-  constexpr Duration kRest = 200ms;
-  const wire::CheckLoss check{generation};
-  for (;;) {
-    co_await absences;
-    absences = {};
-    auto asked = Ask<wire::Outcome>(tries.Left(), check);
-    const Result<wire::Outcome> answer = co_await asked;
-    if (answer && answer->error && answer->error->code == Code::kAlreadyFreed) {
-      index = answer->index;
-      co_return Fail(*answer->error);
-    }
-    if (!answer) absences.Setter()(true);
-    auto rested = io::Sleep(loop_, kRest);
-    co_await rested;
   }
 }
 

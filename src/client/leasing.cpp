@@ -31,7 +31,7 @@ wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment sta
   return {writer.stream, writer.epoch,
           wire::SetWriter{.participant = writer.participant,
                           .token = writer.token,
-                          .session = id_,
+                          .session = liaison_.id(),
                           .state = state,
                           .host = host_,
                           .opened_at = writer.opened_at,
@@ -45,14 +45,16 @@ wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment sta
 Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string stream,
                                                        Rank participant, WriterTerms terms) {
   tries.Concern(stream);
-  auto writer = std::make_shared<WriterState>(WriterState{
-      .stream = stream, .participant = participant, .token = Draw<Token>(), .terms = terms});
-  Withdrawal withdrawal(*this);
+  auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
+                                                          .participant = participant,
+                                                          .token = liaison_.Draw<Token>(),
+                                                          .terms = terms});
+  Withdrawal withdrawal(liaison_);
   wire::Outcome look;
   Result<wire::Outcome> opened;
   for (bool stands = false; !stands;) {
-    auto attaching = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
-      return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
+    auto attaching = liaison_.Decide(tries, liaison_.SyncOf(stream), [&](const wire::Outcome& now) {
+      return liaison_.EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
         look = now;
         writer->epoch = epoch;
         writer->opened_at = now.index;
@@ -66,12 +68,12 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
     if (!opened) co_return Fail(opened.error());
     if (!look.closed) break;
     // The open succeeds unless this is refused, so one that fails has never been confirmed.
-    auto confirmed = TellBriefly(tries, SetWriter(*writer, Attachment::kAttached));
+    auto confirmed = liaison_.TellBriefly(tries, SetWriter(*writer, Attachment::kAttached));
     stands = co_await confirmed;
   }
   withdrawal.command.reset();
   writer->tenure = opened->tenure;
-  writer->packing_pays = has_remote_nodes_;
+  writer->packing_pays = liaison_.has_remote_nodes();
   writer->life = look.life;
   attendance_.Add(writer->token, stream, [held = std::weak_ptr(writer)] {
     const WriterPtr state = held.lock();
@@ -89,8 +91,8 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
                   .participant = participant,
                   .token = core::TokenWithoutLease(stream, participant),
                   .terms = terms});
-  auto looking = Decide(tries, SyncOf(stream), [&](const wire::Outcome& now) {
-    return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
+  auto looking = liaison_.Decide(tries, liaison_.SyncOf(stream), [&](const wire::Outcome& now) {
+    return liaison_.EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
       writer->epoch = epoch;
       writer->life = now.life;
       return wire::Barrier{};
@@ -105,20 +107,21 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
 // Its program will end of the error, and the ledger must not take that for the death which its
 // successor is waiting for.
 io::Signal<bool> Session::TellAlive(const Tries& tries, const WriterState& fenced) {
-  return TellBriefly(tries, {fenced.stream, fenced.epoch,
-                             wire::SetLost{fenced.participant, fenced.token, false}, fenced.life});
+  return liaison_.TellBriefly(
+      tries, {fenced.stream, fenced.epoch, wire::SetLost{fenced.participant, fenced.token, false},
+              fenced.life});
 }
 
 void Session::LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell) {
-  RunUnattended([&](Tries& tries) { return Sync(tries, stream); },
-                [tell = std::move(tell)](const Result<wire::Outcome>& now) {
-                  tell(now ? now->rank_taken_at : 0);
-                });
+  liaison_.RunUnattended([&](Tries& tries) { return liaison_.Sync(tries, stream); },
+                         [tell = std::move(tell)](const Result<wire::Outcome>& now) {
+                           tell(now ? now->rank_taken_at : 0);
+                         });
 }
 
 void Session::UndoOpen(WriterState& unseen) {
   NoteEnded(unseen);
-  SayGoodbye(WithdrawalOf(unseen));
+  liaison_.SayGoodbye(WithdrawalOf(unseen));
 }
 
 Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachment state) {
@@ -136,7 +139,7 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
                      writer->participant, *step);
     }
   }
-  auto submitted = Submit(tries, SetWriter(*writer, state));
+  auto submitted = liaison_.Submit(tries, SetWriter(*writer, state));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome && outcome.error().code == Code::kConflict) {
     // It has closed, and left a step that cannot open.
@@ -160,7 +163,7 @@ void Session::Abandon(WriterState& writer) {
   NoteEnded(writer);
   wire::StreamCommand drop = SetWriter(writer, Attachment::kAttached);
   std::get<wire::SetWriter>(drop.action).dropped = true;
-  SayGoodbye(std::move(drop));
+  liaison_.SayGoodbye(std::move(drop));
 }
 
 void Session::NoteEnded(WriterState& writer) {
@@ -177,14 +180,14 @@ void Session::OnHeardAgain(Duration silence) {
     if (!writer || !MayHaveLapsed(*writer, silence) || std::exchange(writer->reclaiming, true)) {
       continue;
     }
-    RunUnattended([&](Tries& tries) { return Reclaim(tries, writer); },
-                  [writer](const auto& /*outcome*/) { writer->reclaiming = false; });
+    liaison_.RunUnattended([&](Tries& tries) { return Reclaim(tries, writer); },
+                           [writer](const auto& /*outcome*/) { writer->reclaiming = false; });
   }
 }
 
 Session::Steps<wire::Outcome> Session::Reclaim(Tries& tries, WriterPtr writer) {
   for (;;) {
-    auto claimed = Submit(tries, SetWriter(*writer, Attachment::kAttached));
+    auto claimed = liaison_.Submit(tries, SetWriter(*writer, Attachment::kAttached));
     Result<wire::Outcome> outcome = co_await claimed;
     if (outcome) co_return outcome;
     const bool again = co_await tries.Retry(outcome.error());

@@ -218,7 +218,7 @@ Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& 
     });
     if (found == unconfirmed_.end()) co_return Status();
     const TakenNews news = *found;  // NOLINT(performance-*): the list may change meanwhile.
-    auto confirming = Submit(tries, ConfirmationOf(news, news.life));
+    auto confirming = liaison_.Submit(tries, ConfirmationOf(news, news.life));
     const Result<wire::Outcome> confirmed = co_await confirming;
     // News of a stream that has been forgotten says nothing of a later one of that name.
     if (!confirmed && confirmed.error().code != Code::kTooLarge) co_return Fail(confirmed.error());
@@ -232,12 +232,12 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     if (!confirmed) co_return Fail(confirmed.error());
   }
   const wire::StreamCommand resume{
-      reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
+      reader.stream, reader.heard ? reader.heard->epoch : liaison_.met().LastEpochOf(reader.stream),
       wire::Resume{reader.consumer, !reader.heard, reader.ranks,
                    reader.of_script && !reader.blind}};
-  auto submitted = Submit(tries, resume);
+  auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
-  if (outcome) met_.Note(reader.stream, outcome->epoch);
+  if (outcome) liaison_.met().Note(reader.stream, outcome->epoch);
   if (outcome) reader.gaps_told = outcome->gaps_told;
   if (outcome) reader.known_to = std::max(reader.known_to, outcome->first_step);
   if (outcome && !reader.heard) {
@@ -252,7 +252,7 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
   const TakenNews news = NewsTakenBy(reader);
-  auto submitted = Submit(tries, ConfirmationOf(news, reader.life));
+  auto submitted = liaison_.Submit(tries, ConfirmationOf(news, reader.life));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome) co_return Fail(outcome.error());
   if (core::EraOf(outcome->epoch) == core::EraOf(taken.epoch) && core::AttemptOf(taken.epoch) > 0) {
@@ -270,7 +270,7 @@ Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) 
   const wire::StreamCommand postpone{
       reader.stream, reader.taken.epoch,
       wire::Postpone{reader.consumer, reader.taken.lost_from, reader.taken.gaps_told}, reader.life};
-  auto submitted = Submit(tries, postpone);
+  auto submitted = liaison_.Submit(tries, postpone);
   const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([](const auto&) { return true; });
 }
@@ -279,8 +279,8 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
   tries.Concern(reader.stream);
   const Status confirmed = co_await ConfirmForOthers(tries, reader);
   if (!confirmed) co_return confirmed;
-  auto deciding =
-      WithoutValue(Decide(tries, SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
+  auto deciding = WithoutValue(
+      liaison_.Decide(tries, liaison_.SyncOf(reader.stream), [&reader](const wire::Outcome& now) {
         return wire::StreamCommand{
             reader.stream, now.epoch,
             wire::Confirm{
@@ -350,10 +350,11 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
   const Status prepared = co_await PrepareToOpen(tries, *reader);
   if (!prepared) co_return Fail(prepared.error());
   const core::Epoch epoch = reader->heard.value().epoch;
-  wire::Open open{
-      reader->stream, epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
+  wire::Open open{reader->stream,
+                  epoch,
+                  {step.value_or(0), reader->consumer, liaison_.Draw<Token>(), 0, liaison_.id()}};
   // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
-  Withdrawal withdrawal(*this);
+  Withdrawal withdrawal(liaison_);
   for (bool unanswered = false;; ++open.pin.serial) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
@@ -364,7 +365,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     open.waited = tries.Spent();
     withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
     const std::uint64_t gaps_told = reader->gaps_told;
-    auto asked = Ask<wire::Opened>(tries.Left(), open);
+    auto asked = liaison_.Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
@@ -377,10 +378,10 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       const bool again = co_await tries.Retry(answer.error());
       if (again && reader->is_worker()) {
         // The next try may be given another step.
-        auto withdrawing = Submit(tries, withdrawal.command.value());
+        auto withdrawing = liaison_.Submit(tries, withdrawal.command.value());
         const Result<wire::Outcome> withdrawn = co_await withdrawing;
         if (!withdrawn && IsRetryable(withdrawn.error().code)) co_return Fail(withdrawn.error());
-        open.pin.token = Draw<Token>();
+        open.pin.token = liaison_.Draw<Token>();
       }
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
@@ -437,8 +438,9 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
 
 io::Signal<bool> Session::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
                                         bool incomplete) {
-  return TellBriefly(tries, {open.stream, open.epoch,
-                             wire::Delivered{step, open.pin.consumer, incomplete}, open.life});
+  return liaison_.TellBriefly(
+      tries,
+      {open.stream, open.epoch, wire::Delivered{step, open.pin.consumer, incomplete}, open.life});
 }
 
 Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
@@ -449,7 +451,7 @@ Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observ
   const wire::Observe observe{observer->stream, step,
                               unseen ? observer->newest_observed : std::nullopt,
                               opened->schema ? opened->schema->digest() : Digest{}, observer->life};
-  auto asked = Insist<wire::Opened>(tries, observe);
+  auto asked = liaison_.Insist<wire::Opened>(tries, observe);
   Result<wire::Opened> answer = co_await asked;
   if (!answer) co_return Fail(answer.error());
   opened->epoch = answer->epoch;
@@ -464,7 +466,7 @@ Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observ
 Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr observer) {
   tries.Concern(observer->stream);
   const wire::ListSteps list{observer->stream};
-  auto asked = Insist<wire::StepList>(tries, list);
+  auto asked = liaison_.Insist<wire::StepList>(tries, list);
   Result<wire::StepList> steps = co_await asked;
   co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
 }
@@ -472,16 +474,9 @@ Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr obs
 Session::Steps<std::vector<StepRange>> Session::ListSkipped(Tries& tries, ReaderPtr reader) {
   tries.Concern(reader->stream);
   const wire::ListSteps list{reader->stream, reader->consumer.group};
-  auto asked = Insist<wire::StepList>(tries, list);
+  auto asked = liaison_.Insist<wire::StepList>(tries, list);
   Result<wire::StepList> steps = co_await asked;
   co_return steps.map([](wire::StepList& all) { return std::move(all.skipped); });
-}
-
-std::uint64_t Session::FingerprintOf(std::uint64_t noted, core::Epoch put_in,
-                                     Generation generation) const {
-  if (noted != 0) return noted;
-  const Digest cluster = DigestOf(std::as_bytes(std::span(gateway_.credentials().cluster_id)));
-  return HashOf(cluster.low, put_in, static_cast<std::uint64_t>(generation));
 }
 
 Status Session::Describe(StepState& step, wire::Opened& opened) {
@@ -496,14 +491,14 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.skipped = std::move(opened.skipped);
   step.delivery = opened.delivery;
   step.enclosed = std::move(opened.enclosed);
-  step.fingerprint = FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
+  step.fingerprint = liaison_.FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
   if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
   return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))
       .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });
 }
 
 bool Session::JustOpened(const StepState& step) const {
-  return step.opened_at > std::max(loop_.Now() - wire::kForeseenLasts, decided_at_);
+  return step.opened_at > std::max(loop_.Now() - wire::kForeseenLasts, liaison_.decided_at());
 }
 
 Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
@@ -511,7 +506,7 @@ Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
   const wire::Locate nothing{
       step.reader->stream, step.epoch, step.pin, step.index, {}, {}, {}, step.life};
   SetPinned(step, true, loop_.Now());
-  auto asked = Insist<core::Plan>(tries, nothing);
+  auto asked = liaison_.Insist<core::Plan>(tries, nothing);
   const Result<core::Plan> plan = co_await asked;
   SetPinned(step, true, loop_.Now());
   if (!plan && plan.error().code == Code::kConflict) {
@@ -534,7 +529,7 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
   SetPinned(step, true, loop_.Now());  // The gateway restores a pin that has ended.
   PlanPages pages(wanted);
   while (!pages.done() && (pages.matches() < enough || pages.finished() == 0)) {
-    auto asked = Insist<core::Plan>(
+    auto asked = liaison_.Insist<core::Plan>(
         tries,
         wire::Locate{step.reader->stream, step.epoch, step.pin, step.index, pages.NextWanted(),
                      std::exchange(past_layouts, {}), pages.bookmark(), step.life});
@@ -599,7 +594,8 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
   NoteReleasing(reader, step, true);
-  auto submitted = Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
+  auto submitted =
+      liaison_.Submit(tries, wire::StreamCommand{reader.stream, epoch, release, reader.life});
   const Result<wire::Outcome> outcome = co_await submitted;
   NoteReleasing(reader, step, false);
   if (!outcome && outcome.error().code == Code::kConflict) {
@@ -614,7 +610,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
 Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
-  auto submitted = Submit(tries, UnpinOf(*step));
+  auto submitted = liaison_.Submit(tries, UnpinOf(*step));
   const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { SetPinned(*step, false, loop_.Now()); });
 }
@@ -622,7 +618,7 @@ Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
 void Session::Abandon(StepState& step) {
   if (!step.pinned) return;
   SetPinned(step, false, loop_.Now());
-  if (!step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
+  if (!step.pin.consumer.observes()) liaison_.SayGoodbye(UnpinOf(step));
 }
 
 void Session::NoteTaken(ReaderState& reader, const Error& error) {

@@ -3,22 +3,19 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "client/gateway/gateway_link.h"
-#include "client/gateway/met_streams.h"
+#include "client/carriers/direct_carrier.h"
+#include "client/gateway/liaison.h"
 #include "client/lists/covering.h"
 #include "client/lists/cut_turn.h"
 #include "client/lists/known_cuts.h"
 #include "client/lists/memory_turn.h"
 #include "client/reading/own_pins.h"
 #include "client/states/states.h"
-#include "client/waiting/alarm.h"
-#include "client/waiting/background_work.h"
 #include "client/waiting/tries.h"
 #include "client/writing/attendance.h"
 #include "client/writing/turned_away.h"
@@ -34,28 +31,23 @@ namespace sluice::client {
 
 class ListedGet;
 
-// A call in progress. Destroying it cancels it, and ends all use of the caller's memory.
-class Operation {
- public:
-  virtual ~Operation() = default;
-};
-
 class Session {
  public:
   template <class T>
-  using Steps = io::Coroutine<Result<T>>;
+  using Steps = client::Steps<T>;
   using WriterPtr = std::shared_ptr<WriterState>;
   using ReaderPtr = std::shared_ptr<ReaderState>;
   using StepPtr = std::shared_ptr<StepState>;
-  using MakePath = std::function<std::unique_ptr<transfer::DataPath>(io::Loop&, wire::Credentials)>;
 
   // `host` is how this process's machine is named to operators. `attempt` is as in ClientOptions.
   Session(io::Loop& loop, ClusterSource source, std::string host,
-          MakePath make_path = transfer::DataPath::Create,
+          Liaison::MakePath make_path = transfer::DataPath::Create,
           std::optional<core::Attempt> attempt = std::nullopt);
 
   // As ClientOptions::on_obstacle.
-  void TellOfObstacles(std::function<void(const Error&)> tell) { on_obstacle_ = std::move(tell); }
+  void TellOfObstacles(std::function<void(const Error&)> tell) {
+    liaison_.TellOfObstacles(std::move(tell));
+  }
 
   // Runs one of the calls below, for example
   //   session.Run<void>(10s, [&](Tries& a) { return session.Put(a, writer, call); }, done);
@@ -63,10 +55,12 @@ class Session {
   // the operation. The session outlives its operations.
   template <class T, class Make>
   [[nodiscard]] std::unique_ptr<Operation> Run(Timeout timeout, Make make,
-                                               std::function<void(Result<T>)> done);
+                                               std::function<void(Result<T>)> done) {
+    return liaison_.Run<T>(timeout, std::move(make), std::move(done));
+  }
 
   // Must succeed before any other call.
-  Steps<void> Connect(Tries& tries);
+  Steps<void> Connect(Tries& tries) { return liaison_.Connect(tries); }
   [[nodiscard]] const std::string& cluster_id() const { return gateway_.credentials().cluster_id; }
   // Any thread may say that the program waits for some call, or polls it.
   void NoteProgramWaits() { attendance_.NoteProgramWaits(); }
@@ -155,7 +149,7 @@ class Session {
   Steps<void> SetQuota(Tries& tries, wire::SetQuota set);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
-  Steps<ClusterStatus> GetStatus(Tries& tries);
+  Steps<ClusterStatus> GetStatus(Tries& tries) { return liaison_.GetStatus(tries); }
 
   // accepting_loss.cpp
   Steps<void> AcceptLoss(Tries& tries);
@@ -170,61 +164,16 @@ class Session {
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
   // For client/gateway/spare_renewals.h. Any thread may ask for the id.
-  [[nodiscard]] SessionId id() const { return id_; }
+  [[nodiscard]] SessionId id() const { return liaison_.id(); }
   [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
     return gateway_.way_to_voters();
   }
 
  private:
-  template <class T>
-  class Running;
-  class Timed;
-  class Withdrawal;
-
-  template <class T>
-  T Draw() {
-    return T{loop_.Random()};
-  }
-
-  template <class T>
-  static Steps<void> WithoutValue(Steps<T> steps) {
-    const Result<T> result = co_await steps;
-    co_return result.map([](const T&) {});
-  }
-
-  // One try.
-  template <class Answer>
-  Steps<Answer> Ask(Timeout patience, wire::Request::What what, GatewayLink::OnHeld on_held = {});
-  // Tries until the deadline.
-  template <class Answer>
-  Steps<Answer> Insist(Tries& tries, wire::Request::What what);
-  // Tries until the ledger has applied it. An outcome with an error is returned as that error.
-  Steps<wire::Outcome> Submit(Tries& tries, wire::Request::What what);
-  // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
-  // lease that the command would end.
-  void SayGoodbye(wire::StreamCommand command, std::function<void(bool)> done = {});
-  void RunUnattended(const std::function<Steps<wire::Outcome>(Tries&)>& make,
-                     std::function<void(const Result<wire::Outcome>&)> done);
-  // SayGoodbye, for a call that has its answer whatever becomes of the command, and so waits only
-  // briefly. False if the command was refused in that time.
-  io::Signal<bool> TellBriefly(const Tries& tries, wire::StreamCommand command);
-  [[nodiscard]] wire::StreamCommand SyncOf(const std::string& stream) const {
-    return {stream, met_.LastEpochOf(stream), wire::Sync{}};
-  }
-  // Waits for the gateway to catch up with the ledger.
-  Steps<wire::Outcome> Sync(Tries& tries, const std::string& stream);
-
-  // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
-  // or the ledger has no room for it.
-  using Decision = std::function<Result<wire::Request::What>(const wire::Outcome& now)>;
-  Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
   // One round of AwaitAny.
   Steps<std::size_t> PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers, bool waits);
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);
-  // The epoch for a producer's command, on a stream that is in `present`.
-  [[nodiscard]] Result<core::Epoch> EpochToWriteIn(const std::string& stream,
-                                                   core::Epoch present) const;
 
   // leasing.cpp
   [[nodiscard]] wire::StreamCommand SetWriter(const WriterState& writer,
@@ -240,8 +189,10 @@ class Session {
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
-  Steps<void> Commit(Tries& tries, WriterState& writer, PutCall& call, wire::Commit& commit,
-                     const PutContents& contents);
+  // Gives the put to the carrier, and adds to its commit what the ledger asks for.
+  Steps<void> Carry(Tries& tries, WriterState& writer, PutCall& call, PreparedPut put);
+  Steps<void> Amend(Tries& tries, const WriterState& writer, PutCall& call, wire::Commit& commit,
+                    const wire::Outcome& asked);
 
   // Finds where a new reader resumes, and confirms what any has been told.
   Steps<void> PrepareToOpen(Tries& tries, ReaderState& reader);
@@ -252,9 +203,6 @@ class Session {
                                  bool incomplete);
   // Fills in what a gateway has said of the step. The schema is the one that the request named.
   Status Describe(StepState& step, wire::Opened& opened);
-  // `noted` is the ledger's, if it has one.
-  [[nodiscard]] std::uint64_t FingerprintOf(std::uint64_t noted, core::Epoch put_in,
-                                            Generation generation) const;
   // Confirms the news that the consumer has taken from its other readers.
   Steps<void> ConfirmForOthers(Tries& tries, const ReaderState& reader);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
@@ -287,20 +235,9 @@ class Session {
                                         const MakeJob& make_job);
   Steps<void> Summarize(Tries& tries, StepState& step, std::span<const Region> regions,
                         std::span<Statistics> found);
-  // Runs the job that `prepare` makes, and a fresh one if that fails. `prepare` asks the ledger as
-  // of `index`, which this advances. `follow` runs beside each job.
-  Steps<void> Fetch(Tries& tries, const std::string& stream, LogIndex& index,
-                    std::function<Steps<transfer::GetJob>()> prepare,
-                    std::function<Steps<void>(transfer::Whereabouts&)> follow = {});
   // Locates the wanted boxes again and again while any of their fragments is on a dead node.
   Steps<void> FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
                            transfer::Whereabouts& whereabouts);
-  // The job's transfer, which is given up with kAlreadyFreed as soon as the step is found to have
-  // ended. It could otherwise wait long for a silent node, whose fragments nobody can use.
-  Steps<void> RunGet(Tries& tries, transfer::GetJob job, LogIndex& index);
-  // Asks the ledger after each of the `absences`, until it says that the step has ended.
-  Steps<void> AwaitEnd(Tries& tries, Generation generation, io::Signal<bool>& absences,
-                       LogIndex& index);
 
   // tables.cpp
   // A step whose tables are to be read, by a consumer or by a producer.
@@ -347,33 +284,18 @@ class Session {
                                const PutContents& contents);
 
   [[nodiscard]] wire::Ping TakePing();
-  void OnMap(const ClusterMap& map);
-  void AskAbout(NodeId gateway);
-  // Cuts short the calls that are well past their deadlines.
-  void OnTick(Duration late);
 
-  io::Loop& loop_;
-  Suspensions suspensions_{loop_.Now()};
+  Liaison liaison_;
+  DirectCarrier carrier_{liaison_};
+  io::Loop& loop_ = liaison_.loop();
+  GatewayLink& gateway_ = liaison_.gateway();
+  BackgroundWork& background_ = liaison_.background();
   std::string host_;
-  std::optional<core::Attempt> attempt_;
-  SessionId id_;
-  std::list<Timed*> running_;
-  Instant first_deadline_ = Instant::max();  // None of theirs is earlier: they are only put off.
-  // How long this process did not run. The gateway's answers are awaited that much longer.
-  Duration stalled_{};
   Attendance attendance_{loop_};
   TurnedAway turned_away_{loop_, std::bind_front(&Session::LookForTakeover, this)};
   OwnPins pins_;
-  Alarm node_is_gone_;                                   // Rung at every tick while that is so.
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
-  MakePath make_path_;
-  std::function<void(const Error&)> on_obstacle_;
   transfer::Packing packing_ = transfer::Packing::kForSpeed;
-  std::unique_ptr<transfer::DataPath> data_;
-  std::unique_ptr<transfer::Transfer> second_opinion_;
-  std::uint64_t max_parcel_bytes_ = 0;
-  std::uint32_t nodes_ = 0;  // That are not removed.
-  bool has_remote_nodes_ = false;
   bool always_asks_directory_ = false;
   std::uint64_t tables_read_ = 0;
   KnownCuts known_cuts_;
@@ -382,112 +304,7 @@ class Session {
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;
   std::uint64_t lost_tables_in_ = 0;
-  BackgroundWork background_{loop_};
-  Instant decided_at_;  // When Decide last had an answer.
   std::vector<TakenNews> unconfirmed_;
-  MetStreams met_;
-  GatewayLink gateway_;
-  std::list<std::unique_ptr<Operation>> goodbyes_;
-  io::Lifetime lifetime_;
 };
-
-// Takes back what a call may have done, however the call ends, unless `command` is empty by then.
-class Session::Withdrawal {
- public:
-  explicit Withdrawal(Session& session) : session_(session) {}
-  Withdrawal(const Withdrawal&) = delete;
-  Withdrawal& operator=(const Withdrawal&) = delete;
-  ~Withdrawal() {
-    if (command) io::Survive([this] { session_.SayGoodbye(std::move(*command)); });
-  }
-
-  std::optional<wire::StreamCommand> command;
-
- private:
-  Session& session_;
-};
-
-// The part of an operation that does not depend on its result's type.
-class Session::Timed : public Operation {
- public:
-  Timed(Session& session, Timeout timeout)
-      : tries(session.loop_, session.suspensions_, timeout),
-        began(session.loop_.Now()),
-        stalled_before(session.stalled_),
-        session_(session),
-        place_(session.running_.insert(session.running_.end(), this)) {
-    session.first_deadline_ = std::min(session.first_deadline_, tries.deadline());
-  }
-  ~Timed() override { Delist(); }
-
-  virtual void CutShort(Error why) = 0;
-
-  Tries tries;
-  Instant began;
-  Duration stalled_before;  // As much of the session's `stalled_` as came before it began.
-
- protected:
-  void Delist() {
-    if (place_) session_.running_.erase(*std::exchange(place_, std::nullopt));
-  }
-
- private:
-  Session& session_;
-  std::optional<std::list<Timed*>::iterator> place_;
-};
-
-template <class T>
-class Session::Running final : public Timed {
- public:
-  using Timed::Timed;
-
-  void Start(Steps<T> steps, std::function<void(Result<T>)> done) {
-    done_ = std::move(done);
-    steps_.emplace(std::move(steps)).Start([this](Result<T> result) { End(std::move(result)); });
-  }
-  void CutShort(Error why) override { End(Fail(std::move(why))); }
-
- private:
-  void End(Result<T> result) {
-    Delist();
-    steps_.reset();
-    if (!result) result.error() = tries.Explain(std::move(result.error()));
-    std::exchange(done_, nullptr)(std::move(result));
-  }
-
-  std::optional<Steps<T>> steps_;
-  std::function<void(Result<T>)> done_;
-};
-
-template <class T, class Make>
-std::unique_ptr<Operation> Session::Run(Timeout timeout, Make make,
-                                        std::function<void(Result<T>)> done) {
-  auto running = std::make_unique<Running<T>>(*this, timeout);
-  running->Start(make(running->tries), std::move(done));
-  return running;
-}
-
-template <class Answer>
-Session::Steps<Answer> Session::Ask(Timeout patience, wire::Request::What what,
-                                    GatewayLink::OnHeld on_held) {
-  io::Signal<wire::Reply::What> replied;
-  const GatewayLink::Ticket ticket =
-      gateway_.Ask(patience, std::move(what), replied.Setter(), std::move(on_held));
-  wire::Reply::What reply = co_await replied;
-  if (auto* answer = std::get_if<Answer>(&reply)) co_return std::move(*answer);
-  if (auto* error = std::get_if<Error>(&reply)) co_return Fail(std::move(*error));
-  co_return Fail(Code::kSystem, "a node answered with the wrong kind of message");
-}
-
-template <class Answer>
-Session::Steps<Answer> Session::Insist(Tries& tries, wire::Request::What what) {
-  for (;;) {
-    auto asked = Ask<Answer>(tries.Left(), what);
-    Result<Answer> answer = co_await asked;
-    if (answer) co_return answer;
-    const bool again = co_await tries.Retry(answer.error());
-    if (!again) co_return answer;
-  }
-}
 
 }  // namespace sluice::client

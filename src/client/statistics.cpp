@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "client/carriers/fetch.h"
 #include "client/handles.h"
 #include "client/lists/listed_get.h"
 #include "client/pieces/shared_values.h"
@@ -99,7 +100,7 @@ Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
         return &totals[&piece - pieces.data()];
       });
     };
-    auto fetched = Fetch(tries, step.reader->stream, step.index,
+    auto fetched = Fetch(liaison_, carrier_, tries, step.reader->stream, step.index,
                          [&] { return PrepareListed(tries, step, *get, afresh); });
     got = co_await fetched;
   }

@@ -2,6 +2,7 @@
 // that completes the step to check them. In a step of many ranks, excerpts.cpp spares them that.
 #include <algorithm>
 
+#include "client/carriers/fetch.h"
 #include "client/lists/coverage.h"
 #include "client/pieces/plan_pages.h"
 #include "client/session.h"
@@ -107,7 +108,7 @@ Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
   while (!pages.done()) {
     inspect.wanted = pages.NextWanted();
     inspect.from = pages.bookmark();
-    auto asked = Ask<core::Plan>(tries.Left(), inspect);
+    auto asked = liaison_.Ask<core::Plan>(tries.Left(), inspect);
     Result<core::Plan> page = co_await asked;
     if (!page) co_return page;
     if (page->generation != generation) {
@@ -172,8 +173,8 @@ Session::Steps<void> Session::JoinTables(std::span<Table> tables, Cut& cut) {
 
 Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,
                                           std::span<Table> tables, std::optional<Error>& lost) {
-  auto fetched =
-      Fetch(tries, lookup.stream, lookup.index, [&] { return PrepareTables(lookup, tables); });
+  auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, lookup.index,
+                       [&] { return PrepareTables(lookup, tables); });
   Status read = co_await fetched;
   // An error that names a step is the ledger's, and concerns every table.
   if (read || read.error().code != Code::kDataLost || read.error().step) {

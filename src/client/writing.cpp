@@ -11,7 +11,6 @@
 #include "client/writing/turn.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
-#include "transfer/jobs/commit.h"
 #include "transfer/memory/converted.h"
 
 namespace sluice::client {
@@ -136,13 +135,10 @@ bool WentPacked(const wire::Commit& commit) {
   return 4 * std::ranges::count(lengths, std::byte{0}) < std::ssize(lengths);
 }
 
-// In place of StoreFor, for a put that can only be a repeat.
-Session::Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path,
-                               transfer::PutJob job) {
-  io::Signal<Result<Digest>> done;
-  const auto transfer = path.DigestOnly(std::move(job), done.Setter());
-  const Result<Digest> digest = co_await done;
-  co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
+void CompleteCommit(wire::Commit& commit, const PutCall& call, bool with_body) {
+  if (with_body && commit.layout) commit.layout->body = call.contents->packed.body;
+  commit.checked = call.checked_cut;
+  commit.lists_lost = call.lists_lost;
 }
 
 }  // namespace
@@ -155,7 +151,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   Turn turn(loop_, *writer, &call);
   if (call.buffer && !call.buffer->copied()) {
     NoteBuffer(*writer, call.buffer);
-    const PutBuffer::Means means{loop_, *data_, packing_};
+    const PutBuffer::Means means{loop_, liaison_.data(), packing_};
     const Status filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return filled;
   }
@@ -220,12 +216,12 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
 
 Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  const PutBuffer::Means means{loop_, *data_, packing_};
+  const PutBuffer::Means means{loop_, liaison_.data(), packing_};
   Status checked = co_await SetContents(background_, means, writer, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
-  if (sources) parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
+  if (sources) parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
   const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
                          const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
@@ -241,19 +237,21 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
   }
-  auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
+  auto encoded = parcel || !sources ? nullptr : liaison_.data().EncodeAhead(sources->parts);
   auto begun = Begin(tries, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && call.offered &&
       (grant.error().code == Code::kAlreadyFreed || grant.error().code == Code::kFenced)) {
     // An earlier try may have been in time, through a gateway that never said so.
-    const Status repeated = co_await Commit(tries, writer, call, *call.offered, *sources);
+    auto repeating =
+        Carry(tries, writer, call, {writer.stream, writer.epoch, writer.life, *call.offered});
+    const Status repeated = co_await repeating;
     if (repeated || was_offered || grant.error().code != Code::kFenced) co_return repeated;
   }
   if (!grant) co_return Fail(grant.error());
   if (grant->lease_dropped) {
     // The put does not depend on it, and the next one would try again.
-    auto reattached = TellBriefly(tries, SetWriter(writer, core::Attachment::kAttached));
+    auto reattached = liaison_.TellBriefly(tries, SetWriter(writer, core::Attachment::kAttached));
     co_await reattached;
   }
   writer.reader_at = grant->reader_at.value_or(writer.reader_at);
@@ -262,7 +260,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   if (!checked) co_return checked;
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&
-      core::BytesOf(sources->layout) > max_parcel_bytes_) {
+      core::BytesOf(sources->layout) > liaison_.max_parcel_bytes()) {
     co_return co_await Store(tries, writer, call);
   }
 
@@ -271,39 +269,35 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
   commit.author = writer.author(grant->lease_dropped);
-  const auto disown = [this, generation = grant->generation](PutId put) {
-    io::Survive([&] { gateway_.Tell(wire::Disown{generation, put}); });  // Destructors call it.
-  };
+  PreparedPut put{writer.stream, writer.epoch, writer.life, commit};
+  put.repeat_only = grant->repeat_only;
+  const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
   if (!sources->layout.empty()) {
     commit.layout = {sources->packed.digest};
     const double home =
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
+    const auto disown = std::bind_front(&Liaison::Disown, &liaison_, grant->generation);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.errand = writer.errand;
     job.cut_finely = grant->cut_finely;
     job.use_shunned = grant->use_shunned;
     job.narrow = call.refused_since && IsTimeForNarrowStripes(loop_.Now() - *call.refused_since);
-    if (!grant->repeat_only) writer.cut_short.Attach(job, commit, tries, loop_, lifetime_);
+    if (!grant->repeat_only)
+      writer.cut_short.Attach(job, commit, tries, loop_, liaison_.lifetime());
     job.encoded = std::move(encoded);
-    const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
     job.packing = for_room ? transfer::Packing::kForRoom : packing_;
-    auto sending =
-        (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
-    const Status sent = co_await sending;
+    put.job = std::move(job);
+  }
+  put.on_stored = [&](const Status& sent) -> Status {
     if (!sent && sent.error().code == Code::kBackpressure && !call.refused_since) {
       call.refused_since = loop_.Now();
     }
-    if (!sent) co_return sent;
-    if (!for_room) writer.packing_pays = WentPacked(commit);
-  }
-  if (Status fits = TakeFlaws(call); !fits) {
-    if (commit.placement) disown(commit.placement->put);
-    co_return fits;
-  }
-  offer(commit.layout, commit.contents);
-  const Status committed = co_await Commit(tries, writer, call, commit, *sources);
-  if (!committed && commit.placement) disown(commit.placement->put);
-  co_return committed;
+    if (!sent) return sent;
+    if (commit.layout && !for_room) writer.packing_pays = WentPacked(commit);
+    return TakeFlaws(call).map([&] { offer(commit.layout, commit.contents); });
+  };
+  auto carrying = Carry(tries, writer, call, std::move(put));
+  co_return co_await carrying;
 }
 
 Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
@@ -320,7 +314,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
     begin.declare.as_of = gateway_.seen();
-    auto asked = Ask<wire::Grant>(tries.Left(), begin, tries.HoldListener());
+    auto asked = liaison_.Ask<wire::Grant>(tries.Left(), begin, tries.HoldListener());
     Result<wire::Grant> grant = co_await asked;
     if (grant) tries.NoteLetGo();
     if (!grant && grant.error().code == Code::kBackpressure) tries.NoteHeld(grant.error());
@@ -352,26 +346,32 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
   }
 }
 
-Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall& call,
-                                     wire::Commit& commit, const PutContents& contents) {
-  std::vector<Digest>& known = writer.known_layouts;
+Session::Steps<void> Session::Carry(Tries& tries, WriterState& writer, PutCall& call,
+                                    PreparedPut put) {
+  wire::Commit& commit = put.commit;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
-  for (bool send_body = is_new;; send_body = true) {
-    if (send_body && commit.layout) commit.layout->body = contents.packed.body;
-    commit.checked = call.checked_cut;
-    commit.lists_lost = call.lists_lost;
-    commit.spent_ms = tries.Spent().count();
-    auto submitted =
-        Submit(tries, wire::StreamCommand{writer.stream, writer.epoch, commit, writer.life});
-    const Result<wire::Outcome> outcome = co_await submitted;
-    if (!outcome) co_return Fail(outcome.error());
-    if (outcome->needs_body) continue;
-    if (!outcome->to_check) break;
-    const Status apart = co_await CheckLists(tries, writer, call, commit, contents, *outcome);
-    if (!apart) co_return apart;
-  }
+  const auto on_stored = std::exchange(put.on_stored, nullptr);
+  put.on_stored = [&](const Status& stored) {
+    const Status judged = on_stored ? on_stored(stored) : stored;
+    return judged.map([&] { CompleteCommit(commit, call, /*with_body=*/is_new); });
+  };
+  put.amend = [&](const wire::Outcome& asked) { return Amend(tries, writer, call, commit, asked); };
+  auto carrying = carrier_.Put(tries, std::move(put));
+  const Status committed = co_await carrying;
+  if (!committed) co_return committed;
+  std::vector<Digest>& known = writer.known_layouts;
   if (is_new) known.push_back(commit.layout->digest);
   if (known.size() > kKnownLayouts) known.erase(known.begin());
+  co_return Status();
+}
+
+Session::Steps<void> Session::Amend(Tries& tries, const WriterState& writer, PutCall& call,
+                                    wire::Commit& commit, const wire::Outcome& asked) {
+  if (!asked.needs_body) {
+    const Status apart = co_await CheckLists(tries, writer, call, commit, *call.contents, asked);
+    if (!apart) co_return apart;
+  }
+  CompleteCommit(commit, call, /*with_body=*/true);
   co_return Status();
 }
 

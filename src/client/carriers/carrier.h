@@ -1,0 +1,44 @@
+// Moves the bytes of puts and gets whose every choice has been made. Waiting for room, planning and
+// trying again are its callers' work. See journal/layers-of-the-client.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "client/waiting/steps.h"
+#include "client/waiting/tries.h"
+#include "transfer/jobs/transfer.h"
+#include "wire/commands.h"
+
+namespace sluice::client {
+
+// One try of a put whose step has room. Its commit names its writer, whoever carries it.
+struct PreparedPut {
+  const std::string& stream;
+  core::Epoch epoch = 0;
+  std::optional<core::Life> life{};
+  wire::Commit& commit;  // The carrier adds what the bytes were, and where they are.
+  std::optional<transfer::PutJob> job{};  // Unless it has no bytes to store.
+  bool repeat_only = false;               // Then the job's bytes are only hashed.
+  // Is told how storing has ended, even with no job. Unless that and this both succeed, nothing is
+  // committed.
+  std::function<Status(const Status& stored)> on_stored{};
+  // The ledger wants the layout's body, or a check of index lists. This changes `commit` to suit.
+  std::function<Steps<void>(const wire::Outcome& asked)> amend{};
+};
+
+// Destroying a call cancels it, and ends all use of the memory that its job names.
+class Carrier {
+ public:
+  virtual ~Carrier() = default;
+
+  // Stores the put and commits it. If that fails, it disowns what it has stored.
+  virtual Steps<void> Put(Tries& tries, PreparedPut put) = 0;
+  // Gives up with kAlreadyFreed as soon as the step is found to have ended, and then advances
+  // `index` to there. It could otherwise wait long for a silent node, whose fragments nobody can
+  // use.
+  virtual Steps<void> Get(Tries& tries, transfer::GetJob job, LogIndex& index) = 0;
+};
+
+}  // namespace sluice::client

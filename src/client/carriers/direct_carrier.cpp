@@ -1,0 +1,78 @@
+#include "client/carriers/direct_carrier.h"
+
+#include "transfer/jobs/commit.h"
+
+namespace sluice::client {
+namespace {
+
+// In place of StoreFor, for a put that can only be a repeat.
+Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path, transfer::PutJob job) {
+  io::Signal<Result<Digest>> done;
+  const auto transfer = path.DigestOnly(std::move(job), done.Setter());
+  const Result<Digest> digest = co_await done;
+  co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
+}
+
+}  // namespace
+
+Steps<void> DirectCarrier::Put(Tries& tries, PreparedPut put) {
+  wire::Commit& commit = put.commit;
+  Status outcome;
+  if (put.job) {
+    auto sending = (put.repeat_only ? DigestFor : transfer::StoreFor)(commit, liaison_.data(),
+                                                                      *std::move(put.job));
+    outcome = co_await sending;
+  }
+  const Status judged = put.on_stored(outcome);
+  if (outcome) outcome = judged;
+  if (outcome) outcome = co_await Commit(tries, put);
+  if (!outcome && commit.placement) liaison_.Disown(commit.generation, commit.placement->put);
+  co_return outcome;
+}
+
+Steps<void> DirectCarrier::Commit(Tries& tries, PreparedPut& put) {
+  for (;;) {
+    put.commit.spent_ms = tries.Spent().count();
+    auto submitted =
+        liaison_.Submit(tries, wire::StreamCommand{put.stream, put.epoch, put.commit, put.life});
+    const Result<wire::Outcome> outcome = co_await submitted;
+    if (!outcome) co_return Fail(outcome.error());
+    if (!outcome->needs_body && !outcome->to_check) co_return Status();
+    auto amending = put.amend(*outcome);
+    const Status amended = co_await amending;
+    if (!amended) co_return amended;
+  }
+}
+
+Steps<void> DirectCarrier::Get(Tries& tries, transfer::GetJob job, LogIndex& index) {
+  io::Signal<Status> done;
+  io::Signal<bool> absences;
+  Steps<void> ending = AwaitEnd(tries, job.generation, absences, index);
+  ending.Start(done.Setter());
+  const io::Lifetime running;
+  job.on_absent = running.Guard([&absences] { absences.Setter()(true); });
+  const auto transfer = liaison_.data().Get(std::move(job), done.Setter());
+  co_return co_await done;
+}
+
+Steps<void> DirectCarrier::AwaitEnd(Tries& tries, Generation generation, io::Signal<bool>& absences,
+                                    LogIndex& index) {
+  // A node that has come back empty lacks every fragment, and each of its readers asks.
+  constexpr Duration kRest = 200ms;
+  const wire::CheckLoss check{generation};
+  for (;;) {
+    co_await absences;
+    absences = {};
+    auto asked = liaison_.Ask<wire::Outcome>(tries.Left(), check);
+    const Result<wire::Outcome> answer = co_await asked;
+    if (answer && answer->error && answer->error->code == Code::kAlreadyFreed) {
+      index = answer->index;
+      co_return Fail(*answer->error);
+    }
+    if (!answer) absences.Setter()(true);
+    auto rested = io::Sleep(liaison_.loop(), kRest);
+    co_await rested;
+  }
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,25 @@
+// Carries each put and get by itself, over the session's own data path and gateway.
+#pragma once
+
+#include "client/carriers/carrier.h"
+#include "client/gateway/liaison.h"
+
+namespace sluice::client {
+
+class DirectCarrier final : public Carrier {
+ public:
+  explicit DirectCarrier(Liaison& liaison) : liaison_(liaison) {}
+
+  Steps<void> Put(Tries& tries, PreparedPut put) override;
+  Steps<void> Get(Tries& tries, transfer::GetJob job, LogIndex& index) override;
+
+ private:
+  Steps<void> Commit(Tries& tries, PreparedPut& put);
+  // Asks the ledger after each of the `absences`, until it says that the step has ended.
+  Steps<void> AwaitEnd(Tries& tries, Generation generation, io::Signal<bool>& absences,
+                       LogIndex& index);
+
+  Liaison& liaison_;
+};
+
+}  // namespace sluice::client
