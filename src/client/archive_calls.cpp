@@ -21,40 +21,6 @@ Result<wire::Outcome> LookAt(Driver& driver, const std::string& stream, Timeout 
 
 }  // namespace
 
-Session::Steps<wire::StreamImage> Session::ReadStream(Tries& tries, wire::ReadStream request) {
-  tries.Concern(request.stream, request.only);
-  auto asked = liaison_.Insist<wire::StreamImage>(tries, std::move(request));
-  Result<wire::StreamImage> image = co_await asked;
-  if (!image) co_return image;
-  if (image->record_format != wire::kRecordFormat) {
-    co_return Fail(Code::kDenied,
-                   "the nodes have ledger {}, and this program of Sluice {} reads ledger {}: run "
-                   "the `sluice` of the nodes' release",
-                   image->record_format, Version(), wire::kRecordFormat);
-  }
-  for (wire::StepImage& step : image->steps) {
-    step.fingerprint = liaison_.FingerprintOf(step.fingerprint, step.put_in, step.generation);
-  }
-  co_return image;
-}
-
-Session::Steps<wire::StreamHistory> Session::ReadHistory(Tries& tries, wire::ReadHistory request) {
-  return liaison_.Insist<wire::StreamHistory>(tries, std::move(request));
-}
-
-Session::Steps<wire::StreamListing> Session::ListStreams(Tries& tries, wire::ListStreams request) {
-  return liaison_.Insist<wire::StreamListing>(tries, std::move(request));
-}
-
-Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::StreamCommand command) {
-  tries.Concern(command.stream);
-  return liaison_.Submit(tries, std::move(command));
-}
-
-Session::Steps<wire::Outcome> Session::Import(Tries& tries, wire::ImportDormant dormant) {
-  return liaison_.Submit(tries, std::move(dormant));
-}
-
 Result<wire::StreamImage> ArchiveCalls::Read(wire::ReadStream request, Timeout timeout) const {
   return driver_->Run<wire::StreamImage>(timeout, [&](Session& session, Tries& tries) {
     return session.ReadStream(tries, std::move(request));

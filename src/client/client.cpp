@@ -3,6 +3,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
+
 #include "client/archive_calls.h"
 #include "client/handles.h"
 #include "client/packed_pieces.h"
@@ -418,4 +421,44 @@ Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {
   return driver_->Run<ClusterStatus>(
       timeout, [](Session& session, Tries& tries) { return session.GetStatus(tries); });
 }
+Arrival Client::NextOfAny(std::span<const Reader> readers, Timeout timeout) const {
+  std::vector<Session::ReaderPtr> states;
+  for (const Reader& reader : readers) {
+    if (reader.handle_->driver != driver_) {
+      return {Fail(Code::kInvalidArgument, "reader {} belongs to another client", states.size())};
+    }
+    states.push_back(reader.handle_->state);
+  }
+  if (states.empty()) return {Fail(Code::kInvalidArgument, "there are no readers to wait for")};
+  const Instant began = std::chrono::steady_clock::now();
+  const auto left = [&] {
+    const auto spent = std::chrono::floor<Timeout>(std::chrono::steady_clock::now() - began);
+    return std::max(timeout, spent) - spent;
+  };
+  // Another worker may take the step first, so the Next must not wait for one.
+  for (Timeout for_next{};;) {
+    const Result<std::size_t> place = driver_->Run<std::size_t>(
+        left(), [&](Session& session, Tries& tries) { return session.AwaitAny(tries, states); });
+    if (!place) return {Fail(place.error())};
+    Result<OpenStep> step = readers[*place].Next(std::min(for_next, left()));
+    if (!step && step.error().code == Code::kEndOfStream) continue;  // The others may go on.
+    if (step || !IsRetryable(step.error().code)) return {std::move(step), *place};
+    if (left() == Timeout()) return {std::move(step)};
+    if (step.error().code != Code::kNotYet) for_next += 1s;
+  }
+}
+
+Result<std::vector<Statistics>> OpenStep::GetStatistics(std::span<const Region> regions,
+                                                        Timeout timeout) const {
+  return handle_->driver->Run<std::vector<Statistics>>(
+      timeout, [&](Session& session, Tries& tries) {
+        return session.GetStatistics(tries, handle_->state, {regions.begin(), regions.end()});
+      });
+}
+
+Status Client::AcceptLoss(Timeout timeout) const {
+  return driver_->Run<void>(
+      timeout, [](Session& session, Tries& tries) { return session.AcceptLoss(tries); });
+}
+
 }  // namespace sluice

@@ -181,6 +181,10 @@ struct StepState {
   std::uint32_t delivery = 1;
 };
 
+using WriterPtr = std::shared_ptr<WriterState>;
+using ReaderPtr = std::shared_ptr<ReaderState>;
+using StepPtr = std::shared_ptr<StepState>;
+
 struct PutCall {
   Step step = 0;
   std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.

@@ -83,8 +83,8 @@ class ManyStreamsTest : public testing::TestWithParam<std::uint64_t> {
     return std::ranges::any_of(read_, [](const auto& of) { return of.second < of.first->next; });
   }
 
-  template <class T, class... Parameters>
-  Result<T> Insist(Session::Steps<T> (Session::*method)(client::Tries&, Parameters...),
+  template <class T, class... Parameters, class Part>
+  Result<T> Insist(Session::Steps<T> (Part::*method)(client::Tries&, Parameters...),
                    const std::type_identity_t<Parameters>&... arguments) {
     for (int left = 1000;; --left) {
       const Call<T> call = user_.Start(rng().OneOf<Timeout>({200ms, 5s}), method, arguments...);

@@ -38,9 +38,9 @@ class User {
   void Pause() { process_.loop().Pause(); }
   void Resume() { process_.loop().Resume(); }
 
-  template <class T, class... Parameters>
+  template <class T, class... Parameters, class Part>
   Call<T> Start(Timeout timeout,
-                client::Session::Steps<T> (client::Session::*method)(client::Tries&, Parameters...),
+                client::Session::Steps<T> (Part::*method)(client::Tries&, Parameters...),
                 std::type_identity_t<Parameters>... arguments) {
     Call<T> call;
     call.operation = session_.Run<T>(

@@ -46,8 +46,8 @@ TEST(Layers, NoFileOfTheDataPathIncludesAHigherOne) {
 }
 
 TEST(Layers, NoFileOfTheClientIncludesAHigherOne) {
-  ExpectLayers("client", {"waiting", "gateway", "carriers", "pieces", "lists", "states", "writing",
-                          "reading"});
+  ExpectLayers("client", {"waiting", "gateway", "carriers", "pieces", "lists", "states", "tables",
+                          "writing", "reading", "administration"});
 }
 
 }  // namespace

@@ -1,12 +1,13 @@
 // A put: wait for the step's room, store the fragments, commit. A tiny one goes along with its
 // request for room, and the gateway does the rest.
+#include "client/writing/writing.h"
+
 #include <algorithm>
 #include <functional>
 
 #include "base/text.h"
 #include "client/lists/coverage.h"
 #include "client/pieces/shared_values.h"
-#include "client/session.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/turn.h"
 #include "protocol/declaration.h"
@@ -73,8 +74,7 @@ Status TakeFlaws(const PutCall& call) {
 }
 
 // Sets the call's contents, if it has none and its schema is known.
-Session::Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer,
-                                   PutCall& call) {
+Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer, PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
   if (UsesPastPut(call)) call.contents = writer.past_put.Find(*call.schema, call.pieces);
@@ -101,8 +101,8 @@ Session::Steps<void> CheckContents(BackgroundWork& background, const WriterState
 }
 
 // Fills the call's buffer, if it has an empty one and its schema is known.
-Session::Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means,
-                                const WriterState& writer, const PutCall& call) {
+Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means,
+                       const WriterState& writer, const PutCall& call) {
   if (!call.buffer || call.buffer->filled() || !call.schema) co_return Status();
   PutCall checked = call;
   const Status valid = co_await CheckContents(background, writer, checked);
@@ -112,8 +112,8 @@ Session::Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means mea
 }
 
 // As CheckContents, but those of a call with a buffer are in that.
-Session::Steps<void> SetContents(BackgroundWork& background, PutBuffer::Means means,
-                                 const WriterState& writer, PutCall& call) {
+Steps<void> SetContents(BackgroundWork& background, PutBuffer::Means means,
+                        const WriterState& writer, PutCall& call) {
   if (!call.buffer) co_return co_await CheckContents(background, writer, call);
   const Status filled = co_await FillBuffer(background, means, writer, call);
   if (call.buffer->filled() && !call.contents) call.buffer->StandIn(call);
@@ -143,7 +143,7 @@ void CompleteCommit(wire::Commit& commit, const PutCall& call, bool with_body) {
 
 }  // namespace
 
-Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
+Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
@@ -198,7 +198,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   co_return stored;
 }
 
-Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
+Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
   tries.Concern(writer->stream, step);
   const Attendance::Call attending(attendance_, writer->token, step);
   for (PutCall call{step};;) {
@@ -214,7 +214,7 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
   }
 }
 
-Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
+Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   const PutBuffer::Means means{loop_, liaison_.data(), packing_};
   Status checked = co_await SetContents(background_, means, writer, call);
@@ -300,8 +300,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   co_return co_await carrying;
 }
 
-Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
-                                           std::optional<wire::Parcel> parcel) {
+Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& call,
+                                  std::optional<wire::Parcel> parcel) {
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
   begin.unrefused = !call.refused_since;
@@ -346,8 +346,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
   }
 }
 
-Session::Steps<void> Session::Carry(Tries& tries, WriterState& writer, PutCall& call,
-                                    PreparedPut put) {
+Steps<void> Writing::Carry(Tries& tries, WriterState& writer, PutCall& call, PreparedPut put) {
   wire::Commit& commit = put.commit;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   const auto on_stored = std::exchange(put.on_stored, nullptr);
@@ -365,10 +364,11 @@ Session::Steps<void> Session::Carry(Tries& tries, WriterState& writer, PutCall& 
   co_return Status();
 }
 
-Session::Steps<void> Session::Amend(Tries& tries, const WriterState& writer, PutCall& call,
-                                    wire::Commit& commit, const wire::Outcome& asked) {
+Steps<void> Writing::Amend(Tries& tries, const WriterState& writer, PutCall& call,
+                           wire::Commit& commit, const wire::Outcome& asked) {
   if (!asked.needs_body) {
-    const Status apart = co_await CheckLists(tries, writer, call, commit, *call.contents, asked);
+    const Status apart =
+        co_await lists_.CheckLists(tries, writer, call, commit, *call.contents, asked);
     if (!apart) co_return apart;
   }
   CompleteCommit(commit, call, /*with_body=*/true);

@@ -8,12 +8,12 @@
 #include "client/pieces/enclosed_get.h"
 #include "client/pieces/every.h"
 #include "client/pieces/shared_values.h"
-#include "client/session.h"
+#include "client/reading/reading.h"
 #include "transfer/jobs/whereabouts.h"
 
 namespace sluice::client {
 
-Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target> pieces) {
+Steps<void> Reading::Get(Tries& tries, StepPtr step, std::vector<Target> pieces) {
   tries.Concern(step->reader->stream, step->pin.step);
   std::optional<MemoryTurn> turn;
   if (step->listed_cut) {
@@ -24,7 +24,7 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
   co_return co_await getting;
 }
 
-Session::Steps<void> Session::GetInTurn(Tries& tries, StepPtr step, std::vector<Target> pieces) {
+Steps<void> Reading::GetInTurn(Tries& tries, StepPtr step, std::vector<Target> pieces) {
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
   for (ConvertedGet converted(*step->schema, *boxes); !converted.done();) {
@@ -55,8 +55,8 @@ Session::Steps<void> Session::GetInTurn(Tries& tries, StepPtr step, std::vector<
   co_return got;
 }
 
-Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targets pieces,
-                                         std::size_t part_size) {
+Steps<void> Reading::GetInParts(Tries& tries, const StepPtr& step, Targets pieces,
+                                std::size_t part_size) {
   Status got;
   while (got && !pieces.empty()) {
     std::vector<Target> part;
@@ -69,7 +69,7 @@ Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targ
   co_return got;
 }
 
-Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces) {
+Steps<void> Reading::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces) {
   const Arranged<Target> targets = Arrange(pieces);
   if (targets.layout.size() > gateway_.max_request_items()) {
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
@@ -84,9 +84,9 @@ Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Target
   co_return co_await GetInParts(tries, step, pieces, part_size);
 }
 
-Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& step,
-                                                       const Arranged<Target>& targets,
-                                                       std::size_t& part_size) {
+Steps<transfer::GetJob> Reading::PrepareBoxes(Tries& tries, StepState& step,
+                                              const Arranged<Target>& targets,
+                                              std::size_t& part_size) {
   // About as many as a reader can keep for its next step. They take some 300 MB to carry out.
   constexpr std::size_t kMostMatches = 512 * kKiB;
   PastPlans& past_plans = step.reader->past_plans;
@@ -111,12 +111,12 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
   co_return job;
 }
 
-Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
-                                        std::shared_ptr<KnownCut> known, Targets pieces) {
+Steps<void> Reading::GetListed(Tries& tries, const StepPtr& step, std::shared_ptr<KnownCut> known,
+                               Targets pieces) {
   auto planning = background_.Run([&] { return Result<ListedGet>(tl::in_place, known, pieces); });
   const Result<ListedGet> planned = co_await planning;
   if (!planned) co_return Fail(planned.error());
-  known_cuts_.Recount(*known);
+  lists_.Recount(*known);
   const ListedGet& get = *planned;
   if (get.boxes().size() > gateway_.max_request_items()) {
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
@@ -139,9 +139,8 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
   co_return co_await finishing;
 }
 
-Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState& step,
-                                                        const ListedGet& get,
-                                                        const MakeJob& make_job) {
+Steps<transfer::GetJob> Reading::PrepareListed(Tries& tries, StepState& step, const ListedGet& get,
+                                               const MakeJob& make_job) {
   Result<core::Plan> of_layouts;
   Result<core::Plan> of_boxes;
   if (!get.layouts().empty()) {
@@ -162,8 +161,8 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
   co_return co_await preparing;
 }
 
-Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
-                                           transfer::Whereabouts& whereabouts) {
+Steps<void> Reading::FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
+                                  transfer::Whereabouts& whereabouts) {
   constexpr Duration kLeastRest = 1s;
   constexpr int kRestPerLook = 3;  // So large plans and busy gateways are asked less often.
   const auto is_gone = std::bind_front(&GatewayLink::IsGone, &gateway_);
@@ -190,6 +189,23 @@ Session::Steps<void> Session::FollowRepair(StepState& step, std::vector<const co
     }
     rest = kLeastRest + kRestPerLook * (loop_.Now() - began);
   }
+}
+
+Steps<CutPtr> Reading::CutOf(Tries& tries, StepState& step) {
+  return lists_.CutOf(tries, step, LookupOf(tries, step));
+}
+
+Steps<CutPtr> Reading::CutFor(Tries& tries, StepState& step, Targets pieces) {
+  return lists_.CutFor(tries, step, LookupOf(tries, step), pieces);
+}
+
+StepLists::Lookup Reading::LookupOf(Tries& tries, StepState& step) {
+  const auto locate = [](Reading& reading, Tries& tries, StepState& step, core::Layout wanted,
+                         std::vector<Digest> layouts) -> Steps<core::Plan> {
+    co_return co_await reading.Locate(tries, step, wanted, std::move(layouts));
+  };
+  return {step.reader->stream, step.index,
+          std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
 }
 
 }  // namespace sluice::client

@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "base/periods.h"
-#include "client/session.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/turn.h"
+#include "client/writing/writing.h"
 
 namespace sluice::client {
 namespace {
@@ -27,7 +27,7 @@ bool MayHaveLapsed(const WriterState& writer, Duration silence) {
 
 }  // namespace
 
-wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state) const {
+wire::StreamCommand Writing::SetWriter(const WriterState& writer, Attachment state) const {
   return {writer.stream, writer.epoch,
           wire::SetWriter{.participant = writer.participant,
                           .token = writer.token,
@@ -42,8 +42,8 @@ wire::StreamCommand Session::SetWriter(const WriterState& writer, Attachment sta
           writer.life};
 }
 
-Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string stream,
-                                                       Rank participant, WriterTerms terms) {
+Steps<WriterPtr> Writing::OpenWriter(Tries& tries, std::string stream, Rank participant,
+                                     WriterTerms terms) {
   tries.Concern(stream);
   auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
                                                           .participant = participant,
@@ -83,8 +83,8 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
   co_return writer;
 }
 
-Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::string stream,
-                                                             Rank participant, WriterTerms terms) {
+Steps<WriterPtr> Writing::OpenWithoutLease(Tries& tries, std::string stream, Rank participant,
+                                           WriterTerms terms) {
   tries.Concern(stream);
   auto writer = std::make_shared<WriterState>(
       WriterState{.stream = stream,
@@ -106,25 +106,25 @@ Session::Steps<Session::WriterPtr> Session::OpenWithoutLease(Tries& tries, std::
 
 // Its program will end of the error, and the ledger must not take that for the death which its
 // successor is waiting for.
-io::Signal<bool> Session::TellAlive(const Tries& tries, const WriterState& fenced) {
+io::Signal<bool> Writing::TellAlive(const Tries& tries, const WriterState& fenced) {
   return liaison_.TellBriefly(
       tries, {fenced.stream, fenced.epoch, wire::SetLost{fenced.participant, fenced.token, false},
               fenced.life});
 }
 
-void Session::LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell) {
+void Writing::LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell) {
   liaison_.RunUnattended([&](Tries& tries) { return liaison_.Sync(tries, stream); },
                          [tell = std::move(tell)](const Result<wire::Outcome>& now) {
                            tell(now ? now->rank_taken_at : 0);
                          });
 }
 
-void Session::UndoOpen(WriterState& unseen) {
+void Writing::UndoOpen(WriterState& unseen) {
   NoteEnded(unseen);
   liaison_.SayGoodbye(WithdrawalOf(unseen));
 }
 
-Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachment state) {
+Steps<void> Writing::EndWriter(Tries& tries, WriterPtr writer, Attachment state) {
   tries.Concern(writer->stream);
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer);
@@ -158,7 +158,7 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   co_return Status();
 }
 
-void Session::Abandon(WriterState& writer) {
+void Writing::Abandon(WriterState& writer) {
   if (writer.ended) return;
   NoteEnded(writer);
   wire::StreamCommand drop = SetWriter(writer, Attachment::kAttached);
@@ -166,14 +166,14 @@ void Session::Abandon(WriterState& writer) {
   liaison_.SayGoodbye(std::move(drop));
 }
 
-void Session::NoteEnded(WriterState& writer) {
+void Writing::NoteEnded(WriterState& writer) {
   writer.ended = true;
   attendance_.Remove(writer.token);
   writers_.erase(writer.token);
 }
 
 // The leader takes a lost writer back by itself, unless its stream has gone dormant meanwhile.
-void Session::OnHeardAgain(Duration silence) {
+void Writing::OnHeardAgain(Duration silence) {
   if (silence + kLongestLeaseGap <= kLeastLease) return;
   for (const auto& entry : std::map(writers_)) {
     const WriterPtr writer = entry.second.lock();
@@ -185,7 +185,7 @@ void Session::OnHeardAgain(Duration silence) {
   }
 }
 
-Session::Steps<wire::Outcome> Session::Reclaim(Tries& tries, WriterPtr writer) {
+Steps<wire::Outcome> Writing::Reclaim(Tries& tries, WriterPtr writer) {
   for (;;) {
     auto claimed = liaison_.Submit(tries, SetWriter(*writer, Attachment::kAttached));
     Result<wire::Outcome> outcome = co_await claimed;

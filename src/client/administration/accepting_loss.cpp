@@ -1,13 +1,11 @@
 // Having a cluster go on without the nodes or folders that it waits for.
-#include "client/driver.h"
-#include "sluice/client.h"
+#include "client/administration/administration.h"
 
-namespace sluice {
-namespace client {
+namespace sluice::client {
 
 // The first answer says what the caller gives up. A salvage may then find more nodes to be missing
 // than the first that it waited for, so this takes rounds, but those must cost no more.
-Session::Steps<void> Session::AcceptLoss(Tries& tries) {
+Steps<void> Administration::AcceptLoss(Tries& tries) {
   std::optional<Error> why;  // It says more than a node that is down would.
   for (wire::AcceptLoss accepted{{}, LossAtStake::kNothing};;) {
     auto asked = liaison_.Insist<ClusterStatus>(tries, accepted);
@@ -29,12 +27,4 @@ Session::Steps<void> Session::AcceptLoss(Tries& tries) {
   }
 }
 
-}  // namespace client
-
-Status Client::AcceptLoss(Timeout timeout) const {
-  return driver_->Run<void>(timeout, [](client::Session& session, client::Tries& tries) {
-    return session.AcceptLoss(tries);
-  });
-}
-
-}  // namespace sluice
+}  // namespace sluice::client

@@ -5,7 +5,7 @@
 #include "client/carriers/fetch.h"
 #include "client/lists/coverage.h"
 #include "client/pieces/plan_pages.h"
-#include "client/session.h"
+#include "client/tables/step_lists.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
@@ -15,23 +15,14 @@ auto Nonsense() { return Fail(Code::kSystem, "a node sent a plan that makes no s
 
 }  // namespace
 
-struct Session::Table {
+struct StepLists::Table {
   Digest layout;
   core::Patch listing;
   Bytes bytes;     // None if it is lost.
   Digest place{};  // Of its put.
 };
 
-Session::Lookup Session::LookupOf(Tries& tries, StepState& step) {
-  const auto locate = [](Session& session, Tries& tries, StepState& step, core::Layout wanted,
-                         std::vector<Digest> layouts) -> Steps<core::Plan> {
-    co_return co_await session.Locate(tries, step, wanted, std::move(layouts));
-  };
-  return {step.reader->stream, step.index,
-          std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
-}
-
-Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
+Steps<CutPtr> StepLists::CutOf(Tries& tries, StepState& step, Lookup lookup) {
   if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
   if (CutPtr known = known_cuts_.Find(*step.listed_cut)) co_return known;
   const Digest name =
@@ -41,7 +32,6 @@ Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
   const CutPtr given = co_await awaited;
   if (given) co_return given;
 
-  const Lookup lookup = LookupOf(tries, step);
   auto known = std::make_shared<KnownCut>(step.schema);
   Result<std::vector<Table>> tables = co_await ReadTables(tries, lookup, known->lost);
   if (!tables) co_return Fail(tables.error());
@@ -57,9 +47,9 @@ Session::Steps<Session::CutPtr> Session::CutOf(Tries& tries, StepState& step) {
   co_return known;
 }
 
-Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
-                                         const wire::Commit& commit, const PutContents& contents,
-                                         const wire::Outcome& asked) {
+Steps<void> StepLists::CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
+                                  const wire::Commit& commit, const PutContents& contents,
+                                  const wire::Outcome& asked) {
   LogIndex index = asked.index;
   const Lookup lookup{
       writer.stream, index, [&](core::Layout wanted, const auto& /*layouts*/) {
@@ -101,8 +91,7 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
   });
 }
 
-Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
-                                            Generation generation) {
+Steps<core::Plan> StepLists::Inspect(Tries& tries, wire::Inspect inspect, Generation generation) {
   const core::Layout wanted = std::move(inspect.wanted);
   PlanPages pages(wanted);
   while (!pages.done()) {
@@ -120,8 +109,8 @@ Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
   co_return pages.Take();
 }
 
-Session::Steps<std::vector<Session::Table>> Session::ReadTables(Tries& tries, const Lookup& lookup,
-                                                                std::optional<Error>& lost) {
+Steps<std::vector<StepLists::Table>> StepLists::ReadTables(Tries& tries, const Lookup& lookup,
+                                                           std::optional<Error>& lost) {
   auto located = lookup.locate(core::AllListings(), {});
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
@@ -157,7 +146,7 @@ Session::Steps<std::vector<Session::Table>> Session::ReadTables(Tries& tries, co
   co_return tables;
 }
 
-Session::Steps<void> Session::JoinTables(std::span<Table> tables, Cut& cut) {
+Steps<void> StepLists::JoinTables(std::span<Table> tables, Cut& cut) {
   std::uint64_t bytes = 0;
   for (const Table& table : tables) bytes += table.bytes.size();
   const auto join = [tables, &cut]() -> Status {
@@ -171,8 +160,8 @@ Session::Steps<void> Session::JoinTables(std::span<Table> tables, Cut& cut) {
   return background_.Run(join, bytes);
 }
 
-Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,
-                                          std::span<Table> tables, std::optional<Error>& lost) {
+Steps<void> StepLists::FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
+                                   std::optional<Error>& lost) {
   auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, lookup.index,
                        [&] { return PrepareTables(lookup, tables); });
   Status read = co_await fetched;
@@ -194,8 +183,7 @@ Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,
   co_return co_await second;
 }
 
-Session::Steps<transfer::GetJob> Session::PrepareTables(const Lookup& lookup,
-                                                        std::span<Table> tables) {
+Steps<transfer::GetJob> StepLists::PrepareTables(const Lookup& lookup, std::span<Table> tables) {
   std::vector<Digest> layouts(tables.size());
   std::ranges::transform(tables, layouts.begin(), &Table::layout);
   auto located = lookup.locate(core::AllListings(), layouts);
@@ -214,9 +202,8 @@ Session::Steps<transfer::GetJob> Session::PrepareTables(const Lookup& lookup,
   co_return job;
 }
 
-Session::Steps<std::vector<core::Patch>> Session::BoxesAmong(const Lookup& lookup,
-                                                             const Schema& schema,
-                                                             std::vector<std::uint32_t> arrays) {
+Steps<std::vector<core::Patch>> StepLists::BoxesAmong(const Lookup& lookup, const Schema& schema,
+                                                      std::vector<std::uint32_t> arrays) {
   std::vector<core::Patch> boxes;
   core::Layout wanted;
   for (const std::uint32_t array : arrays) {

@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "client/lists/coverage.h"
 #include "client/lists/wanted_cells.h"
-#include "client/session.h"
+#include "client/tables/step_lists.h"
 #include "directory/cell_index.h"
 #include "directory/enquiry.h"
 
@@ -110,7 +110,7 @@ WantedCells::Sets CellsUnder(std::span<const core::Patch> boxes, const Excerpts&
 
 }  // namespace
 
-std::uint32_t Session::DirectoryPartsFor(const Declaration& declaration) const {
+std::uint32_t StepLists::DirectoryPartsFor(const Declaration& declaration) const {
   // With fewer, to read every table takes a client less time than to ask.
   constexpr std::uint64_t kRanksPerPart = 16;
   std::uint64_t readers = 0;
@@ -121,20 +121,21 @@ std::uint32_t Session::DirectoryPartsFor(const Declaration& declaration) const {
   return ranks < 2 * kRanksPerPart ? 0 : std::min<std::uint64_t>(ranks / kRanksPerPart, most);
 }
 
-Session::Steps<Session::CutPtr> Session::CutFor(Tries& tries, StepState& step, Targets pieces) {
+Steps<CutPtr> StepLists::CutFor(Tries& tries, StepState& step, Lookup lookup, Targets pieces) {
   const std::uint32_t parts = DirectoryPartsFor(step.schema->declaration());
   if (step.listed_cut && parts > 0 && !known_cuts_.Find(*step.listed_cut)) {
     const Enquiry bands(liaison_.data(),
                         {step.reader->stream, step.pin.step, step.index, *step.listed_cut, parts},
                         Question::Of::kBand);
-    Result<CutPtr> known = co_await ExcerptFor(tries, step, bands, pieces);
+    Result<CutPtr> known = co_await ExcerptFor(step, lookup, bands, pieces);
     if (known && *known) co_return known;
   }
-  co_return co_await CutOf(tries, step);
+  auto reading = CutOf(tries, step, std::move(lookup));
+  co_return co_await reading;
 }
 
-Session::Steps<Session::CutPtr> Session::OutlineOfLists(Tries& tries, StepState& step,
-                                                        const Enquiry& bands) {
+Steps<CutPtr> StepLists::OutlineOfLists(StepState& step, const Lookup& lookup,
+                                        const Enquiry& bands) {
   const Digest name = NameWithin(step.listed_cut.value(), {});
   if (CutPtr known = known_cuts_.Find(name)) co_return known;
   auto asked = bands.Ask(loop_.Random() % bands.parts(), Question::For::kNumberings);
@@ -143,7 +144,6 @@ Session::Steps<Session::CutPtr> Session::OutlineOfLists(Tries& tries, StepState&
   if (!Suit(answer->numberings, step.schema->declaration().arrays)) {
     co_return directory::SenselessLists();
   }
-  const Lookup lookup = LookupOf(tries, step);
   auto located = BoxesAmong(lookup, *step.schema, ArraysIn(answer->numberings));
   const Result<std::vector<core::Patch>> boxes = co_await located;
   if (!boxes) co_return Fail(boxes.error());
@@ -154,9 +154,9 @@ Session::Steps<Session::CutPtr> Session::OutlineOfLists(Tries& tries, StepState&
   co_return known;
 }
 
-Session::Steps<Session::CutPtr> Session::ExcerptFor(Tries& tries, StepState& step,
-                                                    const Enquiry& bands, Targets pieces) {
-  const Result<CutPtr> outline = co_await OutlineOfLists(tries, step, bands);
+Steps<CutPtr> StepLists::ExcerptFor(StepState& step, const Lookup& lookup, const Enquiry& bands,
+                                    Targets pieces) {
+  const Result<CutPtr> outline = co_await OutlineOfLists(step, lookup, bands);
   if (!outline) co_return outline;
   const directory::Numberings& numberings = (*outline)->numberings;
   const WantedCells wanted(numberings, pieces);
@@ -179,10 +179,9 @@ Session::Steps<Session::CutPtr> Session::ExcerptFor(Tries& tries, StepState& ste
   co_return known;
 }
 
-Session::Steps<bool> Session::CheckByDirectory(const Lookup& lookup, const PutCall& call,
-                                               directory::Subject subject,
-                                               const wire::Commit& commit,
-                                               const PutContents& contents) {
+Steps<bool> StepLists::CheckByDirectory(const Lookup& lookup, const PutCall& call,
+                                        directory::Subject subject, const wire::Commit& commit,
+                                        const PutContents& contents) {
   // A put that is too much for its step has not been stored, so the bands have only the others.
   const bool is_apart = commit.layout && !commit.placement;
   if (commit.layout && commit.placement) {

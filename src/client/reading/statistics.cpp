@@ -3,18 +3,15 @@
 
 #include "base/text.h"
 #include "client/carriers/fetch.h"
-#include "client/handles.h"
 #include "client/lists/listed_get.h"
 #include "client/pieces/shared_values.h"
-#include "client/session.h"
+#include "client/reading/reading.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
-#include "sluice/client.h"
 #include "summary/scan.h"
 #include "summary/total.h"
 
-namespace sluice {
-namespace client {
+namespace sluice::client {
 namespace {
 
 // It has no memory.
@@ -38,8 +35,8 @@ Status AddShared(const StepState& step, const Numbered<Target>& wanted, summary:
 
 }  // namespace
 
-Session::Steps<std::vector<Statistics>> Session::GetStatistics(Tries& tries, StepPtr step,
-                                                               std::vector<Region> regions) {
+Steps<std::vector<Statistics>> Reading::GetStatistics(Tries& tries, StepPtr step,
+                                                      std::vector<Region> regions) {
   tries.Concern(step->reader->stream, step->pin.step);
   // A region has a part for each put that it meets, and so many take some 50 MB.
   constexpr std::size_t kMostParts = 128 * kKiB;
@@ -56,9 +53,8 @@ Session::Steps<std::vector<Statistics>> Session::GetStatistics(Tries& tries, Ste
   co_return found;
 }
 
-Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
-                                        std::span<const Region> regions,
-                                        std::span<Statistics> found) {
+Steps<void> Reading::Summarize(Tries& tries, StepState& step, std::span<const Region> regions,
+                               std::span<Statistics> found) {
   std::vector<Target> pieces(regions.size());
   std::vector<Numbered<Target>> stored;
   std::vector<summary::Total> at_first;
@@ -93,7 +89,7 @@ Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
         background_.Run([&] { return Result<ListedGet>(tl::in_place, *known, stored); });
     const Result<ListedGet> get = co_await planning;
     if (!get) co_return Fail(get.error());
-    known_cuts_.Recount(**known);
+    lists_.Recount(**known);
     const MakeJob afresh = [&](const core::Plan& of_layouts, const core::Plan& of_boxes) {
       totals = at_first;
       return get->PrepareTotals(of_layouts, of_boxes, [&](const Target& piece) {
@@ -108,14 +104,4 @@ Session::Steps<void> Session::Summarize(Tries& tries, StepState& step,
   co_return got;
 }
 
-}  // namespace client
-
-Result<std::vector<Statistics>> OpenStep::GetStatistics(std::span<const Region> regions,
-                                                        Timeout timeout) const {
-  return handle_->driver->Run<std::vector<Statistics>>(
-      timeout, [&](client::Session& session, client::Tries& tries) {
-        return session.GetStatistics(tries, handle_->state, {regions.begin(), regions.end()});
-      });
-}
-
-}  // namespace sluice
+}  // namespace sluice::client

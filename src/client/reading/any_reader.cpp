@@ -3,15 +3,13 @@
 // Each reader peeks, and only one that has something opens it. Opening on all and undoing the rest
 // would cost two commands a reader, and would count as a delivery for workers and monitors.
 #include <algorithm>
-#include <chrono>
 #include <map>
 #include <numeric>
 #include <vector>
 
-#include "client/handles.h"
+#include "client/reading/reading.h"
 
-namespace sluice {
-namespace client {
+namespace sluice::client {
 namespace {
 
 // Until a stream that has ended is asked again, since it may be reopened,
@@ -35,7 +33,7 @@ wire::Open PeekOf(const ReaderState& reader, SessionId session, bool has_a_step,
 }
 
 // So that a busy stream cannot starve the others.
-std::vector<std::size_t> LongestWaitingFirst(const std::vector<Session::ReaderPtr>& readers) {
+std::vector<std::size_t> LongestWaitingFirst(const std::vector<ReaderPtr>& readers) {
   std::vector<std::size_t> order(readers.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](std::size_t place) { return readers[place]->last_turn; });
@@ -117,8 +115,8 @@ class Round {
 
 }  // namespace
 
-Session::Steps<std::size_t> Session::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers,
-                                               bool waits) {
+Steps<std::size_t> Reading::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers,
+                                      bool waits) {
   Round round(LongestWaitingFirst(readers), loop_.Now());
   io::Signal<bool> woken;
   const Instant began = loop_.Now();
@@ -153,7 +151,7 @@ Session::Steps<std::size_t> Session::PeekAtAll(Tries& tries, const std::vector<R
   }
 }
 
-Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPtr> readers) {
+Steps<std::size_t> Reading::AwaitAny(Tries& tries, std::vector<ReaderPtr> readers) {
   for (const ReaderPtr& reader : readers) {
     const Status ready = co_await PrepareToOpen(tries, *reader);
     if (!ready) co_return Fail(ready.error());
@@ -174,35 +172,4 @@ Session::Steps<std::size_t> Session::AwaitAny(Tries& tries, std::vector<ReaderPt
   }
 }
 
-}  // namespace client
-
-Arrival Client::NextOfAny(std::span<const Reader> readers, Timeout timeout) const {
-  std::vector<client::Session::ReaderPtr> states;
-  for (const Reader& reader : readers) {
-    if (reader.handle_->driver != driver_) {
-      return {Fail(Code::kInvalidArgument, "reader {} belongs to another client", states.size())};
-    }
-    states.push_back(reader.handle_->state);
-  }
-  if (states.empty()) return {Fail(Code::kInvalidArgument, "there are no readers to wait for")};
-  const Instant began = std::chrono::steady_clock::now();
-  const auto left = [&] {
-    const auto spent = std::chrono::floor<Timeout>(std::chrono::steady_clock::now() - began);
-    return std::max(timeout, spent) - spent;
-  };
-  // Another worker may take the step first, so the Next must not wait for one.
-  for (Timeout for_next{};;) {
-    const Result<std::size_t> place =
-        driver_->Run<std::size_t>(left(), [&](client::Session& session, client::Tries& tries) {
-          return session.AwaitAny(tries, states);
-        });
-    if (!place) return {Fail(place.error())};
-    Result<OpenStep> step = readers[*place].Next(std::min(for_next, left()));
-    if (!step && step.error().code == Code::kEndOfStream) continue;  // The others may go on.
-    if (step || !IsRetryable(step.error().code)) return {std::move(step), *place};
-    if (left() == Timeout()) return {std::move(step)};
-    if (step.error().code != Code::kNotYet) for_next += 1s;
-  }
-}
-
-}  // namespace sluice
+}  // namespace sluice::client

@@ -1,10 +1,11 @@
 // Opening a step, and releasing it.
+#include "client/reading/reading.h"
+
 #include <algorithm>
 #include <limits>
 #include <ranges>
 
 #include "client/pieces/plan_pages.h"
-#include "client/session.h"
 #include "protocol/declaration.h"
 
 namespace sluice::client {
@@ -211,7 +212,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   open.role = role;
 }
 
-Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
+Steps<void> Reading::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
   for (;;) {
     const auto found = std::ranges::find_if(unconfirmed_, [&](const TakenNews& news) {
       return news.stream == reader.stream && news.consumer == reader.consumer;
@@ -226,7 +227,7 @@ Session::Steps<void> Session::ConfirmForOthers(Tries& tries, const ReaderState& 
   }
 }
 
-Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
+Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
   if (!reader.heard) {
     const Status confirmed = co_await ConfirmForOthers(tries, reader);
     if (!confirmed) co_return Fail(confirmed.error());
@@ -248,7 +249,7 @@ Session::Steps<wire::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   co_return outcome;
 }
 
-Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
+Steps<void> Reading::Confirm(Tries& tries, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
   const TakenNews news = NewsTakenBy(reader);
@@ -264,7 +265,7 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   co_return Status();
 }
 
-Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) {
+Steps<bool> Reading::Postpone(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   if (reader.taken == reader.confirmed) co_return false;
   const wire::StreamCommand postpone{
@@ -275,7 +276,7 @@ Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) 
   co_return outcome.map([](const auto&) { return true; });
 }
 
-Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
+Steps<void> Reading::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   const Status confirmed = co_await ConfirmForOthers(tries, reader);
   if (!confirmed) co_return confirmed;
@@ -289,17 +290,16 @@ Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& 
   co_return co_await deciding;
 }
 
-Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
-                                               std::optional<Step> step) {
+Steps<StepPtr> Reading::Open(Tries& tries, ReaderPtr reader, std::optional<Step> step) {
   return OpenAhead(tries, std::move(reader), step, nullptr);
 }
 
-void Session::NoteAwaited(const ReaderState& reader) {
+void Reading::NoteAwaited(const ReaderState& reader) {
   if (reader.rewind->offered()) RestartOpens(reader);
 }
 
-Session::Steps<Session::StepPtr> Session::OpenAhead(Tries& tries, ReaderPtr reader,
-                                                    std::optional<Step> step, Flag awaited) {
+Steps<StepPtr> Reading::OpenAhead(Tries& tries, ReaderPtr reader, std::optional<Step> step,
+                                  Flag awaited) {
   tries.Concern(reader->stream, step);
   if (step && reader->is_worker()) {
     co_return Fail(Code::kInvalidArgument, "a worker cannot choose its step; take the next one");
@@ -336,7 +336,7 @@ Session::Steps<Session::StepPtr> Session::OpenAhead(Tries& tries, ReaderPtr read
   co_return Fail(place.news().value());
 }
 
-Session::Steps<void> Session::PrepareToOpen(Tries& tries, ReaderState& reader) {
+Steps<void> Reading::PrepareToOpen(Tries& tries, ReaderState& reader) {
   reader.blind = false;
   if (!reader.heard) {
     const Result<wire::Outcome> resumed = co_await Resume(tries, reader);
@@ -345,8 +345,7 @@ Session::Steps<void> Session::PrepareToOpen(Tries& tries, ReaderState& reader) {
   co_return co_await Confirm(tries, reader);
 }
 
-Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
-                                               std::optional<Step> step) {
+Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step) {
   const Status prepared = co_await PrepareToOpen(tries, *reader);
   if (!prepared) co_return Fail(prepared.error());
   const core::Epoch epoch = reader->heard.value().epoch;
@@ -436,15 +435,15 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
   }
 }
 
-io::Signal<bool> Session::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
+io::Signal<bool> Reading::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
                                         bool incomplete) {
   return liaison_.TellBriefly(
       tries,
       {open.stream, open.epoch, wire::Delivered{step, open.pin.consumer, incomplete}, open.life});
 }
 
-Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
-                                                  std::optional<Step> step, bool unseen) {
+Steps<StepPtr> Reading::Observe(Tries& tries, ReaderPtr observer, std::optional<Step> step,
+                                bool unseen) {
   tries.Concern(observer->stream, step);
   auto opened = std::make_shared<StepState>(
       StepState{.reader = observer, .schema = observer->schema, .pinned = false});
@@ -463,7 +462,7 @@ Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observ
   co_return opened;
 }
 
-Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr observer) {
+Steps<std::vector<Step>> Reading::ListSteps(Tries& tries, ReaderPtr observer) {
   tries.Concern(observer->stream);
   const wire::ListSteps list{observer->stream};
   auto asked = liaison_.Insist<wire::StepList>(tries, list);
@@ -471,7 +470,7 @@ Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr obs
   co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
 }
 
-Session::Steps<std::vector<StepRange>> Session::ListSkipped(Tries& tries, ReaderPtr reader) {
+Steps<std::vector<StepRange>> Reading::ListSkipped(Tries& tries, ReaderPtr reader) {
   tries.Concern(reader->stream);
   const wire::ListSteps list{reader->stream, reader->consumer.group};
   auto asked = liaison_.Insist<wire::StepList>(tries, list);
@@ -479,7 +478,7 @@ Session::Steps<std::vector<StepRange>> Session::ListSkipped(Tries& tries, Reader
   co_return steps.map([](wire::StepList& all) { return std::move(all.skipped); });
 }
 
-Status Session::Describe(StepState& step, wire::Opened& opened) {
+Status Reading::Describe(StepState& step, wire::Opened& opened) {
   step.pin.step = opened.step;
   step.open_index = step.index = opened.index;
   step.life = opened.life;
@@ -497,11 +496,11 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
       .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });
 }
 
-bool Session::JustOpened(const StepState& step) const {
+bool Reading::JustOpened(const StepState& step) const {
   return step.opened_at > std::max(loop_.Now() - wire::kForeseenLasts, liaison_.decided_at());
 }
 
-Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
+Steps<void> Reading::CheckNotDiscarded(Tries& tries, StepState& step) {
   if (JustOpened(step)) co_return Status();
   const wire::Locate nothing{
       step.reader->stream, step.epoch, step.pin, step.index, {}, {}, {}, step.life};
@@ -517,9 +516,8 @@ Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
   co_return Fail(ErrorOfGet(step, plan.error()));
 }
 
-Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
-                                           const core::Layout& wanted,
-                                           std::vector<Digest> past_layouts, std::size_t enough) {
+Steps<core::Plan> Reading::Locate(Tries& tries, StepState& step, const core::Layout& wanted,
+                                  std::vector<Digest> past_layouts, std::size_t enough) {
   std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
   // Whatever this client has done to the step since, the get must reflect.
   if (foreseen && foreseen->wanted == wanted && step.pinned &&
@@ -544,7 +542,7 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
   co_return pages.Take();
 }
 
-Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step) {
+Steps<void> Reading::Release(Tries& tries, ReaderPtr reader, Step step) {
   tries.Concern(reader->stream, step);
   // The caller may take news of a rewind meanwhile.
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
@@ -567,7 +565,7 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   co_return was_open && !released && released.error().code == Code::kDataLost ? Status() : released;
 }
 
-Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
+Steps<void> Reading::Release(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
   const wire::Release release{
@@ -578,8 +576,8 @@ Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
   co_return released;
 }
 
-Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
-                                        wire::Release release) {
+Steps<void> Reading::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
+                               wire::Release release) {
   const Step step = release.step;
   release.consumer = reader.consumer;
   release.saw_incomplete = reader.incomplete.contains(step);
@@ -607,7 +605,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   });
 }
 
-Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
+Steps<void> Reading::Unpin(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
   auto submitted = liaison_.Submit(tries, UnpinOf(*step));
@@ -615,13 +613,13 @@ Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
   co_return outcome.map([&](const auto&) { SetPinned(*step, false, loop_.Now()); });
 }
 
-void Session::Abandon(StepState& step) {
+void Reading::Abandon(StepState& step) {
   if (!step.pinned) return;
   SetPinned(step, false, loop_.Now());
   if (!step.pin.consumer.observes()) liaison_.SayGoodbye(UnpinOf(step));
 }
 
-void Session::NoteTaken(ReaderState& reader, const Error& error) {
+void Reading::NoteTaken(ReaderState& reader, const Error& error) {
   if (!IsNews(error)) return;
   if (--reader.news_in_calls == 0) {
     reader.taken = reader.heard.value();
@@ -632,7 +630,7 @@ void Session::NoteTaken(ReaderState& reader, const Error& error) {
   RestartOpens(reader);
 }
 
-void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
+void Reading::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   if (unseen) {
     StepState& step = **unseen;
     if (reader.heard && step.epoch == reader.heard->epoch) {

@@ -2,14 +2,13 @@
 #include <algorithm>
 
 #include "client/lists/coverage.h"
-#include "client/session.h"
+#include "client/reading/reading.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
 
-Session::Steps<std::vector<Covering>> Session::CoveringsFrom(Tries& tries, StepPtr step,
-                                                             std::uint32_t first, std::size_t most,
-                                                             std::optional<Box> within) {
+Steps<std::vector<Covering>> Reading::CoveringsFrom(Tries& tries, StepPtr step, std::uint32_t first,
+                                                    std::size_t most, std::optional<Box> within) {
   tries.Concern(step->reader->stream, step->pin.step);
   const Declaration& declaration = step->schema->declaration();
   most = std::min<std::size_t>(most, gateway_.max_request_items());
@@ -54,8 +53,8 @@ Session::Steps<std::vector<Covering>> Session::CoveringsFrom(Tries& tries, StepP
   co_return coverings;
 }
 
-Session::Steps<std::vector<Box>> Session::HolesWithin(Tries& tries, StepPtr step, std::string array,
-                                                      std::optional<Box> within) {
+Steps<std::vector<Box>> Reading::HolesWithin(Tries& tries, StepPtr step, std::string array,
+                                             std::optional<Box> within) {
   tries.Concern(step->reader->stream, step->pin.step);
   const Result<std::uint32_t> number = step->schema->Find(array);
   if (!number) co_return Fail(number.error());

@@ -1,0 +1,83 @@
+// A session's writers: their ranks, leases and puts.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "client/carriers/carrier.h"
+#include "client/gateway/liaison.h"
+#include "client/states/states.h"
+#include "client/tables/step_lists.h"
+#include "client/writing/attendance.h"
+#include "client/writing/turned_away.h"
+
+namespace sluice::client {
+
+class Writing {
+ public:
+  Writing(Liaison& liaison, Carrier& carrier, StepLists& lists, std::string host)
+      : liaison_(liaison), carrier_(carrier), lists_(lists), host_(std::move(host)) {}
+  Writing(const Writing&) = delete;
+  Writing& operator=(const Writing&) = delete;
+
+  // Any thread may say that the program waits for some call, or polls it.
+  void NoteProgramWaits() { attendance_.NoteProgramWaits(); }
+  void SetPacking(transfer::Packing packing) { packing_ = packing; }
+
+  // writing.cpp
+  Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
+  Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
+
+  // leasing.cpp
+  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant,
+                              WriterTerms terms);
+  // It takes no rank, and is never ended.
+  Steps<WriterPtr> OpenWithoutLease(Tries& tries, std::string stream, Rank participant,
+                                    WriterTerms terms);
+  // `state` is kClosed or kDetached.
+  Steps<void> EndWriter(Tries& tries, WriterPtr writer, core::Attachment state);
+  // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
+  void Abandon(WriterState& writer);
+  // For a writer that the caller never saw. Its open is withdrawn.
+  void UndoOpen(WriterState& unseen);
+
+ protected:
+  // The next renewal of the lease, with what it says of each writer.
+  [[nodiscard]] wire::Ping TakePing() { return attendance_.TakePing(liaison_.id()); }
+  // The leader may have heard no renewal for that long.
+  void OnHeardAgain(Duration silence);
+
+ private:
+  // leasing.cpp
+  [[nodiscard]] wire::StreamCommand SetWriter(const WriterState& writer,
+                                              core::Attachment state) const;
+  io::Signal<bool> TellAlive(const Tries& tries, const WriterState& fenced);
+  void NoteEnded(WriterState& writer);
+  void LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell);
+  Steps<wire::Outcome> Reclaim(Tries& tries, WriterPtr writer);
+
+  // writing.cpp
+  Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
+                           std::optional<wire::Parcel> parcel);
+  Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
+  // Gives the put to the carrier, and adds to its commit what the ledger asks for.
+  Steps<void> Carry(Tries& tries, WriterState& writer, PutCall& call, PreparedPut put);
+  Steps<void> Amend(Tries& tries, const WriterState& writer, PutCall& call, wire::Commit& commit,
+                    const wire::Outcome& asked);
+
+  Liaison& liaison_;
+  Carrier& carrier_;
+  StepLists& lists_;
+  io::Loop& loop_ = liaison_.loop();
+  GatewayLink& gateway_ = liaison_.gateway();
+  BackgroundWork& background_ = liaison_.background();
+  std::string host_;
+  Attendance attendance_{loop_};
+  TurnedAway turned_away_{loop_, std::bind_front(&Writing::LookForTakeover, this)};
+  std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
+  transfer::Packing packing_ = transfer::Packing::kForSpeed;
+};
+
+}  // namespace sluice::client
