@@ -7,9 +7,9 @@ step's bytes if it was kept (docs/recovery.md).
 Trigger: the nodes' folders are put back from a backup, while a reader that reads ahead has durable
 steps open. The control only reboots the hosts.
 
-Cause: `Recognise` in src/client/reading/reading.cpp takes the step for the reader's own if it is the same
-step. But `EpochForStep` in src/core/recovery/salvage.cpp honours the old handle only if the ledger
-continues its era, and after `PutAllInDoubt` it does not.
+Cause: `Recognise` in src/client/reading/reading.cpp takes the step for the reader's own if it is
+the same step. But `EpochForStep` in src/core/recovery/salvage.cpp honours the old handle only if
+the ledger continues its era, and after `PutAllInDoubt` it does not.
 """
 
 from lab import MIB, THREE, Lab, declaration, error_of, expect, filled, shell

@@ -6,8 +6,8 @@ Trigger: a reader holds a window of steps, as for a daily mean. It unpins each, 
 go, so that it may leave memory, and will release them by number. All hosts reboot, which loses the
 oldest and keeps the others. The control only restarts the nodes.
 
-Cause: `Recognise` in src/client/reading/reading.cpp takes a kept step for the reader's own only if it is
-not `dropped`, though that matters otherwise only to a worker.
+Cause: `Recognise` in src/client/reading/reading.cpp takes a kept step for the reader's own only if
+it is not `dropped`, though that matters otherwise only to a worker.
 """
 
 import sluice

@@ -1,8 +1,8 @@
 """A step that fills most of the cluster is admitted, and its put finds no room.
 
 Trigger: a node is slow, and so shunned, during the put.
-Cause: `Plan` in src/transfer/stripes/placer.cpp narrows the stripes to leave that node out, although the
-step was admitted without the margin that narrow stripes need.
+Cause: `Plan` in src/transfer/stripes/placer.cpp narrows the stripes to leave that node out,
+although the step was admitted without the margin that narrow stripes need.
 """
 
 import threading
