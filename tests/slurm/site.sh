@@ -8,7 +8,8 @@ set -euo pipefail
 
 mount -t tmpfs none /run
 ip link set lo up
-ip link add name switch type bridge
+# Otherwise it takes the lowest address of its ports, and the first hosts remember an earlier one.
+ip link add name switch address 02:00:00:00:00:fe type bridge
 ip address add 10.0.0.254/24 dev switch
 ip link set switch up
 hostname login
