@@ -17,6 +17,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [How to protect a put](parity.md) | Parity inside each put: 1.125 times its bytes, where a mirror takes 2 |
 | [Encoding and checksums](encoding-and-checksums.md) | One codec over plain structs, and XXH3, not CRC32C |
 | [The layers of the core](layers-of-the-core.md) | Eleven folders with no cycle, records in parts, and sums that the tests recount |
+| [The layers of the client](layers-of-the-client.md) | Folders with no cycle, a `Carrier` for puts and gets, and a session in three parts |
 | [The event loop](event-loop.md) | epoll directly, not Asio |
 
 ## The ledger

@@ -34,7 +34,7 @@ def test_queued_gets_never_time_out(lab: Lab, trigger: bool) -> None:
     expect(ended > 0, "after 150 s, not one get has ended")
 
 
-@open_bug("queued_gets_overrun_their_timeout")
+@open_bug("queued_gets_overrun_their_timeout", by_chance=True)
 def test_queued_gets_overrun_their_timeout(lab: Lab, trigger: bool) -> None:
     """Those that have their turn receive bytes from the sound nodes, which counts as moving."""
     gets = 600 if trigger else 2

@@ -63,7 +63,7 @@ def test_an_export_that_cannot_fit_leaves_the_reserve(
     expect(error_of(put) is None, "the import took a new stream's room")
 
 
-@open_bug("import_packs_less")
+@open_bug("import_packs_less", by_chance=True)
 def test_import_packs_less(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
     """An imported step takes no more room than it did, so that a full backlog fits again."""
     monkeypatch.setenv("SLUICE_PACKING", "on")

@@ -11,7 +11,7 @@ from lab import MIB, Lab, declaration, expect, filled, open_bug
 from lab.memory import fill_with_data, peak_of
 
 
-@open_bug("returning_node_takes_snapshot_before_freeing")
+@open_bug("returning_node_takes_snapshot_before_freeing", by_chance=True)
 def test_returning_node_takes_snapshot_before_freeing(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "256MiB")
     cluster.start_all()

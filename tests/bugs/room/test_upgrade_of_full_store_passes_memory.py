@@ -16,7 +16,7 @@ from lab.memory import peak_of
 NODES, MEMORY = 6, 256 * MIB
 
 
-@open_bug("upgrade_of_full_store_passes_memory")
+@open_bug("upgrade_of_full_store_passes_memory", by_chance=True)
 def test_upgrade_of_full_store_passes_memory(lab: Lab, trigger: bool) -> None:
     first = release("0.4.0") / "bin/sluice" if trigger else SLUICE
     cluster = lab.nodes(NODES, "--memory", MEMORY, program=first)

@@ -34,7 +34,7 @@ def lines(directions: int) -> list[sluice.Piece]:
     return pieces
 
 
-@open_bug("crossing_boxes_stall_every_node")
+@open_bug("crossing_boxes_stall_every_node", by_chance=True)
 def test_crossing_boxes_stall_every_node(lab: Lab, trigger: bool) -> None:
     cluster, pieces = lab.up("--memory", "1GiB", "--threads", 1), lines(AXES if trigger else 1)
     array = sluice.Array("a", "uint8", (SIDE,) * AXES, fill=0)

@@ -76,7 +76,7 @@ def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 1024 if trigger else 256, [400, 16384])
 
 
-@open_bug("thin_reads_rebuild_around_slow_node")
+@open_bug("thin_reads_rebuild_around_slow_node", by_chance=True)
 def test_thin_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
     """The nodes pause in turn, though never for long enough to be taken for dead."""
     expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else ())
