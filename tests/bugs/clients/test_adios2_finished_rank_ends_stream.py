@@ -27,7 +27,7 @@ def test_adios2_finished_rank_ends_stream(lab: Lab, trigger: bool) -> None:
     expect(wrote == [] and said == ["7", "8", "end"], f"the reader said {said}, after {wrote}")
 
 
-@open_bug("adios2_part_of_job_ends_stream")
+@open_bug("adios2_part_of_job_ends_stream", by_chance=True)
 def test_adios2_part_of_job_ends_stream(lab: Lab, trigger: bool) -> None:
     """The ranks have never opened it together. At least the next `Append` says so."""
     wrote, said = follow(lab, "", not trigger, FirstStep=0, Run="job")
