@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/batches.h"
 #include "protocol/claim_commands.h"
 #include "protocol/history_commands.h"
 #include "protocol/import_commands.h"
@@ -33,7 +34,7 @@ struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
                               Confirm, LapseClaim, Postpone, Delivered, EndHold, Import, Mark,
-                              Subscribe, Unsubscribe, ClaimGroup>;
+                              Subscribe, Unsubscribe, ClaimGroup, CommitBatch>;
   std::string stream;
   Epoch epoch = 0;
   Action action;
@@ -103,6 +104,7 @@ struct Outcome {
   Step first_step = 0;          // For a Subscribe, and for a Resume: see core/streams/read_marks.h.
   LogIndex rank_taken_at = 0;   // When an open last fenced a writer that had not ended.
   std::uint64_t gaps_told = 0;  // For a Resume: the stream's count of them.
+  std::vector<Unaccepted> unaccepted{};  // For a CommitBatch, in order.
 };
 
 }  // namespace sluice::core

@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/batches.h"
 #include "protocol/claim_commands.h"
 #include "protocol/import_commands.h"
 #include "protocol/packed_layout.h"
@@ -46,6 +47,15 @@ struct Commit {
   bool lists_lost = false;
   core::Author author{};
   std::uint32_t spent_ms = 0;
+};
+struct CommitBatch {
+  Step step = 0;
+  Generation generation{};
+  std::optional<core::PackedPlacement> placement{};
+  std::vector<Receipt> receipts{};
+  LogIndex as_of = core::kWhenApplied;
+  std::uint64_t declared = 0;
+  std::vector<core::Member> members{};
 };
 struct SetWriter {
   Rank participant = 0;
@@ -219,7 +229,7 @@ struct StreamCommand {
   using Action =
       std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream, Abort,
                    Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume, Confirm, Postpone,
-                   Delivered, Import, Mark, JoinStream, LeaveStream, ClaimGroup>;
+                   Delivered, Import, Mark, JoinStream, LeaveStream, ClaimGroup, CommitBatch>;
   std::string stream;
   core::Epoch epoch = 0;
   Action action;
@@ -265,6 +275,7 @@ struct Outcome {
   Step first_step = 0;
   LogIndex rank_taken_at = 0;
   std::uint64_t gaps_told = 0;
+  std::vector<core::Unaccepted> unaccepted{};
 };
 
 }  // namespace sluice::wire

@@ -21,6 +21,14 @@ std::size_t ItemsOf(const wire::Declare& declare) {
   return items;
 }
 
+std::size_t ItemsOf(const std::optional<core::Named<core::PackedLayout>>& layout) {
+  if (!layout || !layout->body) return 0;
+  // So many bytes of each take about as much room as an array, once they are opened.
+  std::size_t items = layout->body->outline.size() / 8;
+  for (const Bytes& list : layout->body->lists) items += 1 + list.size() / 32;
+  return items;
+}
+
 }  // namespace
 
 std::size_t ItemsOf(const wire::Request::What& request) {
@@ -28,11 +36,12 @@ std::size_t ItemsOf(const wire::Request::What& request) {
   const auto* command = std::get_if<wire::StreamCommand>(&request);
   if (command == nullptr) return 0;
   if (const auto* declare = std::get_if<wire::Declare>(&command->action)) return ItemsOf(*declare);
-  const auto* commit = std::get_if<wire::Commit>(&command->action);
-  if (commit == nullptr || !commit->layout || !commit->layout->body) return 0;
-  // So many bytes of each take about as much room as an array, once they are opened.
-  std::size_t items = commit->layout->body->outline.size() / 8;
-  for (const Bytes& list : commit->layout->body->lists) items += 1 + list.size() / 32;
+  if (const auto* commit = std::get_if<wire::Commit>(&command->action))
+    return ItemsOf(commit->layout);
+  std::size_t items = 0;
+  if (const auto* batch = std::get_if<wire::CommitBatch>(&command->action)) {
+    for (const core::Member& member : batch->members) items += 1 + ItemsOf(member.layout);
+  }
   return items;
 }
 

@@ -27,6 +27,9 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, Declare& declare);
 [[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
 
+// batch_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, CommitBatch& batch);
+
 // read_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);
 [[nodiscard]] Status Apply(StreamContext& context, const Unpin& unpin);

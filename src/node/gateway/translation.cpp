@@ -31,7 +31,8 @@ using Counterparts = mp::mp_list<
     std::pair<wire::CallWriters, core::CallWriters>, std::pair<wire::Barrier, core::Barrier>,
     std::pair<wire::Drain, core::Drain>, std::pair<wire::Remove, core::Remove>,
     std::pair<wire::ForgetStreams, core::ForgetStreams>, std::pair<wire::SetQuota, core::SetQuota>,
-    std::pair<wire::ImportDormant, core::ImportDormant>>;
+    std::pair<wire::ImportDormant, core::ImportDormant>,
+    std::pair<wire::CommitBatch, core::CommitBatch>>;
 
 template <class Sent>
 using Counterpart = mp::mp_second<mp::mp_map_find<Counterparts, Sent>>;
@@ -77,9 +78,20 @@ core::Command ForLedger(wire::ImportDormant import) { return Translated(import);
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.
   auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step,
-         rank_taken_at, gaps_told] = outcome;
-  return {std::move(error), needs_body, epoch,      index,         to_check, read_in, life,
-          closed,           tenure,     first_step, rank_taken_at, gaps_told};
+         rank_taken_at, gaps_told, unaccepted] = outcome;
+  return {std::move(error),
+          needs_body,
+          epoch,
+          index,
+          to_check,
+          read_in,
+          life,
+          closed,
+          tenure,
+          first_step,
+          rank_taken_at,
+          gaps_told,
+          std::move(unaccepted)};
 }
 
 }  // namespace sluice::node

@@ -1,0 +1,59 @@
+// Several puts to one step that share their stripes and one command.
+//
+// Each put keeps its identity, and has the outcome that it would have had alone, in the order of
+// the members. The stripes are committed once, with the first put that adds anything. They keep the
+// bytes of the puts that were refused or were repeats, which no plan names.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/put_commands.h"
+
+namespace sluice::core {
+
+// One put, with the fields of a Commit that are its own. Or else a series, which only Condense
+// makes: one put for each array of the layout, none of which seals.
+struct Member {
+  Rank participant = 0;
+  bool seal = false;
+  std::optional<Named<PackedLayout>> layout{};  // With its body. None for an empty put.
+  Digest contents{};                            // The same as if it were stored alone.
+  std::uint64_t start = 0;                      // Of its bytes, in the stripes.
+  SharedValues shared{};
+  Author author{};
+  std::uint32_t spent_ms = 0;
+  std::uint64_t fixed_sum = 0;
+  // For a series: the low half of `contents` for each put but the first, in 8 bytes each.
+  Bytes series{};
+
+  [[nodiscard]] std::uint32_t puts() const { return 1 + series.size() / sizeof contents.low; }
+};
+
+// Its other fields are as in a Commit. An Outcome with an error holds for all of its puts.
+// Otherwise all are acknowledged, but for those that are `unaccepted`.
+struct CommitBatch {
+  Step step = 0;
+  Generation generation{};
+  std::optional<PackedPlacement> placement{};  // None if all are empty, or taken for repeats.
+  std::vector<Receipt> receipts{};
+  LogIndex as_of = kWhenApplied;
+  std::uint64_t declared = 0;
+  std::vector<Member> members{};
+};
+
+// Consecutive puts of a batch, counted as they were before Condense.
+struct Unaccepted {
+  std::uint32_t first = 0;
+  std::uint32_t count = 1;
+  // With none, nothing happened to them, and they must be stored again. Either a rank's first such
+  // put needs what only a Commit can bring, and goes alone. Or it follows one that failed: a seal
+  // waits for any failure of its rank, and other puts for one that may be retried.
+  std::optional<Error> error{};
+};
+
+// The same puts in the same order, with neighbours as one series where that can be: they are of one
+// author, of one array each, and in ascending order both of arrays and of bytes, with no gap.
+[[nodiscard]] std::vector<Member> Condense(std::vector<Member> members);
+
+}  // namespace sluice::core
