@@ -16,4 +16,4 @@ transfer time.
 `test_crowded_host_chokes_its_link` now takes 7 s. It runs alone, since a slow node sets off
 [another bug](thin_reads_rebuild_around_slow_node.md).
 
-**Cost.** A waiting client looks for a seat every 25 ms, and clients get theirs in no order.
+**Cost.** Waiting clients at first looked for a seat every 25 ms, which [slowed a crowded host](../crowds-at-the-board.md). They are now called.

@@ -5,14 +5,24 @@
 #include <bit>
 #include <numeric>
 
+#include "transfer/flow/waiting_room.h"
+
 namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 5;
+constexpr int kLayoutVersion = 6;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
+// A newcomer leaves up to so many free seats to those who have waited.
+constexpr std::size_t kMostKeptSeats = kSeats / 8;
+// Where no byte crosses a link, delays show only that processors are shared, and a smaller budget
+// would leave them idle while ranks connect. See journal/crowds-at-the-board.md.
+constexpr std::uint64_t kLinklessBudgetBytes = 256 * kMiB;
+// A queue this long shows a link all the same, such as a tunnel's, and is remembered for that long.
+constexpr Duration kLongestLinklessQueue = 500ms;
+constexpr Duration kLinkMemory = 10min;
 // A size class is a power of two. A transfer waits for none that is further above it than this,
 constexpr std::uint32_t kClassesAbove = 3;
 // or whose stream is further above its own than this.
@@ -64,7 +74,14 @@ struct SharedQueue {
   std::array<SharedCard, kMaxCards> cards;
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
   std::array<SharedSeat, kSeats> seats;
+  SharedInstant refilled_at;
+  WaitingRoom waiting;
 
+  [[nodiscard]] std::size_t FreeSeats() const {
+    std::size_t free = kSeats;
+    for (const Word& word : taken) free -= std::popcount(word.load(kRelaxed));
+    return free;
+  }
   [[nodiscard]] Word& WordOf(std::size_t seat) { return taken[seat / kWordBits]; }
   [[nodiscard]] static std::uint64_t BitOf(std::size_t seat) { return 1ULL << (seat % kWordBits); }
 };
@@ -75,9 +92,22 @@ struct SharedNode {
   SharedInstant drained_at;
 };
 
+// A bit for each node.
+using SharedNodes = std::array<Word, DivideUp(kMaxNodes, kWordBits)>;
+
+void Include(SharedNodes& nodes, NodeId node) {
+  Word& word = nodes[node % kMaxNodes / kWordBits];
+  const std::uint64_t bit = 1ULL << (node % kWordBits);
+  if ((word.load(kRelaxed) & bit) == 0) word |= bit;
+}
+
 // Processes in different time namespaces may see each other's times as in the future.
 bool Within(Duration span, Instant then, Instant now) {
   return then > now - span && then < now + span;
+}
+
+bool IsOfRanksAndMemory(Traffic traffic) {
+  return traffic == Traffic::kPuts || traffic == Traffic::kGets;
 }
 
 std::uint32_t PowerOfTwo(std::uint64_t bytes) { return std::bit_width(bytes); }
@@ -88,7 +118,19 @@ struct Board::Memory {
   std::array<SharedQueue, kTrafficKinds> queues;
   std::array<SharedNode, kMaxNodes> nodes;
   AddressBook::Entries addresses;
+  SharedNodes asked;
+  SharedNodes on_this_host;
+  SharedInstant link_seen_at;  // The epoch: never.
 
+  [[nodiscard]] bool AsksOnlyThisHost() const {
+    std::uint64_t any = 0;
+    for (std::size_t word = 0; word < asked.size(); ++word) {
+      const std::uint64_t nodes = asked[word].load(kRelaxed);
+      if ((nodes & ~on_this_host[word].load(kRelaxed)) != 0) return false;
+      any |= nodes;
+    }
+    return any != 0;
+  }
   SharedQueue& operator[](Traffic traffic) { return queues[static_cast<std::size_t>(traffic)]; }
 };
 
@@ -100,9 +142,11 @@ Board::Board(io::Loop& loop, std::string_view name, io::Task on_ring)
 
 std::optional<Board::Seat> Board::Sit(Seat wanted, std::size_t held) {
   SharedQueue& queue = memory_[wanted.traffic];
-  std::size_t free = kSeats;
-  for (const Word& word : queue.taken) free -= std::popcount(word.load(kRelaxed));
-  for (std::size_t first = 0; first < kSeats && free > held; first += kWordBits) {
+  WaitingRoom::Number& number = numbers_[static_cast<std::size_t>(wanted.traffic)];
+  const bool called = number != 0 && queue.waiting.IsCalled(number);
+  const std::size_t kept = called ? 0 : std::min(queue.waiting.size(), kMostKeptSeats);
+  const std::size_t free = queue.FreeSeats();
+  for (std::size_t first = 0; first < kSeats && free > held + kept; first += kWordBits) {
     for (std::uint64_t taken = queue.WordOf(first); ~taken != 0;) {
       const std::size_t index = first + std::countr_one(taken);
       SharedSeat& seat = queue.seats[index];
@@ -117,11 +161,23 @@ std::optional<Board::Seat> Board::Sit(Seat wanted, std::size_t held) {
       seat.bytes.store(wanted.bytes, kRelaxed);
       seat.stream.store(wanted.stream, kRelaxed);
       seat.ticket = wanted.ticket;
+      number = 0;
       return wanted;
     }
   }
-  ReadQueue(wanted.traffic);  // That frees the abandoned ones, for whoever comes next.
+  if (held == 0 && (called || number == 0)) number = queue.waiting.Enter(neighbours_->own_bell());
+  Refill(wanted.traffic);
   return std::nullopt;
+}
+
+void Board::Refill(Traffic traffic) {
+  SharedQueue& queue = memory_[traffic];
+  const Instant now = loop_.Now();
+  Instant last = queue.refilled_at.load(kRelaxed);
+  if (queue.waiting.size() == 0 || Within(kSeatRenewal, last, now)) return;
+  if (!queue.refilled_at.compare_exchange_strong(last, now)) return;
+  ReadQueue(traffic);  // That frees the abandoned ones.
+  queue.waiting.Call(std::min(queue.FreeSeats(), kMostKeptSeats), *neighbours_);
 }
 
 bool Board::Update(const Seat& seat, const Claim& claim) {
@@ -144,6 +200,7 @@ bool Board::Update(const Seat& seat, const Claim& claim) {
 void Board::Leave(const Seat& seat) {
   if (!Update(seat, {.alive_at = loop_.Now()})) return;
   memory_[seat.traffic].WordOf(seat.index) &= ~SharedQueue::BitOf(seat.index);
+  memory_[seat.traffic].waiting.Call(1, *neighbours_);
 }
 
 void Board::ReadQueue(Traffic traffic) {
@@ -192,7 +249,11 @@ void Board::ReadCards(Traffic traffic) {
 
 void Board::Allot(Traffic traffic) {
   SharedQueue& queue = memory_[traffic];
+  Refill(traffic);
   ReadQueue(traffic);
+  const Instant link_seen_at = memory_.link_seen_at.load(kRelaxed);
+  linkless_ = memory_.AsksOnlyThisHost() &&
+              (link_seen_at == Instant() || !Within(kLinkMemory, link_seen_at, loop_.Now()));
   if (queue.uses_cards.load(kRelaxed) != 0) ReadCards(traffic);
   // Ranks that arrived together find at different moments that they have waited long. Each would
   // be the first in the queue until the next had.
@@ -280,7 +341,8 @@ std::uint64_t Board::Budget(Traffic traffic) const {
 // Where puts and gets share a queue, the kind that feels it more would otherwise yield it all.
 std::uint64_t Board::CardBudget(Traffic traffic, std::size_t card) const {
   const std::uint64_t own = OwnBudget(traffic, card);
-  if (traffic != Traffic::kPuts && traffic != Traffic::kGets) return own;
+  if (!IsOfRanksAndMemory(traffic)) return own;
+  if (linkless_) return std::max(own, kLinklessBudgetBytes);
   const Traffic other = traffic == Traffic::kPuts ? Traffic::kGets : Traffic::kPuts;
   const bool active = std::ranges::any_of(
       memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
@@ -304,6 +366,10 @@ Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool sc
   SharedDuration& least_queued = shared.least_queued;
   const Duration least = NextLeastQueued(least_queued.load(kRelaxed), before, bytes, delay);
   least_queued.store(least, kRelaxed);
+  if (linkless_ && IsOfRanksAndMemory(traffic)) {
+    if (least > kLongestLinklessQueue) memory_.link_seen_at = loop_.Now();
+    return {};
+  }
   delay = WithoutNoise(delay, least, before);
   const std::uint64_t after = NextBudget(before, bytes, delay);
   if (after < before || scarce) shared.budget.store(after, kRelaxed);
@@ -316,7 +382,10 @@ Duration Board::UsualWait(Traffic traffic) const {
   return std::clamp<Duration>(memory_[traffic].usual_wait.load(kRelaxed), 0s, kLongestUsualWait);
 }
 
+void Board::NoteOnThisHost(NodeId node) { Include(memory_.on_this_host, node); }
+
 void Board::NoteAsked(NodeId node) {
+  Include(memory_.asked, node);
   SharedInstant& since = memory_.nodes[node % kMaxNodes].silent_since;
   const Instant now = loop_.Now();
   if (!Within(kSilenceMemory, since.load(kRelaxed), now)) since.store(now, kRelaxed);

@@ -47,11 +47,13 @@ class Board {
     BytesByCard on_cards{};  // Of all the transfers of its thread, if it speaks for them.
   };
 
-  // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached.
+  // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached,
+  // or a seat has come free.
   Board(io::Loop& loop, std::string_view name, io::Task on_ring);
 
   // Fills in its ticket and index. None unless more are free than the caller has `held` already, so
-  // that a client with thousands of transfers leaves some to its neighbours.
+  // that a client with thousands of transfers leaves some to its neighbours. A caller that is left
+  // with none is rung when its turn has come.
   [[nodiscard]] std::optional<Seat> Sit(Seat wanted, std::size_t held = 0);
   // False if the seat was given away, after seconds with no sign of life.
   [[nodiscard]] bool Update(const Seat& seat, const Claim& claim);
@@ -83,6 +85,7 @@ class Board {
   [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 
   void NoteAsked(NodeId node);
+  void NoteOnThisHost(NodeId node);
   // Splits the round trip, if that is known.
   std::optional<Delay> NoteAnswered(NodeId node, std::optional<RoundTrip> trip);
   // How long a request to it would stand in queues, by all that this host has seen lately.
@@ -118,6 +121,8 @@ class Board {
 
   [[nodiscard]] std::uint64_t OwnBudget(Traffic traffic, std::size_t card) const;
   [[nodiscard]] std::uint64_t CardBudget(Traffic traffic, std::size_t card) const;
+  // Makes up for lost calls and abandoned seats, unless a neighbour has just done so.
+  void Refill(Traffic traffic);
   void ReadQueue(Traffic traffic);
   // After ReadQueue.
   void ReadCards(Traffic traffic);
@@ -129,6 +134,8 @@ class Board {
   boost::container::flat_map<std::uint64_t, std::uint64_t> bytes_by_stream_;
   boost::container::flat_map<SizeClass, std::uint64_t> claimed_by_class_;
   std::array<Allotment, kTrafficKinds> allotments_;
+  std::array<std::uint64_t, kTrafficKinds> numbers_{};  // In the waiting rooms. 0: none.
+  bool linkless_ = false;  // Every node that the host has asked is on it, as of the last Allot.
 };
 
 }  // namespace sluice::transfer

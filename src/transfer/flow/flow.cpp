@@ -34,6 +34,10 @@ constexpr Duration kLongestDeference = 1s;
 // Thousands of ranks may share a client, so not every answer visits those that must go on waiting.
 constexpr Duration kVisitAllPeriod = 10ms;
 
+// A client that has no seat is rung for one. It looks by itself only in case all who could ring
+// have stopped.
+constexpr Duration kSeatLookPeriod = 500ms;
+
 // Several times as long as a job waits for a silent node.
 constexpr Duration kFailureMemory = 20s;
 
@@ -43,7 +47,6 @@ std::uint64_t MostInFlight(Duration path) {
   return std::clamp<std::uint64_t>(path / 1ms * kBytesPerMillisecond, 8 * kMiB, 64 * kMiB);
 }
 
-// Only those who hold the key can guess it.
 std::string BoardName(const wire::Credentials& credentials) {
   Bytes secret = Encode(credentials.cluster_id);
   secret.insert(secret.end(), credentials.key.begin(), credentials.key.end());
@@ -63,12 +66,12 @@ AddressBook Flow::addresses() const { return board_ ? board_->addresses() : Addr
 
 void Flow::Seat(Job& job) {
   if (!board_) board_.emplace(loop_, board_name_, [this] { ScheduleSeated(); });
-  RenewLater();
   const std::uint64_t stream = job.errand_ ? job.errand_->stream() : 0;
   job.seat_ =
       board_->Sit({job.traffic_, job.place_.first, job.total_bytes_, stream}, job.group_.seats);
   job.group_.lacks_seats = !job.seat_;
-  if (!job.seat_) return;
+  if (!job.seat_) return LookForSeatLater();
+  RenewLater();
   ++job.group_.seats;
   Publish(job, false);  // At once, or those who arrive next would pass it.
 }
@@ -202,9 +205,18 @@ void Flow::RenewLater() {
   loop_.After(kSeatRenewal, lifetime_.Guard([this] {
     renewing_ = false;
     ScheduleSeated();
-    if (std::ranges::any_of(seated_, [](const Group& group) { return !group.jobs.empty(); })) {
-      RenewLater();
-    }
+    const auto is_seated = [](const Group& group) {
+      return group.lacks_seats ? group.seats > 0 : !group.jobs.empty();
+    };
+    if (std::ranges::any_of(seated_, is_seated)) RenewLater();
+  }));
+}
+
+void Flow::LookForSeatLater() {
+  if (std::exchange(looking_, true)) return;
+  loop_.After(kSeatLookPeriod, lifetime_.Guard([this] {
+    looking_ = false;
+    ScheduleSeated();
   }));
 }
 
@@ -261,6 +273,22 @@ void Job::Wake() {
   flow_.Schedule(group_);
 }
 
+void Job::Expect(std::uint64_t bytes) {
+  left_bytes_ = bytes;
+  moved_at_ = flow_.loop_.Now();
+  if (bytes == 0) return Sleep();
+  group_.lacks_seats |= !seat_ && &group_ != &flow_.unseated_;
+  Wake();
+}
+
+std::uint64_t Job::HostBytesIn(Duration span) const {
+  if (!seat_) return 0;
+  const std::uint64_t budget = StepBytes();
+  const Duration round =
+      std::max(TargetFor(budget, group_.path), flow_.board_->UsualWait(traffic_));
+  return budget * (span / 1us) / (round / 1us);
+}
+
 Job::InFlight Job::Take(std::uint64_t bytes) {
   left_bytes_ -= std::min(left_bytes_, bytes);
   bytes = std::max(bytes, kLeastShareBytes);
@@ -287,6 +315,7 @@ void Job::NoteMoved() {
 std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
   if (Succeeded(answer)) NoteMoved();
   if (!seat_ || !answer) return std::nullopt;
+  if (answer->from_this_host) flow_.board_->NoteOnThisHost(node);
   std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
   if (!delay) return delay;
   group_.path = delay->path;

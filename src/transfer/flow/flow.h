@@ -34,6 +34,8 @@ class Flow {
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
   // The host's. Until then it is one that keeps nothing.
   [[nodiscard]] AddressBook addresses() const;
+  // Tells its cluster from others on the host. Only those who hold the key can guess it.
+  [[nodiscard]] const std::string& board_name() const { return board_name_; }
   [[nodiscard]] DuplexLoads& cards() { return cards_; }
   // Some request or answer has come further on its way, though it is not whole yet.
   void NoteBytesUnderWay() { bytes_moved_at_ = loop_.Now(); }
@@ -75,6 +77,7 @@ class Flow {
   void Publish(Job& job, bool waiting);
   [[nodiscard]] Instant LastLifeOf(const Job& job) const;
   void RenewLater();
+  void LookForSeatLater();
 
   io::Loop& loop_;
   std::string board_name_;
@@ -87,6 +90,7 @@ class Flow {
   std::uint64_t spent_bytes_ = 0;
   Instant bytes_moved_at_ = Instant::min();
   bool renewing_ = false;
+  bool looking_ = false;
   io::Lifetime lifetime_;
 };
 
@@ -116,6 +120,14 @@ class Job : public Transfer {
   // About as many as it moves in all.
   [[nodiscard]] std::uint64_t total_bytes() const { return total_bytes_; }
 
+  // It has so many left to move after all. With none it sleeps, and keeps its place in the queue
+  // while this is repeated.
+  void Expect(std::uint64_t bytes);
+  // The most that one Step should take.
+  [[nodiscard]] std::uint64_t StepBytes() const;
+  // About as many as its host moves in that time. 0 if it has no seat.
+  [[nodiscard]] std::uint64_t HostBytesIn(Duration span) const;
+
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
   void NoteMoved();
@@ -139,8 +151,6 @@ class Job : public Transfer {
   [[nodiscard]] InFlight Take(std::uint64_t bytes);
   // For a Step that works on bytes without sending them.
   void Spend(std::uint64_t bytes) { flow_.spent_bytes_ += bytes; }
-  // The most that one Step should take.
-  [[nodiscard]] std::uint64_t StepBytes() const;
 
   // The caller's code runs in a task of its own, where it is free to destroy anything.
   template <class T>

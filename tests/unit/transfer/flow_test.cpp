@@ -1,6 +1,7 @@
 // The ranks of one host, and their shared budget. Times are the simulator's, and so exact.
 #include <algorithm>
 
+#include "transfer/flow/board.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {
@@ -290,6 +291,38 @@ TEST(Flow, RanksThatFindNoSeatWaitTheirTurn) {
   const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
   for (int rank = 0; rank < 600; ++rank) host.Put(bytes);
   EXPECT_GT(host.Await(host.ranks.back()), host.Await(host.ranks[400]));
+}
+
+// The calls to those that have died are lost, and must not leave their seats empty.
+TEST(Flow, RanksThatWaitForSeatsAreCalledInOrderPastTheDead) {
+  Host host({.bytes_per_s = 2 * kGiB});
+  const Bytes bytes = host.rig.RandomBytes(128 * kKiB);
+  for (int rank = 0; rank < 1200; ++rank) host.Put(bytes);
+  for (int rank = 512; rank < 1100; ++rank) host.ranks[rank].client.process.Kill();
+  EXPECT_LT(host.Await(host.ranks[1100]), host.Await(host.ranks.back()));
+  EXPECT_LT(host.Await(host.ranks.back()), 300ms);
+}
+
+TEST(Flow, TheBudgetIsWaivedOnlyWhileNoByteCrossesALink) {
+  sim::World world(1);
+  for (const bool tunnelled : {false, true}) {
+    Board board(world.Spawn("host").loop(), "board", [] {});
+    const auto budget = [&](Traffic traffic) {
+      board.Allot(traffic);
+      return board.Budget(traffic);
+    };
+    board.NoteAsked(3);
+    EXPECT_EQ(budget(Traffic::kPuts), kFirstBudgetBytes);
+    board.NoteOnThisHost(3);
+    EXPECT_GT(budget(Traffic::kPuts), 64 * kFirstBudgetBytes);
+    EXPECT_EQ(budget(Traffic::kRepairs), kFirstBudgetBytes);
+    if (tunnelled) {
+      board.Adapt(Traffic::kPuts, kFirstBudgetBytes, {.path = 50us, .queued = 1s}, true);
+    } else {
+      board.NoteAsked(4);
+    }
+    EXPECT_EQ(budget(Traffic::kPuts), kFirstBudgetBytes);
+  }
 }
 
 TEST(Flow, MoreRanksThanSeatsAllFinish) {
