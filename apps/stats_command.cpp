@@ -52,7 +52,8 @@ class Stats {
       arrays.push_back(*array);
     }
     for (const ArraySpec& array : step.declaration().arrays) {
-      if (names_.empty() && !IsComplex(array.dtype)) arrays.push_back(&array);
+      if (names_.empty() && !IsComplex(array.dtype) && array.dtype != DType::kText)
+        arrays.push_back(&array);
     }
     return arrays;
   }

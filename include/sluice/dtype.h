@@ -29,6 +29,7 @@ enum class DType : std::uint8_t {
   kFloat16 = 12,
   kBfloat16 = 13,
   kBool = 14,  // One byte, which is 0 for false.
+  kText = 15,  // One byte of text, as netCDF's char. A text runs along the last axis.
 };
 
 constexpr bool IsInteger(DType dtype) { return dtype <= DType::kUint64; }
@@ -41,7 +42,7 @@ constexpr bool IsShortFloat(DType dtype) {
 
 // Bytes in one element; 0 for a value that is no DType.
 SLUICE_API std::size_t SizeOf(DType dtype);
-// NumPy's name for the type, such as "float32".
+// NumPy's name for the type, such as "float32". That of kText is "text".
 SLUICE_API std::string_view DTypeName(DType dtype);
 
 template <class T>

@@ -72,6 +72,10 @@ struct ArraySpec {
   // Puts round real floats to so many bits of mantissa, so that they pack smaller.
   // Each then errs by at most 2^-(keep_bits + 1) of itself. 0: they stay as they are.
   std::uint32_t keep_bits = 0;
+  // It has the same values in every step until a rewind, as a grid has. A writer puts its part
+  // once, and keeps a copy, which it adds to the seal of each later step. Other values are a
+  // kConflict.
+  bool fixed = false;
   bool operator==(const ArraySpec&) const = default;
 };
 

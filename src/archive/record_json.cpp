@@ -63,16 +63,18 @@ Attribute AttributeFrom(const Json& json) {
 }
 
 Json ArrayJson(const ArraySpec& array) {
-  return {{"name", TextJson(array.name)},
-          {"dtype", DTypeName(array.dtype)},
-          {"shape", array.shape},
-          {"fill", Hex(array.fill)},
-          {"dims", Each(array.dims, TextJson)},
-          {"units", TextJson(array.units)},
-          {"attributes", Each(array.attributes, AttributeJson)},
-          {"shared", array.shared},
-          {"convertible", array.convertible},
-          {"keep_bits", array.keep_bits}};
+  Json json{{"name", TextJson(array.name)},
+            {"dtype", DTypeName(array.dtype)},
+            {"shape", array.shape},
+            {"fill", Hex(array.fill)},
+            {"dims", Each(array.dims, TextJson)},
+            {"units", TextJson(array.units)},
+            {"attributes", Each(array.attributes, AttributeJson)},
+            {"shared", array.shared},
+            {"convertible", array.convertible},
+            {"keep_bits", array.keep_bits}};
+  if (array.fixed) json["fixed"] = true;
+  return json;
 }
 
 ArraySpec ArrayFrom(const Json& json) {
@@ -85,7 +87,8 @@ ArraySpec ArrayFrom(const Json& json) {
           .attributes = Each(json.at("attributes"), AttributeFrom),
           .shared = json.at("shared"),
           .convertible = json.value("convertible", false),
-          .keep_bits = json.value("keep_bits", 0U)};
+          .keep_bits = json.value("keep_bits", 0U),
+          .fixed = json.value("fixed", false)};
 }
 
 Status WriteRecord(const fs::path& folder, const Json& contents) {

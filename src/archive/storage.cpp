@@ -86,7 +86,8 @@ std::vector<Bytes> OwnMarks(const ArraySpec& spec) {
 }
 
 bool HasStatistics(const ArraySpec& spec) {
-  return !IsComplex(spec.dtype) && geometry::Elements(spec.shape) > 0 &&
+  return !IsComplex(spec.dtype) && spec.dtype != DType::kText &&
+         geometry::Elements(spec.shape) > 0 &&
          packing::StoredMarks(spec).size() <= packing::kMostMarks;
 }
 

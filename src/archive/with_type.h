@@ -7,10 +7,10 @@
 
 namespace sluice::archive {
 
-// Calls `use` with a zero of the type. For bool that is a uint8, which may hold any byte.
+// Calls `use` with a zero of the type. For bool and text that is a uint8, which may hold any byte.
 template <class Use>
 auto WithType(DType dtype, Use use) {
-  if (dtype == DType::kBool) dtype = DType::kUint8;
+  if (dtype == DType::kBool || dtype == DType::kText) dtype = DType::kUint8;
   decltype(use(0)) result{};
   const auto among = [&](auto... zeros) {
     ((DTypeOf<decltype(zeros)>() == dtype ? void(result = use(zeros)) : void()), ...);

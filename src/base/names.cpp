@@ -12,7 +12,7 @@ struct TypeFacts {
 };
 
 TypeFacts FactsOf(DType dtype) {
-  static constexpr std::array<TypeFacts, 15> kTypes{{{"int8", 1},
+  static constexpr std::array<TypeFacts, 16> kTypes{{{"int8", 1},
                                                      {"uint8", 1},
                                                      {"int16", 2},
                                                      {"uint16", 2},
@@ -26,7 +26,8 @@ TypeFacts FactsOf(DType dtype) {
                                                      {"complex128", 16},
                                                      {"float16", 2},
                                                      {"bfloat16", 2},
-                                                     {"bool", 1}}};
+                                                     {"bool", 1},
+                                                     {"text", 1}}};
   const auto index = static_cast<std::size_t>(dtype);
   return index < kTypes.size() ? kTypes[index] : TypeFacts{"unknown", 0};
 }

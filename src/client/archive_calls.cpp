@@ -35,6 +35,10 @@ Result<std::vector<Covering>> ArchiveCalls::CoveringsFrom(const OpenStep& step, 
       });
 }
 
+std::uint64_t ArchiveCalls::FixedSumOf(const OpenStep& step) {
+  return step.handle_->state->fixed_sum;
+}
+
 std::function<void()> ArchiveCalls::LaterPutBack(const OpenStep& step) {
   return [client = std::weak_ptr(step.handle_->driver), state = step.handle_->state] {
     if (const auto driver = client.lock()) {
@@ -123,8 +127,9 @@ Status ArchiveCalls::Claim(const std::string& stream, const wire::ClaimGroup& cl
 
 Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                         Rank participant) const {
-  return NeverEnded(driver_,
-                    std::make_shared<WriterState>(WriterState{stream, participant, epoch}));
+  auto state = std::make_shared<WriterState>(WriterState{stream, participant, epoch});
+  state->fixed->KeepNothing();
+  return NeverEnded(driver_, std::move(state));
 }
 
 Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank participant,

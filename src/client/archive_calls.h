@@ -28,6 +28,8 @@ class ArchiveCalls {
                                                     Timeout timeout) const;
   [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
+  // A hash of the values of its fixed arrays, but for the shared ones.
+  [[nodiscard]] static std::uint64_t FixedSumOf(const OpenStep& step);
   // Gives a call that does as PutBack. It keeps neither the step's pin nor its client alive.
   [[nodiscard]] static std::function<void()> LaterPutBack(const OpenStep& step);
   // Whether its stream has been rewound since the step was opened.

@@ -25,6 +25,7 @@ bool WithNumbers(DType dtype, auto visit) {
       return visit(std::int8_t{}, kInteger, one);
     case DType::kUint8:
     case DType::kBool:
+    case DType::kText:
       return visit(std::uint8_t{}, kInteger, one);
     case DType::kInt16:
       return visit(std::int16_t{}, kInteger, one);

@@ -64,12 +64,14 @@ DType TypeAsRead(const ArraySpec& array) {
 }
 
 bool FillIsMark(const ArraySpec& array) {
-  if (array.fill.empty() || array.dtype == DType::kBool) return false;
+  if (array.fill.empty() || array.dtype == DType::kBool || array.dtype == DType::kText)
+    return false;
   const PlainArithmetic arithmetic;
   return ComplexOf(array.dtype, array.fill) != 0.0L;
 }
 
 Bytes StoredMark(const ArraySpec& array, DType dtype, ByteView mark) {
+  if (array.dtype == DType::kText) return {};
   const PlainArithmetic arithmetic;
   const std::complex<long double> number = ComplexOf(dtype, mark);
   if (IsComplex(array.dtype)) {

@@ -51,7 +51,8 @@ CombinedCommits CombineRun(std::span<Command> run) {
                              std::move(commit.placement).value(),
                              {},
                              commit.author.tenure,
-                             commit.spent_ms});
+                             commit.spent_ms,
+                             commit.fixed_sum});
     for (const Receipt& receipt : commit.receipts) {
       const auto [place, added] =
           places.try_emplace({receipt.node, receipt.incarnation}, places.size());
@@ -86,7 +87,8 @@ StreamCommand Separate(const CombinedCommits& combined, CombinedCommits::Put put
                 .as_of = combined.as_of,
                 .declared = combined.declared,
                 .author = {put.tenure},
-                .spent_ms = put.spent_ms};
+                .spent_ms = put.spent_ms,
+                .fixed_sum = put.fixed_sum};
   commit.receipts.reserve(put.receipts.size());
   for (const std::uint32_t place : put.receipts) {
     if (place < combined.receipts.size()) commit.receipts.push_back(combined.receipts[place]);

@@ -20,6 +20,8 @@ Status CheckAttribute(const Attribute& attribute) {
   };
   const std::size_t element_bytes = SizeOf(attribute.dtype);
   if (element_bytes == 0) return fail("has an unknown type");
+  if (attribute.dtype == DType::kText)
+    return fail("has the type of an array's text: give it texts");
   if (IsShortFloat(attribute.dtype) || attribute.dtype == DType::kBool) {
     return fail(fmt::format("holds {}, which only arrays may: use {}", DTypeName(attribute.dtype),
                             attribute.dtype == DType::kBool ? "uint8" : "float32"));
@@ -104,9 +106,14 @@ Status CheckArray(const ArraySpec& array) {
     if (extent > kMaxArrayBytes / bytes) return fail(Code::kTooLarge, "passes 2^62 bytes");
     bytes *= std::max<std::uint64_t>(extent, 1);
   }
-  if (!array.fill.empty() && (array.fill.size() != element_bytes ||
-                              array.fill.given_as.value_or(array.dtype) != array.dtype)) {
+  // To C++, a char is an integer.
+  const bool is_typed = array.fill.given_as && array.dtype != DType::kText;
+  if (!array.fill.empty() &&
+      (array.fill.size() != element_bytes || (is_typed && array.fill.given_as != array.dtype))) {
     return fail(Code::kInvalidArgument, "has a fill value of another type");
+  }
+  if (array.dtype == DType::kText && !array.fill.empty() && array.fill.front() != std::byte{0}) {
+    return fail(Code::kInvalidArgument, "holds text, whose fill value can only be NUL");
   }
   if (const std::uint32_t most = MantissaBits(array.dtype); array.keep_bits > most) {
     return fail(Code::kInvalidArgument,
@@ -239,6 +246,8 @@ std::string Difference(const Declaration& first, const Declaration& second) {
     }
     if (was->shared != now->shared)
       return differ(Quoted(was->name) + " shared:", was->shared, now->shared);
+    if (was->fixed != now->fixed)
+      return differ(Quoted(was->name) + " fixed:", was->fixed, now->fixed);
     if (was->convertible != now->convertible) {
       return differ(Quoted(was->name) + " convertible:", was->convertible, now->convertible);
     }

@@ -128,8 +128,8 @@ auto FastestAddChunk() {
 
 bool CanScan(const Elements& elements) {
   const std::size_t size = SizeOf(elements.dtype);
-  return size > 0 && !IsComplex(elements.dtype) && elements.marks.size() % size == 0 &&
-         elements.marks.size() <= packing::kMostMarks * size;
+  return size > 0 && !IsComplex(elements.dtype) && elements.dtype != DType::kText &&
+         elements.marks.size() % size == 0 && elements.marks.size() <= packing::kMostMarks * size;
 }
 
 Scan::Scan(std::span<const Part> parts, std::span<const Elements> elements)

@@ -47,6 +47,7 @@ struct Commit {
   bool lists_lost = false;
   core::Author author{};
   std::uint32_t spent_ms = 0;
+  std::uint64_t fixed_sum = 0;
 };
 struct CommitBatch {
   Step step = 0;

@@ -18,6 +18,7 @@ struct Parcel {
   core::SharedValues shared{};
   std::uint32_t spent_ms = 0;  // By the put so far.
   NodeId reader_at = kNoNode;  // As an earlier Grant said.
+  std::uint64_t fixed_sum = 0;
 };
 
 // Enough of a put to tell whether it needs room.

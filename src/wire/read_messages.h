@@ -70,6 +70,7 @@ struct Opened {
       enclosed{};             // Those of `plan`, if they are small and the gateway has them.
   std::vector<Step> ended{};  // Some of a long `next_after`, which the reader need name no more.
   Era vouched_since = 0;      // Opens from before this era count no more.
+  std::uint64_t fixed_sum = 0;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

@@ -170,6 +170,7 @@ Result<std::shared_ptr<const Schema>> Schema::Of(Declaration declaration) {
   auto schema = std::make_shared<Schema>();
   schema->digest_ = core::DigestOfDeclaration(declaration);
   schema->has_shared_ = std::ranges::any_of(declaration.arrays, &ArraySpec::shared);
+  schema->has_fixed_ = std::ranges::any_of(declaration.arrays, &ArraySpec::fixed);
   for (const ArraySpec& array : declaration.arrays) {
     schema->arrays_.emplace(array.name, schema->arrays_.size());
   }

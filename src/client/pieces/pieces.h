@@ -21,6 +21,7 @@ class Schema {
   [[nodiscard]] const Declaration& declaration() const { return declaration_; }
   [[nodiscard]] const Digest& digest() const { return digest_; }
   [[nodiscard]] bool has_shared() const { return has_shared_; }
+  [[nodiscard]] bool has_fixed() const { return has_fixed_; }
   // kNoSuchArray if there is none.
   [[nodiscard]] Result<std::uint32_t> Find(const std::string& array) const;
 
@@ -28,6 +29,7 @@ class Schema {
   Declaration declaration_;
   Digest digest_;
   bool has_shared_ = false;
+  bool has_fixed_ = false;
   boost::unordered_flat_map<std::string, std::uint32_t> arrays_;
 };
 

@@ -486,6 +486,7 @@ Status Reading::Describe(StepState& step, wire::Opened& opened) {
   step.attempt = core::AttemptOf(opened.put_in);
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
+  step.fixed_sum = opened.fixed_sum;
   step.released = std::move(opened.released);
   step.skipped = std::move(opened.skipped);
   step.delivery = opened.delivery;

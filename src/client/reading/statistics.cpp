@@ -16,9 +16,9 @@ namespace {
 
 // It has no memory.
 Result<Target> PieceFor(const ArraySpec& array, const Region& region) {
-  if (IsComplex(array.dtype)) {
-    return Fail(Code::kInvalidArgument, "array {} is complex, so it has no statistics",
-                Quoted(array.name));
+  if (IsComplex(array.dtype) || array.dtype == DType::kText) {
+    return Fail(Code::kInvalidArgument, "array {} is {}, so it has no statistics",
+                Quoted(array.name), IsComplex(array.dtype) ? "complex" : "text");
   }
   const Box box = region.box.value_or(geometry::Whole(array.shape));
   return CheckInside(box, array).map([&] { return Target{array.name, box, array.dtype}; });

@@ -11,6 +11,7 @@
 
 #include "client/pieces/pieces.h"
 #include "client/states/cut_short_put.h"
+#include "client/states/fixed_pieces.h"
 #include "client/states/past_plans.h"
 #include "client/states/past_put.h"
 #include "client/states/unsaved_puts.h"
@@ -66,6 +67,7 @@ struct WriterState {
   bool packing_pays = false;
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
+  std::shared_ptr<FixedPieces> fixed = std::make_shared<FixedPieces>();
 
   [[nodiscard]] core::Author author(bool lease_dropped = false) const {
     if (tenure != 0 && !lease_dropped) return {tenure};
@@ -179,6 +181,7 @@ struct StepState {
   std::vector<StepRange> skipped{};
   std::vector<wire::EnclosedPut> enclosed{};
   std::uint32_t delivery = 1;
+  std::uint64_t fixed_sum = 0;
 };
 
 using WriterPtr = std::shared_ptr<WriterState>;
@@ -202,6 +205,10 @@ struct PutCall {
   CopiesOfPieces copies{};
   std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
   const Tries* tries = nullptr;            // Once it runs.
+  // Set once the schema is known, if that has fixed arrays.
+  std::shared_ptr<const FixedPieces::Load> fixed{};
+
+  [[nodiscard]] std::uint64_t fixed_sum() const { return fixed ? fixed->sum : 0; }
 };
 
 }  // namespace sluice::client

@@ -42,11 +42,11 @@ void AddUncovered(const Box& box, const std::vector<Box>& covers, std::vector<Bo
 
 auto CornersOf(const Box& box) { return std::tie(box.start, box.count); }
 
+}  // namespace
+
 bool IsRefusalForGood(const Error& error) {
   return !IsRetryable(error.code) && error.code != Code::kCancelled && error.code != Code::kSystem;
 }
-
-}  // namespace
 
 UnsavedPuts::Call::Call(UnsavedPuts& unsaved, Step step, const std::vector<Source>& pieces,
                         std::shared_ptr<const Notice> notice)

@@ -11,6 +11,9 @@
 
 namespace sluice::client {
 
+// The put has had no effect, and a repeat would have none.
+[[nodiscard]] bool IsRefusalForGood(const Error& error);
+
 class UnsavedPuts {
  public:
   // A non-blocking put shares this with the handle through which its caller takes the result.

@@ -37,7 +37,9 @@ io::Coroutine<Status> PutBuffer::Fill(Means means, transfer::Errand& errand, Put
   const Striping likely =
       means.path.StripingFor(bytes).value_or(Striping::For(bytes, usual.data, usual));
   // The caller cannot know what its index lists take, so its bound is for the values alone.
-  const std::uint64_t room = std::min(bytes_, bytes) + core::TableBytesOf(call.contents->layout);
+  const std::uint64_t added = call.fixed ? call.fixed->added_bytes : 0;
+  const std::uint64_t room =
+      std::min(std::min(bytes_, bytes) + added, bytes) + core::TableBytesOf(call.contents->layout);
   const auto copy =
       std::make_shared<transfer::PackedCopy>(call.contents->parts, likely.fragment_bytes, room,
                                              means.packing != transfer::Packing::kNever);
@@ -62,6 +64,7 @@ void PutBuffer::StandIn(PutCall& call) const {
   call.schema = filled.schema;
   call.pieces = filled.pieces;
   call.shared = filled.shared;
+  call.fixed = filled.fixed;
   call.contents = filled.contents;
 }
 

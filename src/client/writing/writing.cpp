@@ -73,9 +73,26 @@ Status TakeFlaws(const PutCall& call) {
   return own && call.buffer ? call.buffer->TakeFlaws() : own;
 }
 
+// Adds what a seal lacks of the fixed arrays, once the call's schema is known.
+Status LoadFixed(const WriterState& writer, PutCall& call) {
+  if (call.fixed || !call.schema || !call.schema->has_fixed()) return {};
+  return writer.fixed->Complete(*call.schema, call.step, call.seal, call.pieces)
+      .map([&](FixedPieces::Load load) {
+        call.fixed = std::make_shared<const FixedPieces::Load>(std::move(load));
+      });
+}
+
+Status NoteFixed(const WriterState& writer, const PutCall& call, Status outcome) {
+  if (call.fixed && outcome) writer.fixed->NoteSaved(*call.fixed);
+  if (call.fixed && !outcome && IsRefusalForGood(outcome.error()))
+    writer.fixed->NoteRefused(call.step, *call.fixed);
+  return outcome;
+}
+
 // Sets the call's contents, if it has none and its schema is known.
 Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer, PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
+  if (Status loaded = LoadFixed(writer, call); !loaded) co_return loaded;
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
   if (UsesPastPut(call)) call.contents = writer.past_put.Find(*call.schema, call.pieces);
   if (call.contents) {
@@ -147,13 +164,17 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
+  // Here the calls are still in their order. A filled buffer has what was added to it.
+  if (!call.buffer || !(call.buffer->filled() || call.buffer->copied())) {
+    if (Status loaded = LoadFixed(*writer, call); !loaded) co_return loaded;
+  }
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
   if (call.buffer && !call.buffer->copied()) {
     NoteBuffer(*writer, call.buffer);
     const PutBuffer::Means means{loop_, liaison_.data(), packing_};
     const Status filled = co_await FillBuffer(background_, means, *writer, call);
-    if (!filled) co_return filled;
+    if (!filled) co_return NoteFixed(*writer, call, filled);
   }
   call.tries = &tries;
   if (writer->queue.size() > 1) {
@@ -195,7 +216,7 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))
     writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
-  co_return stored;
+  co_return NoteFixed(*writer, call, stored);
 }
 
 Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
@@ -227,12 +248,14 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
+    call.offered->fixed_sum = call.fixed_sum();
     call.offered->author = writer.author();
   };
   const bool was_offered = call.offered.has_value();
   if (parcel) {
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
+    parcel->fixed_sum = call.fixed_sum();
     parcel->spent_ms = tries.Spent().count();
     parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
@@ -268,6 +291,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
+  commit.fixed_sum = call.fixed_sum();
   commit.author = writer.author(grant->lease_dropped);
   PreparedPut put{writer.stream, writer.epoch, writer.life, commit};
   put.repeat_only = grant->repeat_only;

@@ -15,9 +15,8 @@ namespace sluice::core {
 constexpr std::byte kCatalogFormat{4};
 
 // The stored format. It has a name outside this file only because the codec needs one.
+// The format's number and the declaration come before it.
 struct EncodedCatalog {
-  std::byte format = kCatalogFormat;
-  Declaration declaration;
   std::vector<Put> puts;  // Each one's slot is its own place, which is its outline's too.
   Placements placements;
   std::vector<Bytes> outlines{};
@@ -32,12 +31,45 @@ Declaration WithoutAttributes(Declaration declaration) {
   return declaration;
 }
 
+// An array's later fields stay in the ledger, with the bare declaration.
+void VisitCatalogFields(auto& declaration, const auto& visit_arrays, const auto& visit) {
+  constexpr std::size_t kArrayFields = 10;
+  boost::pfr::for_each_field(declaration, [&]<class Field>(Field& field) {
+    if constexpr (std::is_same_v<std::remove_const_t<Field>, std::vector<ArraySpec>>) {
+      visit_arrays(field);
+      for (auto& array : field) {
+        boost::pfr::for_each_field(array, [&](auto& part, std::size_t place) {
+          if (place < kArrayFields) visit(part);
+        });
+      }
+    } else {
+      visit(field);
+    }
+  });
+}
+
+Bytes EncodeHead(const Declaration& declaration) {
+  Bytes head{kCatalogFormat};
+  codec::Writer out(head);
+  VisitCatalogFields(
+      declaration, [&](const auto& arrays) { out.Write(arrays.size()); },
+      [&](const auto& field) { out.Write(field); });
+  return head;
+}
+
+Declaration ReadHead(codec::Reader& in, const Declaration& bare) {
+  in.Expect(in.Next<std::byte>() == kCatalogFormat);
+  Declaration declaration = bare;
+  VisitCatalogFields(
+      declaration, [&](const auto& arrays) { in.Expect(in.Length() == arrays.size()); },
+      [&]<class Field>(Field& field) { field = in.Next<Field>(); });
+  return declaration;
+}
+
 }  // namespace
 
 Bytes EncodeCatalog(const StagedStep& staged) {
-  EncodedCatalog catalog{.declaration = staged.declaration(),
-                         .puts = staged.contents.puts,
-                         .placements = staged.contents.placements};
+  EncodedCatalog catalog{.puts = staged.contents.puts, .placements = staged.contents.placements};
   for (Put& put : catalog.puts) {
     Boxes boxes = staged.tiles().BoxesAt(std::exchange(put.slot, catalog.outlines.size()));
     for (const Cutting& cutting : boxes.cuttings) {
@@ -46,7 +78,9 @@ Bytes EncodeCatalog(const StagedStep& staged) {
     }
     catalog.outlines.push_back(std::move(boxes.outline));
   }
-  return Encode(catalog);
+  Bytes encoded = EncodeHead(staged.declaration());
+  codec::Writer(encoded).Write(catalog);
+  return encoded;
 }
 
 bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSummary& summary) {
@@ -100,9 +134,11 @@ void DropCatalog(State& state, StagedStep& staged) {
 }
 
 void RestoreCatalog(State& state, StagedStep& staged, ByteView encoded) {
-  Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(encoded);
-  Check(catalog && catalog->format == kCatalogFormat, "the ledger itself encoded the catalog");
-  ReplaceDeclaration(state, staged, staged.declared, std::move(catalog->declaration));
+  codec::Reader in(encoded);
+  Declaration declaration = ReadHead(in, staged.declaration());
+  Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(in.rest());
+  Check(in.ok() && catalog, "the ledger itself encoded the catalog");
+  ReplaceDeclaration(state, staged, staged.declared, std::move(declaration));
 
   const CatalogPlace place = std::exchange(staged.catalog, {.returned_at = state.index});
   Check(catalog->puts.size() == place.puts, "a catalog returns with all its puts");

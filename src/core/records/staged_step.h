@@ -111,6 +111,7 @@ struct StepContents {
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
   SharedValues shared;
+  std::uint64_t fixed_sum = 0;  // Of its puts.
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
 };
 

@@ -264,6 +264,14 @@ struct Dormancy {
   std::string name{};         // Only while it is dormant, if an export must find it.
 };
 
+// What a stream's steps have in common. steps/fixed_arrays.h has its rule.
+struct FixedArrays {
+  Epoch epoch = 0;          // It binds only the steps of this one.
+  std::uint64_t forms = 0;  // A hash of their names, types and shapes,
+  std::uint64_t sum = 0;    // and one of their values.
+  bool operator==(const FixedArrays&) const = default;
+};
+
 struct Stream {
   Life life = 0;
   Epochs epochs;
@@ -278,6 +286,7 @@ struct Stream {
   std::vector<Ancestor> ancestors;  // The last few, oldest first.
   Bytes mark;                       // See Mark, for both.
   std::optional<Bytes> parting_note;
+  std::optional<FixedArrays> fixed;
 
   Writers writers;
   Readers readers;

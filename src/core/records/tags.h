@@ -198,6 +198,7 @@ struct Tags<core::Stream> {
     field(1021, stream.subscriptions.arrays_had);
     field(1080, stream.ancestors);
     field(1081, stream.roll_call);
+    field(1235, stream.fixed);
   }
 };
 
@@ -263,6 +264,7 @@ struct Tags<core::StagedStep> {
     field(1001, staged.repeats);
     field(1002, staged.suspected);
     field(1022, staged.opens.dropped_by_script);
+    field(1235, staged.contents.fixed_sum);
   }
 };
 

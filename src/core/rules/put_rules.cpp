@@ -14,6 +14,7 @@
 #include "core/records/metadata.h"
 #include "core/rules/imports.h"
 #include "core/rules/rules.h"
+#include "core/steps/fixed_arrays.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
 #include "core/steps/lists.h"
@@ -425,6 +426,11 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
   }
   if (!staged.room.reservation) return GaveRoomAway(staged);
+  const std::uint64_t fixed_sum = *repeat ? 0 : commit.fixed_sum;
+  const Result<std::optional<FixedArrays>> fixed =
+      Completes(staged, commit) ? FixedAfter(context.stream, staged, commit, fixed_sum)
+                                : context.stream.fixed;
+  if (!fixed) return Fail(fixed.error());
   NoteAuthor(state, staged, putter);
   if (!*repeat) {
     Status added = AddPut(context, staged, commit, {tile});
@@ -433,6 +439,8 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     context.to_check = UncheckedCut(context.stream, staged, commit, std::nullopt);
   }
   if (context.to_check) return {};
+  staged.contents.fixed_sum += fixed_sum;
+  context.stream.fixed = *fixed;
   if (*shares) {
     staged.contents.shared.insert(commit.shared.begin(), commit.shared.end());
     ReckonStep(state, staged);

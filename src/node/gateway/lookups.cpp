@@ -320,7 +320,8 @@ wire::Opened Lookups::OpenedOf(const core::StagedStep& staged, const Digest& kno
                       .shared = staged.contents.shared,
                       .fingerprint = staged.fingerprint,
                       .life = StreamOf(staged).life,
-                      .vouched_since = state_.vouched_since};
+                      .vouched_since = state_.vouched_since,
+                      .fixed_sum = staged.contents.fixed_sum};
   if (opened.declaration.digest == known_declaration && !expected.empty() &&
       core::Matches(expected, staged.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.
