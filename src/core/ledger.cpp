@@ -81,6 +81,8 @@ bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action)
   if (const auto* abort = std::get_if<Abort>(&action))
     return stream.steps.live.contains(abort->step) || stream.history.freed.Has(abort->step);
   if (const auto* commit = std::get_if<Commit>(&action)) return ComesByImport(stream, commit->step);
+  if (const auto* batch = std::get_if<CommitBatch>(&action))
+    return ComesByImport(stream, batch->step);
   if (const auto* declare = std::get_if<Declare>(&action)) {
     return ComesByImport(stream, declare->step) &&
            (stream.steps.live.contains(declare->step) || stream.history.freed.Has(declare->step));
@@ -167,6 +169,9 @@ Outcome OutcomeOf(Status status) {
 // difference, except by differing too.
 std::uint64_t Fold(std::uint64_t hash, const Outcome& outcome) {
   const std::uint64_t code = outcome.error ? static_cast<std::uint64_t>(outcome.error->code) : 0;
+  for (const auto& [first, count, error] : outcome.unaccepted) {
+    hash = HashOf(hash, first, count, error ? static_cast<std::uint64_t>(error->code) : 0);
+  }
   const std::uint64_t answer = 4 * code + (outcome.needs_body ? 2 : 0) + (outcome.to_check ? 1 : 0);
   return std::rotl((hash ^ outcome.epoch ^ (answer << 32U)) * 0x9E3779B97F4A7C15, 29);
 }
@@ -349,6 +354,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
+  outcome.unaccepted = std::move(context.unaccepted);
   outcome.tenure = context.tenure;
   outcome.first_step = context.first_step;
   outcome.life = context.stream.life;

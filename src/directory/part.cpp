@@ -56,7 +56,8 @@ io::Coroutine<Status> Part::ReadTables(transfer::DataPath& path, const ShareSour
   std::vector<Bytes> tables;
   transfer::GetJob job{.generation = sources.generation, .on_flash = sources.on_flash};
   for (ShareSources::Put& put : puts) {
-    WantTable(job, std::move(put.placement), put.listing, tables.emplace_back(TableBytesOf(put)));
+    WantTable(job, std::move(put.placement), put.start, put.listing,
+              tables.emplace_back(TableBytesOf(put)));
   }
   io::Signal<Status> done;
   const auto fetching = path.Get(std::move(job), done.Setter());

@@ -19,6 +19,7 @@ struct ShareSources {
     Digest layout;
     core::Patch listing;
     Placement placement;
+    std::uint64_t start = 0;  // Of the put, in that.
   };
   Generation generation{};
   bool on_flash = false;

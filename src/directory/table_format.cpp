@@ -66,8 +66,9 @@ Result<Table> ReadTable(std::span<const ArraySpec> arrays, const core::Patch& li
   return table;
 }
 
-void WantTable(transfer::GetJob& job, Placement put, const core::Patch& listing, ByteSpan table) {
-  const auto offset = static_cast<std::int64_t>(listing.end() - table.size());
+void WantTable(transfer::GetJob& job, Placement put, std::uint64_t start,
+               const core::Patch& listing, ByteSpan table) {
+  const auto offset = static_cast<std::int64_t>(start + listing.end() - table.size());
   job.parts.push_back({static_cast<std::uint32_t>(job.puts.size()),
                        {offset, table.size()},
                        table.data(),

@@ -48,7 +48,8 @@ struct Table {
                             std::int64_t last_index, std::span<const std::uint64_t> shape);
 
 // Adds the reading of a put's table to the job. `table` has its length.
-void WantTable(transfer::GetJob& job, Placement put, const core::Patch& listing, ByteSpan table);
+void WantTable(transfer::GetJob& job, Placement put, std::uint64_t start,
+               const core::Patch& listing, ByteSpan table);
 
 [[nodiscard]] inline auto SenselessLists() {
   return Fail(Code::kSystem, "a put's index lists make no sense");

@@ -94,7 +94,7 @@ bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
     found = lacks_nodes ? MayLackMoreThanParity(state_, summary, present_)
                         : MayBeMisplaced(state_, summary);
   }
-  for (; !found && staged->catalog.present() && doubt.next_put < staged->contents.puts.size();
+  for (; !found && staged->catalog.present() && doubt.next_put < staged->contents.placements.size();
        ++doubt.next_put) {
     if (fragments == 0) return false;
     const core::PlacementView placement = staged->contents.placements[doubt.next_put];

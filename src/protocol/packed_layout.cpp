@@ -120,6 +120,11 @@ Named<PackedLayout> Pack(const Layout& layout) {
   return {digest, std::move(packed)};
 }
 
+Bytes HeadOf(const LayoutPart& part) {
+  const Patch patch{.box = part.box};
+  return part.list ? Encode(std::pair(kNamedList, *part.list)) : Encoded({&patch, 1});
+}
+
 Box ReadBox(codec::Reader& reader, std::size_t axes) {
   Box box{Dims(axes), Dims(axes)};
   for (std::uint64_t& start : box.start) reader.Read(start);

@@ -51,6 +51,8 @@ struct LayoutPart {
 
 // Takes the first part off `outline`. Nothing if that is malformed.
 [[nodiscard]] std::optional<LayoutPart> TakePart(ByteView& outline);
+// How a part that is no listing starts, before its runs.
+[[nodiscard]] Bytes HeadOf(const LayoutPart& part);
 // The next box of a list.
 [[nodiscard]] Box ReadBox(codec::Reader& reader, std::size_t axes);
 

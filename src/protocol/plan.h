@@ -1,6 +1,7 @@
 // The ledger's answer to a reader that asks where boxes are.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -36,6 +37,14 @@ struct Plan {
   std::optional<Rest> rest{};  // If this is not the last page.
   bool afresh =
       false;  // The bookmark no longer holds, so the first patch has all its matches again.
+  // Of each put in its placement's stripes, if any is in a batch. Puts may then have the same
+  // placement, and a patch's offset counts from this.
+  std::vector<std::uint64_t> starts{};
+
+  // Safe on any input.
+  [[nodiscard]] std::uint64_t StartOf(std::size_t put) const {
+    return put < starts.size() ? std::min(starts[put], kMaxPutBytes) : 0;
+  }
 };
 
 }  // namespace sluice::core

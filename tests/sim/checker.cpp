@@ -283,6 +283,7 @@ core::StagedStep Checker::WithCatalog(const core::State& state, core::StagedStep
   if (state.index == state.era_began_at) report_.Count("reached: catalog is away at a salvage");
   staged.contents.puts = whole.contents.puts;
   staged.contents.placements = whole.contents.placements;
+  staged.contents.batches = whole.contents.batches;
   staged.lookups = whole.lookups;
   return staged;
 }
@@ -455,13 +456,20 @@ void Checker::CheckStep(const StepHistory& step, const core::StagedStep& staged)
   report_.Require(!staged.complete() || step.MayBeComplete(),
                   "promise 1: {} is complete before every participant has sealed", name);
   std::vector<std::uint64_t> recorded(step.producers.size());
-  for (std::size_t put = 0; put < staged.contents.puts.size(); ++put) {
+  const core::StepContents& contents = staged.contents;
+  std::vector<bool> used(contents.placements.size());
+  for (std::uint32_t put = 0; put < contents.puts.size(); ++put) {
     const core::Tiling& tiles = staged.tiles();
-    const std::uint64_t table =
-        tiles.Find(tiles.DigestAt(staged.contents.puts[put].slot)).value().table_bytes;
-    recorded[staged.contents.puts[put].participant] +=
-        staged.contents.placements[put].striping.bytes - table;
+    const core::Tiling::Tile tile = tiles.Find(tiles.DigestAt(contents.puts[put].slot)).value();
+    recorded[contents.puts[put].participant] += tile.bytes - tile.table_bytes;
+    const core::Batches::Stored stored = contents.batches.StoredAt(put);
+    report_.Require(stored.start + tile.bytes <= contents.PlacementOf(put).striping.bytes,
+                    "a put of {} is outside its stripes", name);
+    used.at(stored.placement) = true;
   }
+  report_.Require(std::ranges::count(used, false) == 0, "{} keeps stripes that hold no put", name);
+  if (!contents.batches.sharers.empty()) report_.Count("reached: puts share their stripes", name);
+  if (!contents.batches.series.empty()) report_.Count("reached: puts form a series", name);
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
     const auto [attempted, acknowledged, repeat_was_refused] = step.producers[rank];
     // A new run's seal counts only once that run has repeated the last one's puts.

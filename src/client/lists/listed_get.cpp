@@ -10,6 +10,7 @@
 #include "client/lists/alike.h"
 #include "client/lists/coverage.h"
 #include "client/pieces/every.h"
+#include "client/pieces/shared_stripes.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
@@ -283,6 +284,7 @@ Result<transfer::GetJob> ListedGet::PrepareTotals(const core::Plan& of_layouts,
       for (auto& part : std::span(job->parts).subspan(earlier)) part.total = total;
     }
   }
+  ShareStripes(*job, {&of_layouts, &of_boxes});
   return job;
 }
 
@@ -308,6 +310,7 @@ Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
       if (!group.shuffles()) Fill(BaseOf(*piece), all, fill, out);
     }
   }
+  ShareStripes(*job, {&of_layouts, &of_boxes});
   return job;
 }
 

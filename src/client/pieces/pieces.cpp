@@ -6,6 +6,7 @@
 #include "base/effort.h"
 #include "base/text.h"
 #include "client/pieces/every.h"
+#include "client/pieces/shared_stripes.h"
 #include "client/pieces/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
@@ -289,6 +290,7 @@ Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>
     if (!prepared) return Fail(std::move(prepared.error()));
     pieces = pieces.subspan(wanted.arrays);
   }
+  ShareStripes(job, {&plan});
   return job;
 }
 

@@ -31,8 +31,14 @@ Status PlanPages::Add(core::Plan page) {
     plan_.matches.pop_back();
   }
   for (core::Plan::Match& match : page.matches) {
-    const auto [place, added] = places_.try_emplace(page.puts[match.put].put, plan_.puts.size());
+    const std::uint64_t start = page.StartOf(match.put);
+    const auto [place, added] =
+        places_.try_emplace({page.puts[match.put].put, start}, plan_.puts.size());
     if (added) {
+      if (!page.starts.empty()) {
+        plan_.starts.resize(plan_.puts.size());  // A step that is filling may have had no batch.
+        plan_.starts.push_back(start);
+      }
       plan_.puts.push_back(page.puts[match.put]);
       plan_.layouts.push_back(page.layouts[match.put]);
     }

@@ -34,7 +34,7 @@ class PlanPages {
   std::size_t window_;
   std::optional<core::Plan::Bookmark> bookmark_;
   core::Plan plan_;
-  boost::unordered_flat_map<PutId, std::uint32_t> places_;  // In the plan's `puts`.
+  boost::unordered_flat_map<std::pair<PutId, std::uint64_t>, std::uint32_t> places_;  // In `puts`.
 };
 
 }  // namespace sluice::client

@@ -119,11 +119,12 @@ Steps<std::vector<StepLists::Table>> StepLists::ReadTables(Tries& tries, const L
     const std::optional<core::Listing> listing = core::ListingOf(stored);
     if (!listing || listing->table_bytes > kMaxTableBytes || put >= plan->layouts.size() ||
         put >= plan->puts.size() || !plan->puts[put].striping.Valid() ||
-        stored.offset > stored.end() || stored.end() != plan->puts[put].striping.bytes) {
+        stored.offset > stored.end() || stored.end() > plan->puts[put].striping.bytes) {
       co_return Nonsense();
     }
     tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes),
-                      DigestOf(Encode(std::pair(plan->generation, plan->puts[put])))});
+                      DigestOf(Encode(std::pair(std::pair(plan->generation, plan->StartOf(put)),
+                                                plan->puts[put])))});
   }
   tables_read_ += tables.size();
   // To find the lost ones takes a few round trips for each, so a repeated call goes on from there.
@@ -197,7 +198,7 @@ Steps<transfer::GetJob> StepLists::PrepareTables(const Lookup& lookup, std::span
   for (auto& [layout, listing, bytes, place] : tables) {
     const auto put = puts.find(layout);
     if (put == puts.end() || put->second >= plan->puts.size()) co_return Nonsense();
-    directory::WantTable(job, plan->puts[put->second], listing, bytes);
+    directory::WantTable(job, plan->puts[put->second], plan->StartOf(put->second), listing, bytes);
   }
   co_return job;
 }

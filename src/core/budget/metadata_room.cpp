@@ -174,7 +174,7 @@ Error Overgrown(const State& state, const Stream& stream, const StagedStep& stag
   // The ranks that are still to come probably cut theirs as finely.
   const std::uint64_t ranks = staged.declaration().participants;
   const std::uint64_t likely =
-      whole / std::min<std::uint64_t>(staged.contents.puts.size() + 1, ranks) * ranks;
+      whole / std::min<std::uint64_t>(staged.put_count() + 1, ranks) * ranks;
   return {Code::kTooLarge,
           fmt::format("{} is cut into more pieces than nodes can track in {}; put fewer and larger "
                       "boxes, or index lists. Otherwise {}",

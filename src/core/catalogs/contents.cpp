@@ -13,6 +13,8 @@ namespace sluice::core {
 // A lost page is made again by encoding its catalog anew, so the bytes must stay those that the
 // release which cut it wrote. No struct in a catalog can gain a field without a new format.
 constexpr std::byte kCatalogFormat{4};
+// The same, and then its Batches. Only a step that has any is written so.
+constexpr std::byte kBatchedCatalogFormat{5};
 
 // The stored format. It has a name outside this file only because the codec needs one.
 // The format's number and the declaration come before it.
@@ -58,7 +60,8 @@ Bytes EncodeHead(const Declaration& declaration) {
 }
 
 Declaration ReadHead(codec::Reader& in, const Declaration& bare) {
-  in.Expect(in.Next<std::byte>() == kCatalogFormat);
+  const auto format = in.Next<std::byte>();
+  in.Expect(format == kCatalogFormat || format == kBatchedCatalogFormat);
   Declaration declaration = bare;
   VisitCatalogFields(
       declaration, [&](const auto& arrays) { in.Expect(in.Length() == arrays.size()); },
@@ -80,6 +83,10 @@ Bytes EncodeCatalog(const StagedStep& staged) {
   }
   Bytes encoded = EncodeHead(staged.declaration());
   codec::Writer(encoded).Write(catalog);
+  if (!staged.contents.batches.empty()) {
+    encoded.front() = kBatchedCatalogFormat;
+    codec::Writer(encoded).Write(staged.contents.batches);
+  }
   return encoded;
 }
 
@@ -90,7 +97,7 @@ bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSum
   std::vector<PlacementSummary::Part> parts(state.nodes.size());
   for (const auto& [node, part] : summary.parts) parts[node] = part;
   for (std::uint64_t seen = 0;
-       seen < kFragmentsAnEntry && summary.puts < staged.contents.puts.size();) {
+       seen < kFragmentsAnEntry && summary.puts < staged.contents.placements.size();) {
     const PlacementView placement = staged.contents.placements[summary.puts++];
     seen += placement.nodes.size();
     const bool in_place = SurelyInPlace(state, placement);
@@ -111,7 +118,7 @@ bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSum
     if (parts[node].widest > 0) summary.parts[node] = parts[node];
   }
   summary.parts.shrink_to_fit();
-  return summary.puts == staged.contents.puts.size();
+  return summary.puts == staged.contents.placements.size();
 }
 
 void DropCatalog(State& state, StagedStep& staged) {
@@ -122,8 +129,9 @@ void DropCatalog(State& state, StagedStep& staged) {
   ReplaceDeclaration(state, staged, place.bare, std::move(bare));
 
   place.stage = CatalogStage::kAway;
-  place.puts = std::exchange(staged.contents.puts, {}).size();
-  staged.contents.placements = {};
+  place.puts = std::exchange(staged.contents.placements, {}).size();
+  staged.contents.puts = std::vector<Put>();
+  staged.contents.batches = {};
   staged.lookups->by_slot = {};
   staged.sealed.ShrinkIfFull();
   place.puts_metadata = staged.metadata.puts - staged.metadata.index;
@@ -136,15 +144,16 @@ void DropCatalog(State& state, StagedStep& staged) {
 void RestoreCatalog(State& state, StagedStep& staged, ByteView encoded) {
   codec::Reader in(encoded);
   Declaration declaration = ReadHead(in, staged.declaration());
-  Result<EncodedCatalog> catalog = Decode<EncodedCatalog>(in.rest());
-  Check(in.ok() && catalog, "the ledger itself encoded the catalog");
+  auto catalog = in.Next<EncodedCatalog>();
+  if (encoded.front() == kBatchedCatalogFormat) in.Read(staged.contents.batches);
+  Check(in.ok() && in.Finished(), "the ledger itself encoded the catalog");
   ReplaceDeclaration(state, staged, staged.declared, std::move(declaration));
 
   const CatalogPlace place = std::exchange(staged.catalog, {.returned_at = state.index});
-  Check(catalog->puts.size() == place.puts, "a catalog returns with all its puts");
-  staged.contents.placements = std::move(catalog->placements);
+  staged.contents.placements = std::move(catalog.placements);
   staged.contents.placements.RebuildLookups();
-  ReturnToTiling(state, staged, std::move(catalog->puts), catalog->outlines, catalog->box_lists);
+  Check(staged.put_count() == place.puts, "a catalog returns with all its puts");
+  ReturnToTiling(state, staged, std::move(catalog.puts), catalog.outlines, catalog.box_lists);
   staged.metadata.puts += place.puts_metadata;
   state.metadata_bytes += place.puts_metadata;
   state.streams.at(staged.stream).steps.with_catalogs->insert(staged.step);

@@ -20,7 +20,7 @@ struct Authors {
 struct Repeats {
   struct Run {
     std::string name;
-    StepSet puts;   // That it has made or repeated, by their places in the step.
+    StepSet puts;   // That it has made or repeated, by their numbers: see batches.h.
     StepSet seals;  // Likewise, by their ranks.
   };
   std::vector<Run> runs;

@@ -192,4 +192,32 @@ Patch Boxes::FirstPatch() const {
   return first;
 }
 
+Boxes Boxes::Slice(std::uint32_t first, std::uint32_t end) const {
+  std::vector<Cutting> kept;
+  std::uint64_t skipped = bytes;
+  for (const Cutting& cutting : cuttings) {
+    Cutting& part = kept.emplace_back(cutting);
+    part.part.runs.clear();
+    for (const ArrayRun& run : cutting.part.runs) {
+      const std::uint32_t from = std::max(first, run.first_array);
+      const std::uint32_t to = std::min(end, run.end_array());
+      if (from >= to) continue;
+      const std::uint64_t offset =
+          run.offset + (from - run.first_array) * ElementsOf(cutting) * run.element_bytes;
+      part.part.runs.push_back({from, to - from, run.element_bytes, offset});
+      skipped = std::min(skipped, offset);
+    }
+    if (part.part.runs.empty()) kept.pop_back();
+  }
+  Bytes sliced;
+  for (Cutting& cutting : kept) {
+    for (ArrayRun& run : cutting.part.runs) run.offset -= skipped;
+    cutting.at = sliced.size();
+    std::ranges::copy(HeadOf(cutting.part), std::back_inserter(sliced));
+    codec::Writer(sliced).Write(cutting.part.runs);
+  }
+  const std::uint64_t sliced_bytes = BytesOf(kept).value();
+  return {std::move(sliced), std::move(kept), std::nullopt, sliced_bytes};
+}
+
 }  // namespace sluice::core

@@ -61,6 +61,8 @@ struct Boxes {
   [[nodiscard]] bool Suit(const Declaration& declaration) const;
   [[nodiscard]] std::uint64_t table_bytes() const;
   [[nodiscard]] Patch FirstPatch() const;
+  // The layout of a put with only its boxes of the arrays [first, end). It has some of `first`.
+  [[nodiscard]] Boxes Slice(std::uint32_t first, std::uint32_t end) const;
 };
 
 }  // namespace sluice::core

@@ -21,7 +21,7 @@ struct CatalogPlace {
   LogIndex returned_at = 0;  // 0 unless it has ever come back.
 
   // While it is not here, these stand in for it.
-  std::uint32_t puts = 0;
+  std::uint32_t puts = 0;           // A batch counts once.
   std::uint64_t puts_metadata = 0;  // What their records would add to the StagedStep's.
   Digest bare;                      // Names the declaration without its attributes.
 

@@ -40,6 +40,7 @@ constexpr std::uint64_t kInternedList = Cost(416, 32);
 // Vectors of these are at most a fifth empty, and a PlaceTable takes up to 11 bytes an item.
 constexpr std::uint64_t kPut = Cost(20 + 11, 16);
 constexpr std::uint64_t kPlacement = 5 + 11;
+constexpr std::uint64_t kSharer = Cost(20, 12);
 constexpr std::uint64_t kLayout = 50 + 11;
 constexpr std::uint64_t kSealMark = Cost(4, 5);
 constexpr std::uint64_t kMovedPut = Cost(112, 6);
@@ -94,6 +95,10 @@ std::uint64_t EntriesCost(const State& state, const Striping& put) {
 
 std::uint64_t PutCost(const Striping& striping, std::uint64_t nodes_bytes, std::uint64_t lengths) {
   return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes, lengths));
+}
+
+std::uint64_t SeriesCost(ByteView contents) {
+  return contents.empty() ? 0 : Cost(50 + Block(contents.size()), 12 + contents.size());
 }
 
 std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
@@ -157,8 +162,11 @@ std::uint64_t MetadataOf(const BoxList& list) {
          Cost(Block(list.packed.size()), list.packed.size());
 }
 
-std::uint64_t MetadataOf(const State& state, const StagedStep& staged, const PackedPlacement& put) {
-  return PutCost(put.striping, put.nodes.size(), put.lengths.size()) +
+std::uint64_t MetadataOf(const State& state, const StagedStep& staged, const PackedPlacement& put,
+                         const BatchedPart& part) {
+  const std::uint64_t batched = (part.shares() ? kSharer : 0) + SeriesCost(part.series);
+  if (part.follows) return kPut + batched;
+  return batched + PutCost(put.striping, put.nodes.size(), put.lengths.size()) +
          IndexMetadata(state, staged, put.striping);
 }
 
@@ -308,7 +316,10 @@ std::uint64_t LeastStepMetadata(const StagedStep& staged) {
 }
 
 std::uint64_t RememberedPutsMetadata(const StagedStep& staged) {
-  return staged.contents.puts.size() * kPut;
+  std::uint64_t bytes = staged.contents.puts.size() * kPut;
+  for (const Batches::Series& series : staged.contents.batches.series)
+    bytes += SeriesCost(series.contents);
+  return bytes;
 }
 
 std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration) {

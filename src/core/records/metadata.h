@@ -31,7 +31,7 @@ inline constexpr std::uint64_t kLeasePageMetadata = 256;
 [[nodiscard]] std::uint64_t MetadataOf(const BoxList& list);
 // The next put of a live step, with this placement.
 [[nodiscard]] std::uint64_t MetadataOf(const State& state, const StagedStep& staged,
-                                       const PackedPlacement& put);
+                                       const PackedPlacement& put, const BatchedPart& part = {});
 // The part of that which goes to the stores, for their indexes.
 [[nodiscard]] std::uint64_t IndexMetadata(const State& state, const StagedStep& staged,
                                           const Striping& put);

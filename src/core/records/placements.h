@@ -57,9 +57,9 @@ struct Placements {
     PlaceTable by_id;
   };
 
-  // In the order of the step's puts: each one's id in 8 bytes, its striping, nodes and lengths.
+  // In the order of their commits: each one's id in 8 bytes, its striping, nodes and lengths.
   Bytes packed;
-  std::map<std::uint32_t, Moves> moves;  // By put.
+  std::map<std::uint32_t, Moves> moves;  // By placement.
   std::uint64_t moved = 0;               // Fragments, in all of those.
   Unsaved<Lookups> lookups;
 
@@ -75,8 +75,9 @@ struct Placements {
     std::size_t index_;
   };
   [[nodiscard]] Iterator begin() const { return {*this, 0}; }
-  [[nodiscard]] Iterator end() const { return {*this, lookups->starts.size()}; }
+  [[nodiscard]] Iterator end() const { return {*this, size()}; }
 
+  [[nodiscard]] std::size_t size() const { return lookups->starts.size(); }
   [[nodiscard]] PlacementView operator[](std::size_t index) const;
   [[nodiscard]] bool Has(PutId put) const { return IndexOf(put).has_value(); }
   [[nodiscard]] std::optional<PlacementView> Find(PutId put) const;

@@ -12,6 +12,7 @@
 
 #include "base/codec.h"
 #include "core/records/authors.h"
+#include "core/records/batches.h"
 #include "core/records/catalog_place.h"
 #include "core/records/flash_record.h"
 #include "core/records/placements.h"
@@ -22,7 +23,7 @@
 
 namespace sluice::core {
 
-// What tells a repeat of a put from a conflict with it.
+// What tells a repeat of a put from a conflict with it. It may stand for a series: see batches.h.
 struct Put {
   Rank participant = 0;
   Tiling::Slot slot = 0;       // Its layout's, in the step's tiling.
@@ -108,11 +109,18 @@ struct FillTimeout {
 struct StepContents {
   std::vector<Put> puts;
   Placements placements;  // None once it is freed.
+  Batches batches;
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
   SharedValues shared;
   std::uint64_t fixed_sum = 0;  // Of its puts.
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
+
+  // With each put of a series.
+  [[nodiscard]] std::uint64_t CountPuts() const { return batches.NumberAt(puts.size()); }
+  [[nodiscard]] PlacementView PlacementOf(std::uint32_t put) const {
+    return placements[batches.StoredAt(put).placement];
+  }
 };
 
 // What the nodes hold of it. steps/moves.h has its rules, and changes `shares` only through the
@@ -169,7 +177,7 @@ struct StagedStep {
 
   // See core/steps/lists.h.
   struct Lists {
-    Digest layouts;                 // The sum of those of all its puts.
+    Digest layouts;                 // The sum of its puts', but for series while it has no table.
     std::uint64_t table_bytes = 0;  // They do not count as written.
     std::uint64_t room = 0;         // For tables, in the reservation.
   };
@@ -216,7 +224,8 @@ struct StagedStep {
   [[nodiscard]] const Placements* FindPlacements() const {
     return catalog.present() ? &contents.placements : nullptr;
   }
-  [[nodiscard]] std::size_t put_count() const { return contents.puts.size() + catalog.puts; }
+  // Of a live step. A batch counts once, as it does in the stores.
+  [[nodiscard]] std::size_t put_count() const { return contents.placements.size() + catalog.puts; }
   // Names declaration() in the ledger's pool.
   [[nodiscard]] const Digest& pooled_as() const {
     return catalog.present() ? declared : catalog.bare;

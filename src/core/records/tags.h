@@ -264,6 +264,7 @@ struct Tags<core::StagedStep> {
     field(1001, staged.repeats);
     field(1002, staged.suspected);
     field(1022, staged.opens.dropped_by_script);
+    field(1120, staged.contents.batches);
     field(1235, staged.contents.fixed_sum);
   }
 };

@@ -1,9 +1,128 @@
-#include "core/rules/rules.h"
+// Committing a batch, put by put. See protocol/batches.h.
+#include <boost/container/flat_map.hpp>
+
+#include "core/budget/pools.h"
+#include "core/rules/put_rules.h"
+#include "core/steps/series.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
+namespace {
 
-Status Apply(StreamContext& /*context*/, CommitBatch& /*batch*/) {
-  return Fail(Code::kInvalidArgument, "this release takes no batches of puts");
+// Which of a rank's later puts do not go ahead of one that was not accepted.
+enum class Holds : std::uint8_t { kSeal, kAll };
+
+class BatchJudge {
+ public:
+  BatchJudge(StreamContext& context, CommitBatch& batch)
+      : context_(context),
+        commit_{.step = batch.step,
+                .generation = batch.generation,
+                .placement = std::move(batch.placement),
+                .receipts = std::move(batch.receipts),
+                .as_of = batch.as_of,
+                .declared = batch.declared} {}
+
+  void Take(Member& member) {
+    commit_.participant = member.participant;
+    commit_.seal = member.seal;
+    commit_.layout = std::move(member.layout);
+    commit_.contents = member.contents;
+    commit_.shared = std::move(member.shared);
+    commit_.author = std::move(member.author);
+    commit_.spent_ms = member.spent_ms;
+    commit_.fixed_sum = member.fixed_sum;
+    const BatchedPart part{member.start, member.series};
+    if (IsHeldBack()) return Note({.accepted = false}, part.puts());
+    if (member.series.empty()) return Note(Try({part}), 1);
+    const std::optional<Boxes> boxes = member.fixed_sum == 0 ? OpenSeries(part) : std::nullopt;
+    if (boxes) return TakeSeries(*boxes, part);
+    const Error error{Code::kInvalidArgument,
+                      NameOf(context_.name, commit_.step) + ": a series of puts is malformed"};
+    Note({.accepted = false, .error = error}, part.puts());
+  }
+
+  // Its puts are stored anew for another try, so a copy of this command must add nothing.
+  void Finish() {
+    StagedStep* staged = context_.state.FindLive(context_.stream, commit_.step);
+    if (staged != nullptr && commit_.placement && !recorded_) {
+      Apply(context_.state, *staged, Fence{commit_.placement->put});
+    }
+  }
+
+ private:
+  struct Verdict {
+    bool accepted = true;
+    bool adds = false;
+    std::optional<Error> error{};
+  };
+
+  [[nodiscard]] bool IsHeldBack() const {
+    const auto found = holds_.find(commit_.participant);
+    return found != holds_.end() && (commit_.seal || found->second == Holds::kAll);
+  }
+
+  Verdict Try(Batched batched) {
+    batched.part.follows = recorded_;
+    Status status = Apply(context_, commit_, &batched);
+    const bool asks = context_.needs_body || context_.to_check;
+    context_.needs_body = false;
+    context_.to_check.reset();
+    if (!status) return {false, batched.adds, std::move(status.error())};
+    recorded_ = recorded_ || (batched.adds && !asks);
+    return {!asks, batched.adds};
+  }
+
+  void Note(Verdict verdict, std::uint32_t puts) {
+    const std::uint32_t first = std::exchange(next_, next_ + puts);
+    if (verdict.accepted) return;
+    const bool is_final = verdict.error && !IsRetryable(verdict.error->code);
+    holds_[commit_.participant] = is_final ? Holds::kSeal : Holds::kAll;
+    context_.unaccepted.push_back({first, puts, std::move(verdict.error)});
+  }
+
+  [[nodiscard]] std::optional<Boxes> OpenSeries(const BatchedPart& part) {
+    auto& layout = commit_.layout;
+    if (!layout || !layout->body || DigestOf(layout->body->outline) != layout->digest ||
+        commit_.seal || !commit_.shared.empty() ||
+        part.series.size() % sizeof commit_.contents.low != 0) {
+      return std::nullopt;
+    }
+    std::optional<Boxes> boxes = OpenLayout(context_.state, *std::exchange(layout->body, {}));
+    if (boxes && (boxes->listing || CountArrays(*boxes) != part.puts())) boxes.reset();
+    return boxes;
+  }
+
+  // One whose puts may differ in their outcomes is halved, so those that agree stay together.
+  void TakeSeries(const Boxes& boxes, const BatchedPart& part) {
+    if (IsHeldBack()) return Note({.accepted = false}, part.puts());
+    commit_.layout = {DigestOf(boxes.outline)};
+    Verdict whole = Try({part, &boxes});
+    if (whole.accepted || whole.adds || part.puts() == 1)
+      return Note(std::move(whole), part.puts());
+
+    constexpr std::size_t kEach = sizeof commit_.contents.low;
+    const std::uint32_t half = part.puts() / 2;
+    const auto [first, second] = SplitSeries(boxes, half);
+    TakeSeries(first, {part.start, part.series.first((half - 1) * kEach)});
+    commit_.contents = {.low = SeriesContents(part.series, half)};
+    TakeSeries(second, {part.start + first.bytes, part.series.subspan(half * kEach)});
+  }
+
+  StreamContext& context_;
+  Commit commit_;  // Of the put whose turn it is.
+  bool recorded_ = false;
+  std::uint32_t next_ = 0;
+  boost::container::flat_map<Rank, Holds> holds_;
+};
+
+}  // namespace
+
+Status Apply(StreamContext& context, CommitBatch& batch) {
+  BatchJudge judge(context, batch);
+  for (Member& member : batch.members) judge.Take(member);
+  judge.Finish();
+  return {};
 }
 
 }  // namespace sluice::core

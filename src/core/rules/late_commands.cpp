@@ -14,7 +14,8 @@ bool YieldsToRewind(const StreamCommand::Action& action) {
   if (const auto* writer = std::get_if<SetWriter>(&action)) {
     return writer->state == Attachment::kAttached && !writer->dropped;
   }
-  return std::holds_alternative<Declare>(action) || std::holds_alternative<Commit>(action);
+  return std::holds_alternative<Declare>(action) || std::holds_alternative<Commit>(action) ||
+         std::holds_alternative<CommitBatch>(action);
 }
 
 bool Outdated(const Stream& stream, const StreamCommand::Action& action) {
@@ -64,8 +65,8 @@ bool HasTakenEffect(const Stream& stream, Epoch epoch, const Rewind& rewind) {
 bool Writes(const StreamCommand::Action& action) {
   return std::visit(
       []<class Action>(const Action&) {
-        using Writing = boost::mp11::mp_list<Declare, Commit, SetWriter, WithdrawWriter,
-                                             CloseStream, Abort, Retire>;
+        using Writing = boost::mp11::mp_list<Declare, Commit, CommitBatch, SetWriter,
+                                             WithdrawWriter, CloseStream, Abort, Retire>;
         return boost::mp11::mp_contains<Writing, Action>::value;
       },
       action);

@@ -1,4 +1,6 @@
 // Declaring a step, and committing puts to it.
+#include "core/rules/put_rules.h"
+
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -13,7 +15,6 @@
 #include "core/cluster/room.h"
 #include "core/records/metadata.h"
 #include "core/rules/imports.h"
-#include "core/rules/rules.h"
 #include "core/steps/fixed_arrays.h"
 #include "core/steps/groups.h"
 #include "core/steps/lifecycle.h"
@@ -22,6 +23,7 @@
 #include "core/steps/overlaps.h"
 #include "core/steps/repeats.h"
 #include "core/steps/runs.h"
+#include "core/steps/series.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
@@ -153,9 +155,13 @@ Status CheckGranted(const State& state, const StagedStep& staged, const Commit& 
 
 // The ledger takes no client's word that a put is protected.
 Status CheckPlacement(const State& state, const StagedStep& staged, const Commit& commit,
-                      const PackedPlacement& placement, std::uint64_t bytes) {
+                      const PackedPlacement& placement, std::uint64_t bytes,
+                      const Batched* batched) {
   const Striping& striping = placement.striping;
-  if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
+  const bool holds_it = batched != nullptr ? bytes <= Excess(striping.bytes, batched->part.start)
+                                           : bytes == striping.bytes;
+  if (holds_it && batched != nullptr && batched->part.follows) return {};
+  if (!striping.Valid() || !holds_it || striping.parity != state.policy.parity ||
       !PackedNodes::Sound(placement.nodes, striping.fragments()) ||
       !LengthsSuit(striping, placement.lengths) || staged.contents.placements.Has(placement.put)) {
     return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", staged.Name());
@@ -196,13 +202,15 @@ struct Place {
 
 // Finds the put room in the ledger, and a place in the step's tiling.
 Result<Place> MakeRoom(StreamContext& context, StagedStep& staged, const Commit& commit,
-                       const PackedPlacement& placement, Cut cut) {
+                       const PackedPlacement& placement, const BatchedPart& part, Cut cut,
+                       bool& fits) {
   State& state = context.state;
-  const std::uint64_t own = MetadataOf(state, staged, placement);
+  const std::uint64_t own = MetadataOf(state, staged, placement, part);
   for (;;) {
     const Result<Fit> fit =
         cut.tile ? Fit::kFree : FitOf(state, staged, commit.participant, cut.boxes.value());
     if (!fit) return Fail(fit.error());
+    fits = true;
     Growth cost = cut.tile ? Growth{0, cut.tile->metadata_bytes}
                            : GrowthBy(state, staged, cut.boxes.value(), *fit);
     cost = {cost.added + own, cost.whole + own};
@@ -231,17 +239,25 @@ bool Completes(const StagedStep& staged, const Commit& commit) {
   return commit.seal && staged.sealed.absent() == 1 && !staged.sealed.Has(commit.participant);
 }
 
-Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, Cut cut) {
-  State& state = context.state;
+// For a layout that is no tile. Returns false if that takes its body, which did not come along.
+bool OpenCut(const State& state, const StagedStep& staged, Commit& commit, const Batched* batched,
+             Cut& cut) {
   auto& [digest, body] = commit.layout.value();
-  if (!cut.tile) {
-    if (!body) {
-      cut.boxes = FindLayout(state, staged, digest);
-    } else if (DigestOf(body->outline) == digest) {
-      cut.boxes = OpenLayout(state, std::move(*body));
-    }
-    if (!cut.boxes && !body) return AskForBody(context);
+  if (cut.boxes) return true;
+  if (batched != nullptr && batched->boxes != nullptr) {
+    cut.boxes = *batched->boxes;
+  } else if (!body) {
+    cut.boxes = FindLayout(state, staged, digest);
+  } else if (DigestOf(body->outline) == digest) {
+    cut.boxes = OpenLayout(state, std::move(*body));
   }
+  return cut.boxes || body;
+}
+
+Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, const Putter& putter,
+              Batched* batched, Cut cut) {
+  State& state = context.state;
+  if (!cut.tile && !OpenCut(state, staged, commit, batched, cut)) return AskForBody(context);
   const auto mismatch = [&] {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", staged.Name());
   };
@@ -261,30 +277,64 @@ Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, Cut cu
     return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
                 staged.Name(), commit.participant, staged.expected_bytes);
   }
+  if (batched != nullptr && !batched->part.follows &&
+      (!commit.placement || staged.contents.placements.Has(commit.placement->put))) {
+    return AskForBody(context);
+  }
   if (!commit.placement) return mismatch();
   const PackedPlacement& placement = *commit.placement;
-  if (Status sound = CheckPlacement(state, staged, commit, placement, bytes); !sound) return sound;
-  const Result<Place> place = MakeRoom(context, staged, commit, placement, std::move(cut));
+  if (Status sound = CheckPlacement(state, staged, commit, placement, bytes, batched); !sound)
+    return sound;
+  Batched alone;
+  Batched& how = batched != nullptr ? *batched : alone;
+  const Result<Place> place =
+      MakeRoom(context, staged, commit, placement, how.part, std::move(cut), how.adds);
   if (!place) return Fail(place.error());
-  RecordPut(state, staged, {commit.participant, place->slot, commit.contents.low}, placement);
-  NoteLists(state, staged, digest, table);
+  if (!how.part.series.empty()) NoteAuthor(state, staged, putter);
+  RecordPut(state, staged, {commit.participant, place->slot, commit.contents.low}, bytes, placement,
+            how.part);
+  NoteLists(state, staged, commit.layout.value().digest, table);
   SpendPromise(state, context.stream, staged, place->added_metadata);
   return {};
 }
 
+BatchedPart PartIn(const Batched* batched) {
+  return batched != nullptr ? batched->part : BatchedPart();
+}
+
+// What the step has with the commit's own layout, or for a series, with those of its puts.
+std::optional<HeldPut> FindHeld(StreamContext& context, const StagedStep& staged, Commit& commit,
+                                const Batched* batched, Cut& cut) {
+  if (!commit.layout) return std::nullopt;
+  const Batches& batches = staged.contents.batches;
+  const std::uint32_t puts = PartIn(batched).puts();
+  cut.tile = staged.tiles().Find(commit.layout->digest);
+  if (cut.tile) {
+    const std::optional<std::uint32_t> put = staged.PutAt(cut.tile->slot);
+    if (!put) return std::nullopt;
+    if ((batches.FindSeries(*put) != nullptr) == (puts > 1)) return HeldPut{*put};
+    cut.tile.reset();  // One put of several arrays is not the same as a put of each.
+    return std::nullopt;
+  }
+  if (batches.series.empty()) return std::nullopt;
+  context.needs_body = !OpenCut(context.state, staged, commit, batched, cut);
+  if (!cut.boxes || CountArrays(*cut.boxes) != puts) return std::nullopt;
+  return FindInSeries(staged, *cut.boxes);
+}
+
 // Whether the step already holds this very put. An error if it holds another in its place.
-Result<bool> IsRepeat(const StagedStep& staged, const Commit& commit,
-                      const std::optional<Tiling::Tile>& tile) {
+Result<bool> IsRepeat(const StagedStep& staged, const Commit& commit, ByteView series,
+                      const std::optional<HeldPut>& held, const Cut& cut) {
   if (!commit.layout) return true;
-  const std::optional<std::uint32_t> found = tile ? staged.PutAt(tile->slot) : std::nullopt;
-  if (!found) {
+  if (!held) {
     if (!HasSealed(staged, commit.participant)) return false;
     return Fail(Conflict(staged, commit.participant, "has sealed, with other boxes"));
   }
-  const Put& earlier = staged.contents.puts[*found];
-  if (earlier.participant == commit.participant && earlier.contents == commit.contents.low)
+  const Put& earlier = staged.contents.puts[held->put];
+  if (earlier.participant == commit.participant &&
+      HasContents(staged, *held, commit.contents.low, series))
     return true;
-  const Patch patch = staged.tiles().BoxesAt(earlier.slot).FirstPatch();
+  const Patch patch = (cut.boxes ? *cut.boxes : staged.tiles().BoxesAt(earlier.slot)).FirstPatch();
   const std::string where = DescribeOverlap(patch, patch, staged.declaration());
   if (earlier.participant == commit.participant) {
     return Fail(Conflict(staged, commit.participant, "put other bytes in " + where));
@@ -332,8 +382,13 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   FreeIfReleased(state, staged);
 }
 
-RunsPart PartOf(const Commit& commit, std::optional<std::uint32_t> put) {
-  return {put, commit.seal ? std::optional(commit.participant) : std::nullopt};
+RunsPart PartOf(const StagedStep& staged, const Commit& commit, const std::optional<HeldPut>& held,
+                std::uint32_t puts) {
+  RunsPart part{.put = {},
+                .seal = commit.seal ? std::optional(commit.participant) : std::nullopt,
+                .puts = puts};
+  if (held) part.put = staged.contents.batches.NumberAt(held->put) + held->member;
+  return part;
 }
 
 // An operator's empty seal says that the parts of a mixed step belong together. It seals nothing.
@@ -355,10 +410,9 @@ Status AcceptParts(StreamContext& context, StagedStep& staged, Rank rank) {
 
 // For a put that adds nothing, but may show that a second run has the same values.
 Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& commit,
-                   const Putter& putter, std::optional<std::uint32_t> put) {
+                   const Putter& putter, const RunsPart& part) {
   const Stream& stream = context.stream;
   if (staged.complete() || staged.epoch != stream.epoch()) return {};
-  const RunsPart part = PartOf(commit, put);
   if (Status whole = CheckRepeat(staged, putter, part); !whole) return whole;
   if (IsLastRepeat(staged, putter.run, part)) {
     if (!staged.room.reservation) return GaveRoomAway(staged);
@@ -374,7 +428,7 @@ Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& com
 }
 
 // `owns` is asked only of a put that would add something.
-Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
+Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const Status& owns) {
   State& state = context.state;
   const Result<const StagedStep*> found =
       StepToWrite(state, context.name, context.stream, commit.step);
@@ -389,27 +443,26 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
   if (Status named = CheckRunName(commit.author.run); !named) return named;
   const Result<bool> shares = AddsSharedValues(**found, commit);
   if (!shares) return Fail(shares.error());
-  const std::optional<Tiling::Tile> tile =
-      commit.layout ? (*found)->tiles().Find(commit.layout->digest) : std::nullopt;
-  const Result<bool> repeat = IsRepeat(**found, commit, tile);
+  Cut cut;
+  std::optional<HeldPut> held = FindHeld(context, **found, commit, batched, cut);
+  if (context.needs_body) return {};
+  const BatchedPart part = PartIn(batched);
+  const Result<bool> repeat = IsRepeat(**found, commit, part.series, held, cut);
   if (!repeat) return Fail(repeat.error());
   StagedStep* live = state.FindLive(context.stream, commit.step);
   const Putter putter = PutterOf(context.stream, commit.participant, commit.author);
   if (live != nullptr && Accepts(putter, commit, *live) && live->epoch == context.stream.epoch()) {
     return AcceptParts(context, *live, commit.participant);
   }
-  if (*repeat && commit.placement && live != nullptr) {
+  if (*repeat && commit.placement && live != nullptr && batched == nullptr) {
     Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
   }
-  if (*repeat && tile && live != nullptr) {
-    if (Status held = CheckStillHeld(state, *live, live->PutAt(tile->slot).value()); !held) {
-      return held;
-    }
+  if (held && live != nullptr) {
+    if (Status still = CheckStillHeld(state, *live, held->put); !still) return still;
   }
   if (*repeat && !*shares && (!commit.seal || HasSealed(**found, commit.participant))) {
     if (!owns || live == nullptr) return {};
-    return CountRepeat(context, *live, commit, putter,
-                       tile ? live->PutAt(tile->slot) : std::nullopt);
+    return CountRepeat(context, *live, commit, putter, PartOf(*live, commit, held, part.puts()));
   }
   if ((*found)->repeats.awaited) {
     return Fail(Conflict(**found, commit.participant, "has sealed, with other values"));
@@ -431,9 +484,10 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
       Completes(staged, commit) ? FixedAfter(context.stream, staged, commit, fixed_sum)
                                 : context.stream.fixed;
   if (!fixed) return Fail(fixed.error());
-  NoteAuthor(state, staged, putter);
+  // A series that cannot be added may yet be all repeats, which do not take the step over.
+  if (part.series.empty()) NoteAuthor(state, staged, putter);
   if (!*repeat) {
-    Status added = AddPut(context, staged, commit, {tile});
+    Status added = AddPut(context, staged, commit, putter, batched, std::move(cut));
     if (!added || context.needs_body) return added;
   } else if (Completes(staged, commit)) {
     context.to_check = UncheckedCut(context.stream, staged, commit, std::nullopt);
@@ -446,10 +500,8 @@ Status CommitPut(StreamContext& context, Commit& commit, const Status& owns) {
     ReckonStep(state, staged);
   }
   Wake(state, staged);
-  std::optional<std::uint32_t> put;
-  if (commit.layout)
-    put = *repeat ? staged.PutAt(tile.value().slot) : staged.contents.puts.size() - 1;
-  NoteRunHas(state, staged, putter.run, PartOf(commit, put));
+  if (!*repeat) held = {static_cast<std::uint32_t>(staged.contents.puts.size() - 1)};
+  NoteRunHas(state, staged, putter.run, PartOf(staged, commit, held, part.puts()));
   staged.authors.newest_open = std::max(staged.authors.newest_open, putter.opened_at);
   if (commit.seal) {
     staged.sealed.Add(commit.participant);
@@ -493,8 +545,10 @@ Status Apply(StreamContext& context, Declare& declare) {
   return {};
 }
 
+Status Apply(StreamContext& context, Commit& commit) { return Apply(context, commit, nullptr); }
+
 // A fenced writer may lack the answer to a put that it made in time, so a repeat still succeeds.
-Status Apply(StreamContext& context, Commit& commit) {
+Status Apply(StreamContext& context, Commit& commit, Batched* batched) {
   const Stream& stream = context.stream;
   if (stream.steps.with_catalogs->size() < stream.steps.live.size() &&
       stream.steps.live.contains(commit.step)) {
@@ -503,7 +557,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   const Status owns =
       CheckOwner(context.name, context.stream, commit.participant, commit.author.tenure);
-  Status committed = CommitPut(context, commit, owns);
+  Status committed = CommitPut(context, commit, batched, owns);
   if (committed || owns) return committed;
   // Of a step that is forgotten, nobody can say that it never had the put.
   const bool forgotten =

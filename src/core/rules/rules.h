@@ -10,11 +10,12 @@ struct StreamContext {
   State& state;
   const std::string& name;
   Stream& stream;
-  bool needs_body = false;           // Set, with success returned, when a digest is unknown.
-  std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
-  Tenure tenure = 0;                 // As in Outcome.
-  Step first_step = 0;               // Likewise.
-  bool imports = false;              // The command is an import's.
+  bool needs_body = false;               // Set, with success returned, when a digest is unknown.
+  std::optional<Digest> to_check{};      // Likewise, when index lists must be checked first.
+  Tenure tenure = 0;                     // As in Outcome.
+  Step first_step = 0;                   // Likewise.
+  bool imports = false;                  // The command is an import's.
+  std::vector<Unaccepted> unaccepted{};  // As in Outcome.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

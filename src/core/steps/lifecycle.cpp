@@ -62,6 +62,7 @@ StagedStep TakeOut(State& state, StagedStep& staged) {
 void Remember(State& state, StagedStep staged) {
   if (!staged.catalog.present()) return LetGoOfMetadata(state, staged);
   staged.contents.placements = {};
+  staged.contents.batches.sharers = std::vector<Batches::Stored>();
   const std::uint64_t before = std::exchange(staged.metadata.puts, RememberedPutsMetadata(staged));
   state.metadata_bytes -= before - staged.metadata.puts;
 
@@ -101,6 +102,24 @@ auto StoredByChoice(const PlacementView& placement, std::uint64_t& packed_bytes)
     }
   }
   return stored;
+}
+
+void RecordPlacement(State& state, StagedStep& staged, const PackedPlacement& placement) {
+  const std::uint64_t index_bytes = IndexMetadata(state, staged, placement.striping);
+  staged.metadata.index += index_bytes;
+  state.index_bytes += index_bytes;
+  staged.contents.placements.Add(placement);
+
+  const PlacementView view = PlacementView::Of(placement);
+  const PackedNodes& nodes = view.nodes.packed;
+  StepProgress& progress = state.changes->progress[staged.generation];
+  progress.raw_bytes += placement.striping.bytes;
+  const auto stored = StoredByChoice(view, progress.packed_bytes);
+  for (std::size_t place = 0; place < stored.size(); ++place) {
+    if (stored[place] == 0) continue;
+    state.GrowShare(staged, nodes.Choice(place), stored[place]);
+    staged.contents.stored_bytes += stored[place];
+  }
 }
 
 }  // namespace
@@ -153,29 +172,27 @@ StagedStep& CreateStep(State& state, const std::string& stream_name, Step step,
   return staged;
 }
 
-void RecordPut(State& state, StagedStep& staged, const Put& put, const PackedPlacement& placement) {
-  const std::uint64_t metadata_bytes = MetadataOf(state, staged, placement);
+void RecordPut(State& state, StagedStep& staged, const Put& put, std::uint64_t bytes,
+               const PackedPlacement& placement, const BatchedPart& part) {
+  const std::uint64_t metadata_bytes = MetadataOf(state, staged, placement, part);
   staged.metadata.puts += metadata_bytes;
   state.metadata_bytes += metadata_bytes;
-  const std::uint64_t index_bytes = IndexMetadata(state, staged, placement.striping);
-  staged.metadata.index += index_bytes;
-  state.index_bytes += index_bytes;
-  PushBack(staged.contents.puts, put);
-  staged.IndexNextPut();
-  staged.contents.placements.Add(placement);
-  staged.contents.written_bytes += placement.striping.bytes;
-
   const std::size_t shares = staged.storage.shares.size();
-  const PlacementView view = PlacementView::Of(placement);
-  const PackedNodes& nodes = view.nodes.packed;
-  StepProgress& progress = state.changes->progress[staged.generation];
-  progress.raw_bytes += placement.striping.bytes;
-  const auto stored = StoredByChoice(view, progress.packed_bytes);
-  for (std::size_t place = 0; place < stored.size(); ++place) {
-    if (stored[place] == 0) continue;
-    state.GrowShare(staged, nodes.Choice(place), stored[place]);
-    staged.contents.stored_bytes += stored[place];
+  if (!part.follows) RecordPlacement(state, staged, placement);
+
+  StepContents& contents = staged.contents;
+  const auto place = static_cast<std::uint32_t>(contents.puts.size());
+  if (part.shares()) {
+    const auto last = static_cast<std::uint32_t>(contents.placements.size() - 1);
+    PushBack(contents.batches.sharers, {place, last, part.start});
   }
+  if (!part.series.empty()) {
+    PushBack(contents.batches.series,
+             {place, contents.CountPuts(), Bytes(part.series.begin(), part.series.end())});
+  }
+  PushBack(contents.puts, put);
+  staged.IndexNextPut();
+  contents.written_bytes += bytes;
   staged.storage.shares.size() > shares ? ReckonStep(state, staged) : ReckonPromise(state, staged);
 }
 

@@ -9,8 +9,9 @@ namespace sluice::core {
 StagedStep& CreateStep(State& state, const std::string& stream, Step step, const Digest& declared,
                        std::shared_ptr<const Declaration> declaration);
 
-// The put is valid, and no other of the step has its slot.
-void RecordPut(State& state, StagedStep& staged, const Put& put, const PackedPlacement& placement);
+// The put is valid, has so many `bytes`, and no other of the step has its slot.
+void RecordPut(State& state, StagedStep& staged, const Put& put, std::uint64_t bytes,
+               const PackedPlacement& placement, const BatchedPart& part);
 
 // Of the group's ranks from `first`, up to `end`.
 void EndPinsOf(StagedStep& staged, const std::string& group, Rank first, Rank end);

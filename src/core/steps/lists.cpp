@@ -4,6 +4,7 @@
 
 #include "core/budget/reckoning.h"
 #include "core/cluster/room.h"
+#include "core/steps/series.h"
 #include "protocol/listing.h"
 
 namespace sluice::core {
@@ -18,13 +19,26 @@ std::uint64_t ForeseenTableBytes(const StagedStep& staged) {
         static_cast<__uint128_t>(tables) * all / so_far, staged.expected_bytes));
   };
   return std::max(tables,
-                  std::min(scaled(staged.declaration().participants, staged.contents.puts.size()),
+                  std::min(scaled(staged.declaration().participants, staged.contents.CountPuts()),
                            scaled(staged.expected_bytes, staged.contents.written_bytes)));
+}
+
+// A cut's name does not depend on how its puts were batched, so a series counts as its puts. That
+// takes time, and is left until a step has lists.
+Digest WithSeries(Digest sum, const StagedStep& staged, std::span<const Batches::Series> series) {
+  for (const Batches::Series& each : series) {
+    sum = CutWith(sum, SumOfPuts(staged.tiles().BoxesAt(staged.contents.puts[each.put].slot)));
+  }
+  return sum;
 }
 
 }  // namespace
 
-Digest CutOf(const StagedStep& staged) { return CutWith(staged.declared, staged.lists.layouts); }
+Digest CutOf(const StagedStep& staged) {
+  const Digest cut = CutWith(staged.declared, staged.lists.layouts);
+  return staged.lists.table_bytes > 0 ? cut
+                                      : WithSeries(cut, staged, staged.contents.batches.series);
+}
 
 std::optional<Digest> ListedCutOf(const StagedStep& staged) {
   return staged.lists.table_bytes > 0 ? std::optional(CutOf(staged)) : std::nullopt;
@@ -41,7 +55,14 @@ std::optional<Digest> UncheckedCut(const Stream& stream, const StagedStep& stage
 
 void NoteLists(State& state, StagedStep& staged, const Digest& layout, std::uint64_t table_bytes) {
   StagedStep::Lists& lists = staged.lists;
-  lists.layouts = CutWith(lists.layouts, layout);
+  const std::span<const Batches::Series> series = staged.contents.batches.series;
+  if (series.empty() || series.back().put + 1 < staged.contents.puts.size()) {
+    lists.layouts = CutWith(lists.layouts, layout);
+  } else if (lists.table_bytes > 0) {
+    lists.layouts = WithSeries(lists.layouts, staged, series.last(1));
+  }
+  if (lists.table_bytes == 0 && table_bytes > 0)
+    lists.layouts = WithSeries(lists.layouts, staged, series);
   lists.table_bytes += table_bytes;
   staged.contents.written_bytes -= table_bytes;
   if (lists.table_bytes <= lists.room) return;

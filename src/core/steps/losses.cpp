@@ -44,7 +44,7 @@ Status CheckStillHeld(const Overview& state, const StagedStep& staged, std::uint
   std::vector<bool> present;
   present.reserve(state.nodes.size());
   for (const Node& node : state.nodes) present.push_back(HasAllItsFragments(node));
-  if (!LacksMoreThanParity(staged.contents.placements[put], present)) return {};
+  if (!LacksMoreThanParity(staged.contents.PlacementOf(put), present)) return {};
   return Fail(Code::kUnavailable,
               "{} has this put already, but on more dead or recovering nodes than its parity "
               "covers: `sluice status` names them",

@@ -9,17 +9,24 @@
 namespace sluice::core {
 namespace {
 
+void AddPut(const StagedStep& staged, std::uint32_t put, Plan& plan) {
+  const StepContents& contents = staged.contents;
+  const Batches::Stored stored = contents.batches.StoredAt(put);
+  plan.puts.push_back(contents.placements[stored.placement].Copy());
+  if (!contents.batches.sharers.empty()) plan.starts.push_back(stored.start);
+}
+
 // Empty unless the step has a put of each layout.
-std::vector<Placement> PlacementsOf(const StagedStep& staged, std::span<const Digest> layouts) {
+std::vector<std::uint32_t> PutsOf(const StagedStep& staged, std::span<const Digest> layouts) {
   if (layouts.size() > staged.contents.puts.size()) return {};
-  std::vector<Placement> placements;
+  std::vector<std::uint32_t> puts;
   for (const Digest& layout : layouts) {
     const std::optional<Tiling::Tile> tile = staged.tiles().Find(layout);
     const std::optional<std::uint32_t> put = tile ? staged.PutAt(tile->slot) : std::nullopt;
     if (!put) return {};
-    placements.push_back(staged.contents.placements[*put].Copy());
+    puts.push_back(*put);
   }
-  return placements;
+  return puts;
 }
 
 // A step's puts keep their places, so a bookmark is one of those.
@@ -34,7 +41,7 @@ void AddListings(const StagedStep& staged, const Page& page, Plan& plan) {
       return;
     }
     plan.matches.push_back({0, static_cast<std::uint32_t>(plan.puts.size()), *listing});
-    plan.puts.push_back(staged.contents.placements[put].Copy());
+    AddPut(staged, put, plan);
     plan.layouts.push_back(staged.tiles().DigestAt(slot));
   }
 }
@@ -52,7 +59,7 @@ void AddBoxes(const StagedStep& staged, const Layout& wanted, const Page& page, 
       if (!put) return;  // Another step's.
       const auto [place, added] = listed.try_emplace(*put, plan.puts.size());
       if (added) {
-        plan.puts.push_back(staged.contents.placements[*put].Copy());
+        AddPut(staged, *put, plan);
         plan.layouts.push_back(staged.tiles().DigestAt(slot));
       }
       plan.matches.push_back({index, place->second, stored});
@@ -71,7 +78,7 @@ void AddBoxes(const StagedStep& staged, const Layout& wanted, const Page& page, 
 Plan PlanFor(const StagedStep& staged, const Layout& wanted, std::span<const Digest> past_layouts,
              const Page& page) {
   Plan plan{.generation = staged.generation, .on_flash = staged.evicted()};
-  plan.puts = PlacementsOf(staged, past_layouts);
+  for (const std::uint32_t put : PutsOf(staged, past_layouts)) AddPut(staged, put, plan);
   plan.as_before = !plan.puts.empty();
   if (plan.as_before) return plan;
   if (!wanted.empty() && IsListing(wanted.front())) {

@@ -14,14 +14,19 @@ const Repeats::Run& PartsOf(const StagedStep& staged, std::string_view run) {
 }
 
 void Add(Repeats::Run& run, const RunsPart& part) {
-  if (part.put) run.puts.Add(*part.put);
+  if (part.put && part.puts == 1) run.puts.Add(*part.put);
+  if (part.put && part.puts > 1) run.puts.AddAll({{{*part.put, *part.put + part.puts}}});
   if (part.seal) run.seals.Add(*part.seal);
 }
 
 bool IsAll(const Repeats::Run& run, const StagedStep& staged) {
   const Rank seals =
       staged.repeats.awaited ? staged.declaration().participants : staged.sealed.count;
-  return run.puts.Count() == staged.contents.puts.size() && run.seals.Count() == seals;
+  return run.puts.Count() == staged.contents.CountPuts() && run.seals.Count() == seals;
+}
+
+Rank RankOf(const StagedStep& staged, std::uint64_t put) {
+  return staged.contents.puts[staged.contents.batches.PlaceOf(put)].participant;
 }
 
 }  // namespace
@@ -54,12 +59,15 @@ bool Owes(const StagedStep& staged, std::string_view run, Rank rank) {
 }
 
 bool OwesPut(const StagedStep& staged, std::string_view run, Rank rank,
-             std::optional<std::uint32_t> but) {
+             std::optional<std::uint64_t> but) {
   if (HasAll(staged, run)) return false;
   const Repeats::Run& own = PartsOf(staged, run);
   const std::vector<Put>& puts = staged.contents.puts;
   for (std::size_t put = 0; put < puts.size(); ++put) {
-    if (puts[put].participant == rank && put != but && !own.puts.Has(put)) return true;
+    if (puts[put].participant != rank) continue;
+    Step owed = own.puts.FirstAbsentFrom(staged.contents.batches.NumberAt(put));
+    if (owed == but) owed = own.puts.FirstAbsentFrom(owed + 1);
+    if (owed < staged.contents.batches.NumberAt(put + 1)) return true;
   }
   return false;
 }
@@ -67,7 +75,7 @@ bool OwesPut(const StagedStep& staged, std::string_view run, Rank rank,
 Rank FirstRankThatOwes(const StagedStep& staged, std::string_view run) {
   const Repeats::Run& own = PartsOf(staged, run);
   const Step put = own.puts.FirstAbsentFrom(0);
-  if (put < staged.contents.puts.size()) return staged.contents.puts[put].participant;
+  if (put < staged.contents.CountPuts()) return RankOf(staged, put);
   Rank rank = 0;
   while (rank + 1 < staged.declaration().participants &&
          (!HasSealed(staged, rank) || own.seals.Has(rank))) {
@@ -79,7 +87,7 @@ Rank FirstRankThatOwes(const StagedStep& staged, std::string_view run) {
 void CountRunsApart(StagedStep& staged) {
   std::vector<Repeats::Run>& runs = staged.repeats.runs;
   if (!runs.empty()) return;
-  const Step puts = staged.contents.puts.size();
+  const Step puts = staged.contents.CountPuts();
   runs.push_back({staged.authors.run.name, puts > 0 ? StepSet{{{0, puts}}} : StepSet(), {}});
   for (const Rank rank : staged.sealed.Members()) runs.back().seals.Add(rank);
 }
@@ -113,14 +121,14 @@ void AwaitRepeats(StagedStep& staged, std::string_view run) {
     return;
   }
   staged.repeats.awaited = true;
-  const std::vector<Put>& puts = staged.contents.puts;
+  const Step puts = staged.contents.CountPuts();
   const auto& [name, own, seals] = PartsOf(staged, run);
   for (Step rank = seals.FirstAbsentFrom(0); rank < staged.declaration().participants;
        rank = seals.FirstAbsentFrom(rank + 1)) {
     staged.sealed.Erase(static_cast<Rank>(rank));
   }
-  for (Step put = own.FirstAbsentFrom(0); put < puts.size(); put = own.FirstAbsentFrom(put + 1)) {
-    staged.sealed.Erase(puts[put].participant);
+  for (Step put = own.FirstAbsentFrom(0); put < puts; put = own.FirstAbsentFrom(put + 1)) {
+    staged.sealed.Erase(RankOf(staged, put));
   }
 }
 

@@ -13,8 +13,9 @@ namespace sluice::core {
 
 // What a commit makes or repeats.
 struct RunsPart {
-  std::optional<std::uint32_t> put;  // A place among the step's puts.
+  std::optional<std::uint64_t> put;  // A number: see core/records/batches.h.
   std::optional<Rank> seal;
+  std::uint32_t puts = 1;  // From `put` on.
 };
 
 [[nodiscard]] bool IsUntouched(const StagedStep& staged);
@@ -27,7 +28,7 @@ struct RunsPart {
 [[nodiscard]] bool Owes(const StagedStep& staged, std::string_view run, Rank rank);
 // Whether it has yet to repeat a put of the rank, other than `but`.
 [[nodiscard]] bool OwesPut(const StagedStep& staged, std::string_view run, Rank rank,
-                           std::optional<std::uint32_t> but = std::nullopt);
+                           std::optional<std::uint64_t> but = std::nullopt);
 // For a run that does not have it all.
 [[nodiscard]] Rank FirstRankThatOwes(const StagedStep& staged, std::string_view run);
 

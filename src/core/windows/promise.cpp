@@ -59,7 +59,7 @@ std::uint64_t PartToCome(const StagedStep& staged, std::uint64_t whole) {
 
 std::uint64_t RoomToFill(const StagedStep& staged, std::uint64_t reservation) {
   const std::uint64_t left = reservation - std::min(reservation, staged.contents.stored_bytes);
-  if (reservation == 0 || staged.contents.puts.size() <= staged.sealed.members.size()) return left;
+  if (reservation == 0 || staged.put_count() <= staged.sealed.members.size()) return left;
   const std::uint64_t rest = PartToCome(staged, reservation);
   if (rest <= left) return left;
   const std::uint64_t overrun = staged.contents.stored_bytes + rest - reservation;
@@ -71,7 +71,7 @@ std::uint64_t MoreForSmallPuts(const State& state, const StagedStep& staged) {
 }
 
 bool OutrunsReservation(const StagedStep& staged) {
-  return staged.contents.puts.size() > staged.sealed.members.size() &&
+  return staged.put_count() > staged.sealed.members.size() &&
          staged.contents.stored_bytes > Scaled(staged.room.reservation.value_or(0), Written(staged),
                                                Written(staged) + Unwritten(staged));
 }
@@ -97,7 +97,7 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
     }
     const std::string why =
         fmt::format("its {} puts so far take {}, which is more than was foreseen",
-                    staged.contents.puts.size(), FormatSize(staged.contents.stored_bytes));
+                    staged.contents.CountPuts(), FormatSize(staged.contents.stored_bytes));
     constexpr std::string_view kAdvice =
         "Declare puts_per_rank, so that small puts have their room from the start";
     if (ahead == 0) {
@@ -112,19 +112,19 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
               "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "
               "has {}; small puts take twice their size or more, so put more in each call, or use "
               "more memory",
-              staged.Name(), FormatSize(staged.contents.written_bytes), staged.contents.puts.size(),
+              staged.Name(), FormatSize(staged.contents.written_bytes), staged.contents.CountPuts(),
               FormatSize(staged.contents.stored_bytes), FormatSize(room));
 }
 
 void NoteCut(const State& state, Stream& stream, const StagedStep& staged) {
   NoteRecords(state, stream, staged);
   stream.room.fine_cut.reset();
-  if (staged.contents.puts.size() > staged.sealed.members.size() &&
+  if (staged.put_count() > staged.sealed.members.size() &&
       std::cmp_greater(staged.contents.stored_bytes, ReservationFor(state, staged))) {
     stream.room.fine_cut = {staged.expected_bytes, staged.contents.stored_bytes};
   }
   Load load = LoadOf(staged);
-  if (stream.room.fine_cut) load.puts = staged.contents.puts.size();
+  if (stream.room.fine_cut) load.puts = staged.put_count();
   const StripePolicy& policy = state.policy;
   if (ReservationFor(policy, state.nodes.size(), load) >
       ReservationFor(policy, state.nodes.size(), stream.room.largest)) {

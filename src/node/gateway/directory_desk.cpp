@@ -52,7 +52,9 @@ Result<directory::ShareSources> SourcesOf(const core::State& state,
     const Digest& layout = staged->tiles().DigestAt(slot);
     if (directory::ShareOf(layout, subject.parts) != share) continue;
     if (const std::optional<core::Patch> listing = staged->tiles().ListingAt(slot)) {
-      sources.puts.push_back({layout, *listing, (*placements)[put].Copy()});
+      const core::Batches::Stored stored = staged->contents.batches.StoredAt(put);
+      sources.puts.push_back(
+          {layout, *listing, (*placements)[stored.placement].Copy(), stored.start});
     }
   }
   if (is_whole || !last || directory::ShareOf(last->layout, subject.parts) != share) return sources;

@@ -1,6 +1,8 @@
 #include "node/gateway/enclosures.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "store/served.h"
 
@@ -30,13 +32,16 @@ std::optional<NodeId> GatewayOfReader(const core::StagedStep& staged, Rank parti
 
 std::vector<wire::EnclosedPut> Enclose(NodeId self, store::Store& store, const core::Plan& plan) {
   std::uint64_t bytes = 0;
+  std::map<PutId, const Placement*> puts;  // Those of a batch have the same.
   for (const Placement& put : plan.puts) {
+    if (!puts.emplace(put.put, &put).second) continue;
     bytes += put.striping.bytes;
     if (bytes > kMostEnclosedBytes || !IsMirrored(put) || std::ranges::count(put.nodes, self) == 0)
       return {};
   }
   std::vector<wire::EnclosedPut> enclosed;
-  for (const Placement& put : plan.puts) {
+  for (const Placement* each : std::views::values(puts)) {
+    const Placement& put = *each;
     const auto copy =
         static_cast<std::uint32_t>(std::ranges::find(put.nodes, self) - put.nodes.begin());
     const auto found = store.served().index.Find({plan.generation, put.put, copy});

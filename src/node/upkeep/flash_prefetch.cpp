@@ -47,7 +47,7 @@ void FlashPrefetch::Forget(Generation generation) {
 
 bool FlashPrefetch::Advance(const core::StagedStep& staged, Search& search) {
   std::size_t left = kPlacedPerHeld * self_.upkeep.fragments_a_turn;
-  for (; search.put < staged.contents.puts.size(); ++search.put, search.index = 0) {
+  for (; search.put < staged.contents.placements.size(); ++search.put, search.index = 0) {
     if (left == 0) return false;
     const core::PlacementView placement = staged.contents.placements[search.put];
     const std::size_t fragments = placement.MayUse(self_.id()) ? placement.nodes.size() : 0;

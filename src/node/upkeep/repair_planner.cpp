@@ -132,9 +132,9 @@ void RepairPlanner::Begin(const core::StagedStep& staged, Plan& plan) {
   }
   plan.sweep = {.for_own = plan.own != Own::kNotSought,
                 .for_moves = plan.may_move,
-                .first_put = staged.complete()
-                                 ? staged.contents.puts.size() * self_.id() / state_.nodes.size()
-                                 : 0,
+                .first_put = staged.complete() ? staged.contents.placements.size() * self_.id() /
+                                                     state_.nodes.size()
+                                               : 0,
                 .proofs_from = write_offs_.ProofsFrom(staged),
                 .share_bytes = staged.ShareOf(self_.id()).bytes};
   Spend(kStepCost, *plan.sweep);
@@ -143,7 +143,7 @@ void RepairPlanner::Begin(const core::StagedStep& staged, Plan& plan) {
 bool RepairPlanner::Advance(const core::StagedStep& staged, Plan& plan) {
   if (!plan.sweep) Begin(staged, plan);
   Sweep& sweep = plan.sweep.value();
-  const std::size_t puts = staged.contents.puts.size();
+  const std::size_t puts = staged.contents.placements.size();
   for (; sweep.puts_done < puts; ++sweep.puts_done, sweep.stripes_done = 0) {
     if (!MayGoOn()) return false;
     const core::PlacementView placement =

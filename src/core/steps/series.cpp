@@ -1,0 +1,96 @@
+#include "core/steps/series.h"
+
+#include <algorithm>
+
+#include "protocol/listing.h"
+
+namespace sluice::core {
+namespace {
+
+struct CutArray {
+  std::uint32_t array = 0;
+  std::uint32_t element_bytes = 0;
+  const Cutting* cutting = nullptr;
+};
+
+// In ascending order.
+std::vector<CutArray> ArraysOf(const Boxes& boxes) {
+  std::vector<CutArray> arrays;
+  arrays.reserve(CountArrays(boxes));
+  for (const Cutting& cutting : boxes.cuttings) {
+    for (const ArrayRun& run : cutting.part.runs) {
+      for (std::uint32_t array = run.first_array; array < run.end_array(); ++array) {
+        arrays.push_back({array, run.element_bytes, &cutting});
+      }
+    }
+  }
+  if (boxes.cuttings.size() > 1) std::ranges::sort(arrays, {}, &CutArray::array);
+  return arrays;
+}
+
+bool AreCutAlike(const CutArray& one, const CutArray& other) {
+  return one.array == other.array && one.element_bytes == other.element_bytes &&
+         one.cutting->part.list == other.cutting->part.list &&
+         one.cutting->part.box == other.cutting->part.box;
+}
+
+}  // namespace
+
+std::uint64_t CountArrays(const Boxes& boxes) {
+  std::uint64_t arrays = 0;
+  for (const Cutting& cutting : boxes.cuttings) {
+    for (const ArrayRun& run : cutting.part.runs) arrays += run.arrays;
+  }
+  return arrays;
+}
+
+std::pair<Boxes, Boxes> SplitSeries(const Boxes& series, std::uint32_t puts) {
+  const std::vector<CutArray> arrays = ArraysOf(series);
+  const std::uint32_t cut = arrays.at(puts).array;
+  return {series.Slice(arrays.front().array, cut), series.Slice(cut, kMaxArrays)};
+}
+
+Digest SumOfPuts(const Boxes& series) {
+  Digest sum;
+  for (const Cutting& cutting : series.cuttings) {
+    Bytes outline = HeadOf(cutting.part);
+    const std::size_t head = outline.size();
+    for (const ArrayRun& run : cutting.part.runs) {
+      for (std::uint32_t array = run.first_array; array < run.end_array(); ++array) {
+        outline.resize(head);
+        codec::Writer(outline).Write(
+            std::pair(std::size_t{1}, ArrayRun{array, 1, run.element_bytes}));
+        sum = CutWith(sum, DigestOf(outline));
+      }
+    }
+  }
+  return sum;
+}
+
+std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes) {
+  if (boxes.listing || !boxes.Suit(staged.declaration())) return std::nullopt;
+  const Cutting& cutting = boxes.cuttings.front();
+  std::optional<std::uint32_t> put;
+  staged.tiles().ForEachOverlap(
+      cutting.first_array(), cutting.first_array() + 1, cutting.BoxAt(0),
+      [&](Tiling::Slot slot, const Patch& /*patch*/) { put = staged.PutAt(slot); });
+  if (!put || staged.contents.batches.FindSeries(*put) == nullptr) return std::nullopt;
+
+  const Boxes series = staged.tiles().BoxesAt(staged.contents.puts[*put].slot);
+  const std::vector<CutArray> held = ArraysOf(series);
+  const auto found = std::ranges::search(held, ArraysOf(boxes), AreCutAlike);
+  if (found.empty()) return std::nullopt;
+  return HeldPut{*put, static_cast<std::uint32_t>(found.begin() - held.begin())};
+}
+
+bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t first,
+                 ByteView others) {
+  const Batches::Series* series = staged.contents.batches.FindSeries(held.put);
+  const std::uint64_t own = held.member == 0 ? staged.contents.puts[held.put].contents
+                                             : SeriesContents(series->contents, held.member);
+  if (own != first || others.empty()) return own == first;
+  const ByteView rest = ByteView(series->contents).subspan(held.member * sizeof own);
+  return std::ranges::equal(rest.first(others.size()), others);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,33 @@
+// The single puts that a series stands for: one for each array of its layout.
+//
+// A tiling has only the series' own layout. So the puts in it are found by the place of their
+// boxes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/records/staged_step.h"
+
+namespace sluice::core {
+
+[[nodiscard]] std::uint64_t CountArrays(const Boxes& boxes);
+// The layouts of the first `puts` of a series, and of the others. Neither is empty.
+[[nodiscard]] std::pair<Boxes, Boxes> SplitSeries(const Boxes& series, std::uint32_t puts);
+// The sum of the digests of the layouts that its puts have alone.
+[[nodiscard]] Digest SumOfPuts(const Boxes& series);
+
+// A put that a step has, or some consecutive ones of a series.
+struct HeldPut {
+  std::uint32_t put = 0;     // A place among the step's puts,
+  std::uint32_t member = 0;  // and the first one's in the series that is there.
+};
+
+// The puts of one of the step's series that have these boxes, an array each.
+[[nodiscard]] std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes);
+
+// Whether they have these digests: `first`, and then those of a Member's `series`.
+[[nodiscard]] bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t first,
+                               ByteView others);
+
+}  // namespace sluice::core
