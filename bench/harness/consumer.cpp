@@ -1,6 +1,7 @@
 // A crew of consumers: compute, open, get, release and verify.
 #include "harness/job.h"
 #include "harness/rank_memory.h"
+#include "io/timeline.h"
 
 namespace sluice::bench {
 namespace {
@@ -78,7 +79,9 @@ class Consumer {
     if (!board_.Sleep(group_.compute) || !AwaitHolds(step)) return RunStopped();
     if (DiesAt(step, Moment::kStart)) Die();
     Aim({.step = step});
+    io::Span opening("open", step);
     const Result<std::vector<Reading>> readings = Open(step);
+    opening.End();
     if (!readings) return Fail(readings.error());
     if (DiesAt(step, Moment::kGet)) DieInGet(*readings);
     for (std::size_t index = 0; index < Batches(workload_); ++index) {
@@ -98,10 +101,13 @@ class Consumer {
 
   Status Read(Batch batch, const std::vector<Reading>& readings) {
     Aim(batch);
+    io::Span getting("get", batch.step);
     if (Status got = Get(readings); !got) {
       return Fail(got.error().code, "step {}: {}", batch.step, got.error().message);
     }
+    getting.End();
     if (batch.IsLast(workload_)) {
+      const io::Span releasing("release", batch.step);
       if (Status released = Release(readings); !released) return released;
       board_.Record(batch.step, {.released = board_.Now()});
     }

@@ -2,6 +2,7 @@
 
 #include "harness/job.h"
 #include "harness/rank_memory.h"
+#include "io/timeline.h"
 
 namespace sluice::bench {
 namespace {
@@ -132,7 +133,9 @@ class Producer {
 
     const Nanos put_began = board_.Now();
     board_.Record(step, {.put_began = put_began});
+    io::Span putting("put", step);
     if (Status put = PutBatches(turn, step); !put) return put;
+    putting.End();
     const Nanos put_ended = board_.Now();
     last_stall_ = waited + put_ended - put_began;
     board_.Record(

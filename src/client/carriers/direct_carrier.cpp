@@ -1,5 +1,6 @@
 #include "client/carriers/direct_carrier.h"
 
+#include "io/timeline.h"
 #include "transfer/jobs/commit.h"
 
 namespace sluice::client {
@@ -19,6 +20,7 @@ Steps<void> DirectCarrier::Put(Tries& tries, PreparedPut put) {
   wire::Commit& commit = put.commit;
   Status outcome;
   if (put.job) {
+    const io::Span span("put/store");
     auto sending = (put.repeat_only ? DigestFor : transfer::StoreFor)(commit, liaison_.data(),
                                                                       *std::move(put.job));
     outcome = co_await sending;
@@ -31,6 +33,7 @@ Steps<void> DirectCarrier::Put(Tries& tries, PreparedPut put) {
 }
 
 Steps<void> DirectCarrier::Commit(Tries& tries, PreparedPut& put) {
+  const io::Span span("put/commit");
   for (;;) {
     put.commit.spent_ms = tries.Spent().count();
     auto submitted =

@@ -1,6 +1,7 @@
 #include "client/carriers/fetch.h"
 
 #include "base/codec.h"
+#include "io/timeline.h"
 #include "transfer/jobs/whereabouts.h"
 
 namespace sluice::client {
@@ -15,8 +16,10 @@ Steps<void> Fetch(Liaison& liaison, Carrier& carrier, Tries& tries, const std::s
   const auto errand = std::make_shared<transfer::Errand>(stream);
   tries.Follow(errand);
   for (std::optional<Instant> redo_until;;) {
+    io::Span planning("get/plan");
     auto prepared = prepare();
     Result<transfer::GetJob> job = co_await prepared;
+    planning.End();
     if (!job) co_return Fail(job.error());
     if (job->parts.empty()) co_return Status();
     std::pair sought(Encode(job->puts), liaison.gateway().map_version());
@@ -28,8 +31,10 @@ Steps<void> Fetch(Liaison& liaison, Carrier& carrier, Tries& tries, const std::s
     job->whereabouts = whereabouts;
     std::optional<Steps<void>> following;
     if (follow) following.emplace(follow(*whereabouts)).Start([](const Status& /*ended*/) {});
+    io::Span fetching("get/fetch");
     auto running = carrier.Get(tries, std::move(*job), index);
     outcome = co_await running;
+    fetching.End();
     following.reset();
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {

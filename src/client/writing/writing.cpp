@@ -10,6 +10,7 @@
 #include "client/pieces/shared_values.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/turn.h"
+#include "io/timeline.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
 #include "transfer/memory/converted.h"
@@ -326,6 +327,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
 
 Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                   std::optional<wire::Parcel> parcel) {
+  const io::Span span("put/room");
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
   begin.unrefused = !call.refused_since;

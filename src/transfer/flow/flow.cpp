@@ -290,6 +290,7 @@ std::uint64_t Job::HostBytesIn(Duration span) const {
 }
 
 Job::InFlight Job::Take(std::uint64_t bytes) {
+  queueing_.End();
   left_bytes_ -= std::min(left_bytes_, bytes);
   bytes = std::max(bytes, kLeastShareBytes);
   in_flight_bytes_ += bytes;

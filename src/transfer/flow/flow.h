@@ -8,6 +8,7 @@
 #include <map>
 
 #include "io/loop.h"
+#include "io/timeline.h"
 #include "transfer/flow/answer.h"
 #include "transfer/flow/board.h"
 #include "transfer/jobs/errand.h"
@@ -192,6 +193,7 @@ class Job : public Transfer {
   std::uint64_t total_bytes_;
   std::uint64_t left_bytes_;
   std::uint64_t in_flight_bytes_ = 0;
+  io::Span queueing_{"queue"};
   Instant began_at_;
   Instant moved_at_;
   bool gives_way_ = false;
