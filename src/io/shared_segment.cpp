@@ -1,5 +1,6 @@
 #include "io/shared_segment.h"
 
+#include <sys/mman.h>
 #include <sys/shm.h>
 
 #include <array>
@@ -17,26 +18,28 @@ struct Entry {
 // A list grows only when processes race, or all of its users were killed.
 using List = std::array<Entry, 1024>;
 
-SharedSegment Attach(int id) {
+// Null unless it is this user's, and has that size.
+SharedSegment Attach(int id, std::size_t bytes) {
+  const auto is_ours = [&] {
+    shmid_ds info{};
+    return shmctl(id, IPC_STAT, &info) == 0 && info.shm_perm.cuid == geteuid() &&
+           info.shm_segsz == bytes;
+  };
+  if (!is_ours()) return nullptr;
   void* const at = shmat(id, nullptr, 0);
-  return SharedSegment(reinterpret_cast<std::intptr_t>(at) == -1 ? nullptr
-                                                                 : static_cast<std::byte*>(at));
+  if (reinterpret_cast<std::intptr_t>(at) == -1) return nullptr;
+  // Its number stands for this very segment only once it is attached.
+  if (is_ours()) return {static_cast<std::byte*>(at), {bytes}};
+  shmdt(at);
+  return nullptr;
 }
 
 SharedSegment AttachFirst(const Descriptor& list, std::size_t bytes) {
   List entries{};
   const ssize_t length = pread(list.get(), entries.data(), sizeof entries, 0);
   for (const Entry& entry : std::span(entries).first(std::max(length, 0L) / sizeof(Entry))) {
-    const int id = static_cast<int>(entry.id);
-    const auto is_ours = [&] {
-      shmid_ds info{};
-      return shmctl(id, IPC_STAT, &info) == 0 && info.shm_perm.cuid == geteuid() &&
-             info.shm_segsz == bytes + sizeof entry.mark;
-    };
-    // Its number stands for this very segment only once it is attached.
-    SharedSegment segment = is_ours() ? Attach(id) : nullptr;
-    if (segment && is_ours() &&
-        std::memcmp(segment.get() + bytes, &entry.mark, sizeof entry.mark) == 0) {
+    SharedSegment segment = Attach(static_cast<int>(entry.id), bytes + sizeof entry.mark);
+    if (segment && std::memcmp(segment.get() + bytes, &entry.mark, sizeof entry.mark) == 0) {
       return segment;
     }
   }
@@ -45,7 +48,8 @@ SharedSegment AttachFirst(const Descriptor& list, std::size_t bytes) {
 
 }  // namespace
 
-void DetachSegment::operator()(std::byte* memory) const { shmdt(memory); }
+// ThreadSanitizer does not see shmdt, and would take the next segment at that address for this one.
+void DetachSegment::operator()(std::byte* memory) const { munmap(memory, bytes); }
 
 SharedSegment ShareSegment(const Descriptor& list, std::size_t bytes, std::uint64_t mark) {
   if (SharedSegment listed = AttachFirst(list, bytes)) return listed;
@@ -54,7 +58,7 @@ SharedSegment ShareSegment(const Descriptor& list, std::size_t bytes, std::uint6
 
   const int id = shmget(IPC_PRIVATE, bytes + sizeof mark, 0600);
   if (id < 0) return nullptr;
-  const SharedSegment own = Attach(id);
+  const SharedSegment own = Attach(id, bytes + sizeof mark);
   shmctl(id, IPC_RMID, nullptr);  // Linux lets others attach it all the same.
   if (!own) return nullptr;
   std::memcpy(own.get() + bytes, &mark, sizeof mark);

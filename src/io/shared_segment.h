@@ -10,6 +10,7 @@
 namespace sluice::io {
 
 struct DetachSegment {
+  std::size_t bytes = 0;
   void operator()(std::byte* memory) const;
 };
 using SharedSegment = std::unique_ptr<std::byte, DetachSegment>;
