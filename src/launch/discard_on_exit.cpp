@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <thread>
+#include <vector>
 
 #include "base/text.h"
 #include "launch/interrupt.h"
@@ -54,14 +55,14 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
     record = std::move(*read);
     return {};
   };
-  node::HeldArena holding;
+  std::vector<node::HeldArena> arenas;  // Mounts have covered all but the last.
   for (; !Interrupted(); std::this_thread::sleep_for(200ms)) {
-    if (node::IsArenaOf(record.memory_folder, holding.arena)) continue;
-    holding = {};
+    std::erase_if(arenas, [](const node::HeldArena& held) { return !held.IsWanted(); });
+    if (!arenas.empty() && node::IsArenaOf(record.memory_folder, arenas.back().arena)) continue;
     if (!recall()) continue;  // The node may yet move here.
     auto held = HoldArenaFor(record);
     if (!held) return Fail(held.error());
-    holding = std::move(*held);
+    arenas.push_back(std::move(*held));
   }
   if (Status here = recall(); !here) return here;
   if (run_seen != run) {

@@ -90,12 +90,13 @@ ArenaPlace PlaceOfArena(const fs::path& memory_folder, int descriptor) {
 
 Result<HeldArena> HoldArena(const fs::path& memory_folder, pid_t node) {
   const fs::path arena = ArenaIn(memory_folder);
-  HeldArena held{OpenArena(memory_folder, node), {}};
+  HeldArena held{OpenArena(memory_folder, node), {}, {}};
   if (!held.arena) return held;
+  held.folder = io::Descriptor(::open(memory_folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   held.lock = io::Descriptor(
       ::open(LockIn(memory_folder).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   const fs::path link = memory_folder / "arena.link";
-  if (held.lock && ::flock(held.lock.get(), LOCK_EX | LOCK_NB) == 0) {
+  if (held.folder && held.lock && ::flock(held.lock.get(), LOCK_EX | LOCK_NB) == 0) {
     ::unlink(link.c_str());
     const bool linked = ::symlink(PathOf(held.arena).c_str(), link.c_str()) == 0 &&
                         ::rename(link.c_str(), arena.c_str()) == 0;
@@ -104,6 +105,8 @@ Result<HeldArena> HoldArena(const fs::path& memory_folder, pid_t node) {
   if (errno == ENOENT || errno == EWOULDBLOCK) return HeldArena();
   return Fail(wire::FileError("replace", arena, errno));
 }
+
+bool HeldArena::IsWanted() const { return IsArenaOf(PathOf(folder), arena); }
 
 fs::path HolderOfArena(const fs::path& memory_folder) {
   std::error_code none;

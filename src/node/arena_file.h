@@ -27,6 +27,10 @@ enum class ArenaPlace : std::uint8_t { kInPlace, kElsewhere, kDeleted };
 struct HeldArena {
   io::Descriptor arena;
   io::Descriptor lock;  // Shows that the holder lives, also where its process cannot be seen.
+  io::Descriptor folder;
+
+  // False once the node has deleted it. A mount that covers its folder changes nothing.
+  [[nodiscard]] bool IsWanted() const;
 };
 
 // Makes the arena last only while the result, or the node, has it open. Empty if there is no arena
@@ -37,7 +41,7 @@ struct HeldArena {
 // Needs no sight of the folder.
 [[nodiscard]] bool StillHoldsArena(const std::filesystem::path& holder,
                                    const std::filesystem::path& memory_folder);
-// False once the node has deleted it.
+// Whether a node that looks in the folder finds it.
 [[nodiscard]] bool IsArenaOf(const std::filesystem::path& memory_folder,
                              const io::Descriptor& held);
 

@@ -3,6 +3,7 @@
 import random
 import shutil
 import subprocess
+import time
 import uuid
 
 import pytest
@@ -214,6 +215,7 @@ def test_next_job_awaits_arena_that_ended_with_its_holder(lab: Lab, holders_live
 
     def start_job() -> list[subprocess.Popen[bytes]]:
         run("mount", "-t", "tmpfs", "job", "/dev/shm").must()
+        time.sleep(1)  # A holder that lets go of a covered arena has then done so.
         sizes = ["--memory", "64MiB", "--flash", "0", "--threads", "1"]
         return start_each("node", "--nodes", "3", "--interface", "127.0.0.1", *sizes)
 
