@@ -1,0 +1,73 @@
+# Where the time goes
+
+## The question
+
+A step of 20,480 + 4,096 ranks on a mesh, each with a client of its own, took 4 to 9 times the bare step [between machines](full-size.md). Which machines are the limit, what do the ranks wait for, and who is last?
+One machine has not the cores for 24,576 processes. The same 224 machines as then should answer it.
+
+## Method
+
+32 staging machines of 4 cores ran four nodes each, and 192 hosts of one core ran 128 ranks each. All were virtual, with AMD EPYC cores, and their network is a tunnel that runs on those cores, with a round trip of 2 ms.
+So a packet costs far more here than on a real card, and the target's hosts have a core for each rank. This is the full number of ranks, but not the target's bytes: a step is 5.4 GB of noise, and a rank puts 256 KiB.
+
+The workload is `mesh-20480.json` without its backlog, with `lockstep` and `--ranks-per-client 1`. [The benchmarks' reference](../bench/README.md#where-the-time-goes) has the tools. Each column is one run, without its first step. The machines' clocks agree to some tens of milliseconds.
+
+**The limit** is what the bare step needs on the same machines. Its put took 1.05, 1.09 and 1.32 s in requests of 64 KiB, for 6.0 GB with parity. Its get took 3.4 to 5.8 s, which shows a bad plan and no limit: an earlier run had 1.4 to 1.8.
+So I count the get at the put's rate, 1.0 s, and the step at 2.1 s.
+
+## Before batches and combined gets
+
+| | Runs of 2,048 cells, 4 steps | Runs of 128 cells, 2 steps |
+|---|---|---|
+| Whole step, s, where the limit is 2.1 | 22.3, 16.6, 18.9, 14.8 | 44.4, 47.7 |
+| **Put:** half of the hosts were done after, s | 1.9, 1.9, 2.1, 2.3 | 2.2, 1.9 |
+| 90% of them | 2.3, 2.4, 2.6, 2.7 | 3.5, 2.5 |
+| The last | 3.7, 6.4, 7.1, 6.6 | 6.8, 17.6 |
+| One put: the median; the slowest 1%, s | 1.3; 3.5 | 1.2; 5.5 |
+| Its time went to room; the host's queue; the nodes; the commit | 7%; 31%; 27%; 22% | 4%; 30%; 39%; 12% |
+| Rank hosts, up to the 90%: in programs; in the kernel; stolen by the hypervisor; idle | 22%; 42%; 20%; 15% | 22%; 45%; 21%; 11% |
+| Staging machines, likewise | 12%; 36%; 17%; 35% | 11%; 34%; 17%; 38% |
+| **Get:** half of the hosts were done after, s | 12.0, 7.0, 6.4, 6.9 | 24.3, 14.0 |
+| 90% of them | 14.6, 7.6, 8.1, 7.7 | 28.2, 19.7 |
+| The last | 18.6, 10.2, 11.8, 8.3 | 37.6, 30.2 |
+| One get: the median; the slowest 1%, s | 4.4; 12.5 | 10.3; 29.9 |
+| Its time went to the plan; the host's queue; the nodes | 1%; 25%; 74% | 1%; 33%; 66% |
+| Rank hosts, up to the 90%, as above | 23%; 37%; 15%; 24% | 25%; 38%; 18%; 19% |
+| Staging machines, likewise | 8%; 30%; 16%; 45% | 9%; 30%; 16%; 44% |
+
+Sending is the kernel's share and the tunnel's, whose process took 13% to 18% of all cores, within the shares above. No machine spent over 2% of the time on its disk. The rest of a put's time passed outside its spans, presumably in waits for the host's one core.
+
+### The machines were busy, with packets
+
+A host's time follows the CPU time that it used (r = 0.96 for puts, and 0.86 for gets) and hardly what was stolen from it (0.40 and 0.01). In step 3 of the first column:
+
+| The median host | Packets | CPU, s | Bytes | Bytes a packet |
+|---|--:|--:|--:|--:|
+| Put | 12,800 | 1.3 | 37 MB | 2,900 |
+| Get | 33,400 | 4.2 | 28 MB | 840 |
+
+That is about 0.1 ms for each packet, whatever it holds, and a packet may hold 60,000 bytes. The links were nearly empty: a host received 5 MB/s. **So the thing to cut is packets, and not bytes or waits.**
+
+### Why the last were last
+
+They were the same few hosts in most steps, and they began on time. Each had the same work as the others, was never idle, and had a quarter of its time stolen, as did a typical host. But it moved only 3,000 to 3,600 packets a second, where a typical one moved 5,300.
+So they are slower machines, by about 1.6. That alone does not make them 3 to 8 times as late. They also moved more packets for the same bytes: the slowest had 22,500 in that step, and about 53,000 in the step of 17.6 s.
+
+A third run, with 22 s of compute in each step, shows where those come from. These are one host and one staging machine, while no rank is in a put or get:
+
+| | Connections | Packets a second | Share of one core |
+|---|--:|--:|--:|
+| A host, before its first step | 140 | 900 | 21% |
+| The same after it, while keepalives are due | 2,600 | 3,100 | 31% |
+| A staging machine before the ranks come | | 1,300 to 2,500 | 40% |
+| With idle ranks | 1,000 | 8,000 | 97% |
+| After a step, while keepalives are due | 17,400 | 26,000 | 123% |
+
+Idle ranks thus take a third of what a slow host can move, and with keepalives all of it. A waiting rank also pings its gateway more often, so delay presumably makes more packets, and those more delay. I did not trace that.
+I had expected the tail to come from flow control or from stolen time, and it came from neither.
+
+### What follows
+
+1. Gets are two thirds of the step. A host's readers should share connections and requests.
+2. The tail is a slow host that is kept busy by what its ranks send when they have nothing to say: pings, and keepalives on thousands of connections. One process should speak for a host.
+3. A put that is not in the tail is within twice the limit already.
