@@ -46,9 +46,9 @@ struct CommitBatch {
 struct Unaccepted {
   std::uint32_t first = 0;
   std::uint32_t count = 1;
-  // With none, nothing happened to them, and they must be stored again. Either a rank's first such
-  // put needs what only a Commit can bring, and goes alone. Or it follows one that failed: a seal
-  // waits for any failure of its rank, and other puts for one that may be retried.
+  // With none, nothing happened to them, and they must be stored again. That is so for all of a
+  // rank's puts that follow one which was not accepted. If its first has none, that needs stripes,
+  // or a check of lists, which only a Commit can bring.
   std::optional<Error> error{};
 };
 

@@ -1,5 +1,5 @@
 // Committing a batch, put by put. See protocol/batches.h.
-#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "core/budget/pools.h"
 #include "core/rules/put_rules.h"
@@ -8,9 +8,6 @@
 
 namespace sluice::core {
 namespace {
-
-// Which of a rank's later puts do not go ahead of one that was not accepted.
-enum class Holds : std::uint8_t { kSeal, kAll };
 
 class BatchJudge {
  public:
@@ -57,10 +54,7 @@ class BatchJudge {
     std::optional<Error> error{};
   };
 
-  [[nodiscard]] bool IsHeldBack() const {
-    const auto found = holds_.find(commit_.participant);
-    return found != holds_.end() && (commit_.seal || found->second == Holds::kAll);
-  }
+  [[nodiscard]] bool IsHeldBack() const { return failed_.contains(commit_.participant); }
 
   Verdict Try(Batched batched) {
     batched.part.follows = recorded_;
@@ -76,8 +70,7 @@ class BatchJudge {
   void Note(Verdict verdict, std::uint32_t puts) {
     const std::uint32_t first = std::exchange(next_, next_ + puts);
     if (verdict.accepted) return;
-    const bool is_final = verdict.error && !IsRetryable(verdict.error->code);
-    holds_[commit_.participant] = is_final ? Holds::kSeal : Holds::kAll;
+    failed_.insert(commit_.participant);
     context_.unaccepted.push_back({first, puts, std::move(verdict.error)});
   }
 
@@ -113,7 +106,7 @@ class BatchJudge {
   Commit commit_;  // Of the put whose turn it is.
   bool recorded_ = false;
   std::uint32_t next_ = 0;
-  boost::container::flat_map<Rank, Holds> holds_;
+  boost::container::flat_set<Rank> failed_;  // Their later puts are held back.
 };
 
 }  // namespace

@@ -34,6 +34,22 @@ bool AreCutAlike(const CutArray& one, const CutArray& other) {
          one.cutting->part.box == other.cutting->part.box;
 }
 
+// The digest of the layout that each of its puts has alone.
+void ForEachLayout(const Boxes& series, const auto& visit) {
+  for (const Cutting& cutting : series.cuttings) {
+    Bytes outline = HeadOf(cutting.part);
+    const std::size_t head = outline.size();
+    for (const ArrayRun& run : cutting.part.runs) {
+      for (std::uint32_t array = run.first_array; array < run.end_array(); ++array) {
+        outline.resize(head);
+        codec::Writer(outline).Write(
+            std::pair(std::size_t{1}, ArrayRun{array, 1, run.element_bytes}));
+        visit(DigestOf(outline));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::uint64_t CountArrays(const Boxes& boxes) {
@@ -52,27 +68,29 @@ std::pair<Boxes, Boxes> SplitSeries(const Boxes& series, std::uint32_t puts) {
 
 Digest SumOfPuts(const Boxes& series) {
   Digest sum;
-  for (const Cutting& cutting : series.cuttings) {
-    Bytes outline = HeadOf(cutting.part);
-    const std::size_t head = outline.size();
-    for (const ArrayRun& run : cutting.part.runs) {
-      for (std::uint32_t array = run.first_array; array < run.end_array(); ++array) {
-        outline.resize(head);
-        codec::Writer(outline).Write(
-            std::pair(std::size_t{1}, ArrayRun{array, 1, run.element_bytes}));
-        sum = CutWith(sum, DigestOf(outline));
-      }
-    }
-  }
+  ForEachLayout(series, [&](const Digest& layout) { sum = CutWith(sum, layout); });
   return sum;
 }
 
+bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout) {
+  bool found = false;
+  for (const Batches::Series& series : staged.contents.batches.series) {
+    const Put& first = staged.contents.puts[series.put];
+    if (first.participant != rank) continue;
+    ForEachLayout(staged.tiles().BoxesAt(first.slot),
+                  [&](const Digest& own) { found = found || own == layout; });
+  }
+  return found;
+}
+
 std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes) {
-  if (boxes.listing || !boxes.Suit(staged.declaration())) return std::nullopt;
+  if (boxes.listing) return std::nullopt;
   const Cutting& cutting = boxes.cuttings.front();
+  const Box box = cutting.BoxAt(0);
+  if (box.start.size() >= staged.tiles().axes()) return std::nullopt;
   std::optional<std::uint32_t> put;
   staged.tiles().ForEachOverlap(
-      cutting.first_array(), cutting.first_array() + 1, cutting.BoxAt(0),
+      cutting.first_array(), cutting.first_array() + 1, box,
       [&](Tiling::Slot slot, const Patch& /*patch*/) { put = staged.PutAt(slot); });
   if (!put || staged.contents.batches.FindSeries(*put) == nullptr) return std::nullopt;
 

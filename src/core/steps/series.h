@@ -26,6 +26,9 @@ struct HeldPut {
 // The puts of one of the step's series that have these boxes, an array each.
 [[nodiscard]] std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes);
 
+// Whether the rank has a put of this layout in a series. It walks over all the step's series.
+[[nodiscard]] bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout);
+
 // Whether they have these digests: `first`, and then those of a Member's `series`.
 [[nodiscard]] bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t first,
                                ByteView others);

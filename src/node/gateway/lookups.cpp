@@ -11,6 +11,7 @@
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
 #include "core/steps/runs.h"
+#include "core/steps/series.h"
 #include "core/steps/skips.h"
 #include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
@@ -72,12 +73,17 @@ bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
          put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
+// The same for a put in a series. That takes a search, so only a put that would be held up asks.
+bool RepeatsSeries(const core::StagedStep& staged, const wire::Begin& begin) {
+  return begin.outline && core::HasInSeries(staged, begin.participant, begin.outline->layout);
+}
+
 // Then it is for the ledger to judge. That has no clock, so a seal that is to wait does so here.
 bool MayAddNothing(const core::StagedStep& staged, const wire::Begin& begin,
                    const core::Putter& putter, const core::Objection& objection) {
   if (staged.repeats.awaited || (putter.unnamed_script && core::IsMixed(staged))) return true;
   if (begin.seals && objection.patience > Timeout()) return false;
-  if (begin.outline) return NeedsNoBytes(staged, *begin.outline);
+  if (begin.outline) return NeedsNoBytes(staged, *begin.outline) || RepeatsSeries(staged, begin);
   return !begin.declare.declaration &&
          std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
 }
@@ -262,14 +268,16 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
       .generation = staged.generation,
       .index = state_.index,
       .may_be_repeat = !begin.outline && !staged.contents.puts.empty()};
+  Status fits;
   if (!grant.repeat_only && begin.outline) {
-    if (Status fits = core::CheckStillFits(state_, staged, begin.outline->bytes, begin.unrefused);
-        !fits) {
-      if (!IsRetryable(fits.error().code)) return std::move(fits.error());
-      return wire::Grant{.refusal = std::move(fits.error())};  // Waiting alone would not help.
-    }
+    fits = core::CheckStillFits(state_, staged, begin.outline->bytes, begin.unrefused);
   }
   const bool waits = core::PutsWait(staged);
+  if (!grant.repeat_only && (!fits || waits)) grant.repeat_only = RepeatsSeries(staged, begin);
+  if (!grant.repeat_only && !fits) {
+    if (!IsRetryable(fits.error().code)) return std::move(fits.error());
+    return wire::Grant{.refusal = std::move(fits.error())};  // Waiting alone would not help.
+  }
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
   const bool wakes =
       staged.fill.expired ||

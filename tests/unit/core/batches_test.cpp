@@ -7,6 +7,7 @@
 #include "core/steps/lists.h"
 #include "core/steps/plans.h"
 #include "geometry/box.h"
+#include "node/gateway/lookups.h"
 #include "protocol/listing.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
@@ -205,20 +206,15 @@ class Twins {
       calls.push_back({.rank = rank, .seal = true, .author = author});
   }
 
-  // As a client would: nothing follows a put that it must try again, and no seal follows a failure.
+  // Each rank stops at its first put that is not accepted.
   std::vector<std::string_view> PutInTurn(Step step, std::span<const Call> calls) {
     std::vector<std::string_view> verdicts;
     std::set<Rank> failed;
-    std::set<Rank> waiting;
     for (const Call& call : calls) {
-      if (waiting.contains(call.rank) || (call.seal && failed.contains(call.rank))) {
-        waiting.insert(call.rank);
-        verdicts.push_back(kAgain);
-        continue;
-      }
-      const core::Outcome outcome = alone_.rig.Apply(kStream, alone_.Alone(step, call));
-      if (verdicts.emplace_back(VerdictOf(outcome)) == kAccepted) continue;
-      (outcome.error && !IsRetryable(outcome.error->code) ? failed : waiting).insert(call.rank);
+      verdicts.push_back(failed.contains(call.rank)
+                             ? kAgain
+                             : VerdictOf(alone_.rig.Apply(kStream, alone_.Alone(step, call))));
+      if (verdicts.back() != kAccepted) failed.insert(call.rank);
     }
     return verdicts;
   }
@@ -233,14 +229,25 @@ class Twins {
     ASSERT_EQ(verdicts, PutInTurn(step, calls));
     for (const std::string_view verdict : verdicts) ++reached_[std::string(verdict)];
     if (std::set(verdicts.begin(), verdicts.end()).size() > 1) ++reached_["partly accepted"];
-    if (const auto again = std::ranges::find(verdicts, kAgain); again != verdicts.end()) {
-      return PutAlone(step, calls[again - verdicts.begin()]);
+    for (std::size_t put = 0; put < calls.size(); ++put) {
+      if (verdicts[put] == kAgain && rng_.Percent(50)) PutAlone(step, calls[put]);
     }
     if (std::cmp_less(std::ranges::count(verdicts, kAccepted), calls.size()) || !rng_.Percent(30))
       return;
     // Its answer was lost.
     const auto repeated = VerdictsOf(batched_.rig.Apply(kStream, batch), calls.size());
     EXPECT_EQ(repeated, PutInTurn(step, calls));
+  }
+
+  // To a put that could repeat one of a series. For others, the ledger may be the one to refuse.
+  static bool GatewayObjects(const Site& site, Step step, const Call& call) {
+    if (call.layout.empty() || call.layout[0].box.start[0] != 8 * call.rank ||
+        call.layout.back().first_array + call.layout.back().arrays > call.layout[0].first_array + 1)
+      return false;
+    wire::Begin begin{kStream, site.rig.StreamOf(kStream).epoch(), {step}, call.rank};
+    begin.outline = {call.packed().value().digest, core::BytesOf(call.layout)};
+    begin.author = call.author;
+    return node::Lookups(site.rig.state()).ObjectionTo(begin).has_value();
   }
 
   void PutAlone(Step step, const Call& call) {
@@ -254,6 +261,7 @@ class Twins {
       if (outcome.to_check) outcome = site.rig.Apply(kStream, commit);
       return std::pair(VerdictOf(outcome), commit.checked);
     };
+    EXPECT_EQ(GatewayObjects(batched_, step, call), GatewayObjects(alone_, step, call));
     const auto verdict = put(alone_);
     EXPECT_EQ(put(batched_), verdict);
     if (verdict.second) ++reached_["lists checked"];
@@ -352,9 +360,7 @@ class ManyVariables : public testing::Test {
   std::vector<std::string_view> Send(const core::CommitBatch& batch, std::size_t puts) {
     return VerdictsOf(site_.rig.Apply(kStream, batch), puts);
   }
-  static std::vector<std::string_view> All(std::size_t puts, std::string_view verdict = kAccepted) {
-    return {puts, verdict};
-  }
+  static std::vector<std::string_view> All(std::size_t puts) { return {puts, kAccepted}; }
 
   Site site_;
 };
@@ -419,7 +425,7 @@ TEST_F(ManyVariables, AMalformedSeriesChangesNothing) {
     core::CommitBatch batch = site_.Together(0, Calls(0, 0, 4));
     flaw(batch.members.at(0));
     const std::size_t puts = batch.members[0].puts();
-    EXPECT_EQ(Send(batch, puts), All(puts, "invalid_argument"));
+    EXPECT_EQ(Send(batch, puts).front(), "invalid_argument");
   }
   EXPECT_TRUE(staged.contents.puts.empty());
 }

@@ -29,6 +29,8 @@ struct Habit {
   std::uint64_t box_bytes = 1;
   std::size_t attributes = 0;  // Of each array.
   std::size_t subscribers = 0;
+  bool batches = false;  // A put for each array. Otherwise only the first array is put.
+  bool condenses = true;
 };
 
 void PrintTo(const Habit& habit, std::ostream* out) { *out << habit.name; }
@@ -54,6 +56,23 @@ Declaration DeclarationFor(const Habit& habit) {
   return declaration;
 }
 
+core::Outcome PutBatch(Rig& rig, const Habit& habit, const std::string& stream, core::Commit all,
+                       core::Layout layout) {
+  std::vector<core::Member> members;
+  for (std::uint32_t array = 0; array < habit.arrays; ++array) {
+    for (core::Patch& patch : layout) patch.first_array = array;
+    members.push_back({all.participant, array + 1 == habit.arrays, core::Pack(layout), all.contents,
+                       array * core::BytesOf(layout)});
+  }
+  if (habit.condenses) members = core::Condense(std::move(members));
+  core::Outcome outcome =
+      rig.Apply(stream, core::CommitBatch{all.step, all.generation, std::move(all.placement),
+                                          std::move(all.receipts), all.as_of, all.declared,
+                                          std::move(members)});
+  EXPECT_TRUE(outcome.unaccepted.empty());
+  return outcome;
+}
+
 core::Outcome Put(Rig& rig, const Habit& habit, const std::string& stream, Step step, Rank rank) {
   const std::uint64_t shift = habit.wanders ? (rank == 0 ? step : step / 2) % 3 : 0;
   core::Layout layout;
@@ -64,7 +83,9 @@ core::Outcome Put(Rig& rig, const Habit& habit, const std::string& stream, Step 
     box.count[1] = habit.box_bytes;
     core::Append(layout, 0, 1, box);
   }
-  core::Commit commit = rig.Store(stream, {step, rank, 0, core::BytesOf(layout)});
+  core::Commit commit = rig.Store(
+      stream, {step, rank, 0, core::BytesOf(layout) * (habit.batches ? habit.arrays : 1)});
+  if (habit.batches) return PutBatch(rig, habit, stream, std::move(commit), std::move(layout));
   commit.layout = core::Pack(layout);
   commit.placement.value().put = PutId{~static_cast<std::uint64_t>(commit.placement.value().put)};
   return rig.Apply(stream, commit);
@@ -144,6 +165,9 @@ INSTANTIATE_TEST_SUITE_P(
         Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
         Habit{.name = "many_subscribers", .streams = 4, .steps = 40, .subscribers = 33},
         Habit{.name = "new_subscribers", .streams = 40, .steps = 1, .subscribers = 33},
+        Habit{.name = "series", .ranks = 65, .arrays = 130, .batches = true},
+        Habit{.name = "short_series", .ranks = 1030, .arrays = 3, .batches = true},
+        Habit{.name = "no_series", .ranks = 33, .arrays = 33, .batches = true, .condenses = false},
         Habit{.name = "many_streams", .streams = 500},
         Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
     testing::PrintToStringParamName());
