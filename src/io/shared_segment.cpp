@@ -49,7 +49,11 @@ SharedSegment AttachFirst(const Descriptor& list, std::size_t bytes) {
 }  // namespace
 
 // ThreadSanitizer does not see shmdt, and would take the next segment at that address for this one.
-void DetachSegment::operator()(std::byte* memory) const { munmap(memory, bytes); }
+// It forgets only whole pages.
+void DetachSegment::operator()(std::byte* memory) const {
+  const auto page = static_cast<std::size_t>(getpagesize());
+  munmap(memory, (bytes + page - 1) / page * page);
+}
 
 SharedSegment ShareSegment(const Descriptor& list, std::size_t bytes, std::uint64_t mark) {
   if (SharedSegment listed = AttachFirst(list, bytes)) return listed;
