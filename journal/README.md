@@ -123,6 +123,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Packets](packets.md) | Small reads for one node leave together |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Nothing that three runs can show |
+| [What earlier releases added and mended](earlier-releases.md) | The part of their changelogs that needs nothing of users |
 
 ## Memory and flash
 
@@ -216,6 +217,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [An outside check of the promises](promises-checked-0.4.0.md) | Each promise of 0.4.0, against a record of over a million calls under faults |
 | [A newcomer's trial](newcomer-trial.md) | Three tasks from the manual alone, and what was mended |
 | [Runs at full size](full-size.md) | The 2 TB step, and a mesh of 20,480 producers, between machines |
+| [Where the time goes](where-the-time-goes.md) | At full size the hosts are busy with packets, and the tail is a slow host's idle traffic |
 | [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
 | [A soak after the rules for room](soak-after-the-rules-for-room.md) | Twelve failures in 30,000 seeds |
 | [The final checks of 0.5.0](final-checks-0.5.0.md) | A record of calls, the simulator, and thousands of ranks under faults |
