@@ -9,6 +9,7 @@ import socket
 import socketserver
 import struct
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -165,3 +166,14 @@ def test_a_dead_clusters_file_and_address_are_named(tmp_path: Path) -> None:
     with pytest.raises(errors.UnavailableError, match=re.escape(str(stale))) as failure:
         sluice.connect(stale, timeout=1)
     assert any(node in str(failure.value) for node in json.loads(stale.read_text())["founders"])
+
+
+def test_a_package_for_another_python_says_so(tmp_path: Path) -> None:
+    package = shutil.copytree(Path(sluice.__file__).parent, tmp_path / "sluice")
+    (extension,) = package.glob("_native.*.so")
+    extension.rename(package / "_native.cpython-39-x86_64-linux-gnu.so")
+    imported = subprocess.run(
+        [sys.executable, "-c", "import sluice"], cwd=tmp_path, capture_output=True, check=False
+    )
+    last_line = imported.stderr.decode().splitlines()[-1]
+    assert "built for cpython-39-x86_64-linux-gnu, and this Python is cpython-3" in last_line
