@@ -45,6 +45,7 @@ Row ListedRow(const ArraySpec& array) {
   if (array.keep_bits > 0) notes.push_back(fmt::format("keeps {} bits", array.keep_bits));
   if (array.convertible) notes.emplace_back("convertible");
   if (array.shared) notes.emplace_back("shared");
+  if (array.fixed) notes.emplace_back("fixed");
   return {Escaped(array.name),
           std::string(DTypeName(array.dtype)),
           fmt::format("({})", fmt::join(axes, ", ")),
@@ -76,7 +77,8 @@ ordered_json ListedJson(const ArraySpec& array) {
           {"units", array.units},
           {"keep_bits", array.keep_bits > 0 ? ordered_json(array.keep_bits) : ordered_json()},
           {"convertible", array.convertible},
-          {"shared", array.shared}};
+          {"shared", array.shared},
+          {"fixed", array.fixed}};
 }
 
 std::string TableOfListed(Row heading, const auto& items) {

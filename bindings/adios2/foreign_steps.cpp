@@ -6,7 +6,8 @@ namespace sluice::adios {
 namespace {
 
 Variable VariableFor(const ArraySpec& array) {
-  const DType shown = array.dtype == DType::kBool ? DType::kUint8 : TypeToGet(array);
+  const DType shown =
+      SizeOf(array.dtype) == 1 && !IsInteger(array.dtype) ? DType::kUint8 : TypeToGet(array);
   std::string type;
 #define SLUICE_TRY_TYPE(T)                                                          \
   if (!std::is_same_v<T, long double> && DTypeFor(adios2::GetType<T>()) == shown) { \

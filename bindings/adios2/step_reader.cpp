@@ -294,8 +294,9 @@ void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
   }
   for (std::size_t axis = 0; axis < box.start.size(); ++axis) box.start[axis] += whole.start[axis];
   const ArraySpec* const array = SpecOf(about.name);
-  const bool is_bool = array != nullptr && array->dtype == DType::kBool;
-  const DType dtype = is_bool ? DType::kBool : DTypeFor(about.type);
+  const bool shown_as_bytes =
+      array != nullptr && (array->dtype == DType::kBool || array->dtype == DType::kText);
+  const DType dtype = shown_as_bytes ? array->dtype : DTypeFor(about.type);
   const Memory memory = MemoryOf(box.count, wanted.larger_memory, SizeOf(dtype));
   targets_.push_back({about.name, std::move(box), dtype,
                       static_cast<std::byte*>(data) + memory.offset, memory.strides});

@@ -127,7 +127,7 @@ Timeout ToTimeout(std::int64_t timeout_ms) {
 }
 
 DType ToDType(sluice_dtype dtype, std::string_view name) {
-  if (dtype < SLUICE_INT8 || dtype > SLUICE_BOOL) {
+  if (dtype < SLUICE_INT8 || dtype > SLUICE_TEXT) {
     throw std::invalid_argument(fmt::format("{}: {} is not an element type", Quoted(name), dtype));
   }
   return static_cast<DType>(dtype);

@@ -205,6 +205,14 @@ sluice_code sluice_step_convertible(const sluice_step* step, const char* array, 
   });
 }
 
+sluice_code sluice_step_fixed(const sluice_step* step, const char* array, bool* fixed) {
+  return Guard([&] {
+    return IndexOf(step, array).map([&](std::size_t index) {
+      *Required(fixed, "place for the answer") = step->step.declaration().arrays[index].fixed;
+    });
+  });
+}
+
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count) {
   return Guard([&] {

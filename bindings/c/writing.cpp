@@ -75,6 +75,7 @@ sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
     } else {
       spec.attributes = std::move(edited.arrays[index].attributes);
       spec.shared = edited.arrays[index].shared;
+      spec.fixed = edited.arrays[index].fixed;
       edited.arrays[index] = std::move(spec);
     }
   });
@@ -116,6 +117,11 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared) {
   return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).shared = shared; });
+}
+
+sluice_code sluice_declaration_set_fixed(sluice_declaration* declaration, const char* array,
+                                         bool fixed) {
+  return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).fixed = fixed; });
 }
 
 sluice_code sluice_declaration_set_convertible(sluice_declaration* declaration, const char* array,

@@ -2,13 +2,14 @@
 #
 # The lines between `!<` and `!>` are repeated for each of these that they mention:
 #   @dtype@             an element type, which is declared as @type@
+#   @number@            the same, but for text
 #   @start@, @other@    a form of an optional list of numbers: see sluice_arguments. It is declared
 #                       with the kind list_@start@ and with @start_optional@, and a statement that
 #                       uses it begins with @if_start@(NAME).
-set(dtypes int8 int16 int32 int64 float32 float64 complex64 complex128 bool)
+set(dtypes int8 int16 int32 int64 float32 float64 complex64 complex128 bool text)
 set(types "integer(c_int8_t)" "integer(c_int16_t)" "integer(c_int32_t)" "integer(c_int64_t)"
           "real(c_float)" "real(c_double)" "complex(c_float_complex)" "complex(c_double_complex)"
-          "logical(c_bool)")
+          "logical(c_bool)" "character(*)")
 
 function(sluice_repeat_for_forms block list)
   set(text "${${block}}")
@@ -33,9 +34,13 @@ function(sluice_repeat lines result)
   sluice_repeat_for_forms(lines start optional required wide)
   sluice_repeat_for_forms(lines other optional required)
   set(copies "${lines}")
-  if(lines MATCHES "@dtype@")
+  if(lines MATCHES "@dtype@|@number@")
     set(copies "")
     foreach(dtype type IN ZIP_LISTS dtypes types)
+      if(dtype STREQUAL "text" AND lines MATCHES "@number@")
+        continue()
+      endif()
+      set(number ${dtype})
       string(CONFIGURE "${lines}" copy @ONLY)
       string(APPEND copies "${copy}")
     endforeach()

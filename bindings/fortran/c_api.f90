@@ -383,6 +383,17 @@ module sluice_c_api
       type(c_ptr), value :: declaration, array
       logical(c_bool), value :: shared
     end function
+    integer(c_int) function c_set_fixed(declaration, array, fixed) &
+        bind(c, name="sluice_declaration_set_fixed")
+      import
+      type(c_ptr), value :: declaration, array
+      logical(c_bool), value :: fixed
+    end function
+    integer(c_int) function c_fixed(step, array, fixed) bind(c, name="sluice_step_fixed")
+      import
+      type(c_ptr), value :: step, array
+      logical(c_bool), intent(out) :: fixed
+    end function
     integer(c_int16_t) function c_to_float16(number) bind(c, name="sluice_to_float16")
       import
       real(c_double), value :: number

@@ -5,8 +5,8 @@ import sys
 import xarray
 
 equator = xarray.open_zarr(sys.argv[1]).sel(lat=0).isel(lon=0).load()
-for step in equator.step:
-    day = equator.sel(step=step)
+for time in equator.time:
+    day = equator.sel(time=time)
     print(
         f"{day.time.dt.date.item()}: {day.step_count.item()} hours, mean {day.sst.item():.2f},"
         f" from {day.sst_min.item():.2f} to {day.sst_max.item():.2f}"

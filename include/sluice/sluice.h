@@ -84,7 +84,8 @@ enum {
   SLUICE_COMPLEX128 = 11,
   SLUICE_FLOAT16 = 12,
   SLUICE_BFLOAT16 = 13,
-  SLUICE_BOOL = 14
+  SLUICE_BOOL = 14,
+  SLUICE_TEXT = 15  // One byte of text, which runs along the last axis.
 };
 
 // The bits of the nearest such float, as for a fill value. Past the largest, that is infinity.
@@ -160,7 +161,7 @@ typedef struct sluice_declaration sluice_declaration;
 sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration);
 void sluice_declaration_free(sluice_declaration* declaration);
 // Copies everything that `array` points to. A name that is already there is replaced in place, and
-// keeps its attributes and whether it is shared.
+// keeps its attributes and whether it is shared or fixed.
 sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
                                          const sluice_array* array);
 sluice_code sluice_declaration_add_consumers(sluice_declaration* declaration, const char* group,
@@ -179,6 +180,10 @@ sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, 
 // Any number of ranks may then put the array, each of them whole and with the same bytes.
 sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
                                           bool shared);
+// It then has the same values in every step until a rewind. Each writer puts its part once, and
+// keeps a copy for the later steps.
+sluice_code sluice_declaration_set_fixed(sluice_declaration* declaration, const char* array,
+                                         bool fixed);
 // Puts and gets may then use any type of real floats, whichever of those the array holds.
 sluice_code sluice_declaration_set_convertible(sluice_declaration* declaration, const char* array,
                                                bool convertible);
@@ -345,6 +350,7 @@ sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sl
 // The bits of mantissa that the array was rounded to, or 0 if it was not.
 sluice_code sluice_step_keep_bits(const sluice_step* step, const char* array, uint32_t* bits);
 sluice_code sluice_step_convertible(const sluice_step* step, const char* array, bool* convertible);
+sluice_code sluice_step_fixed(const sluice_step* step, const char* array, bool* fixed);
 // The attributes of an array, or with NULL of the step. They live as long as `step`.
 sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
                                    const sluice_attribute** attributes, size_t* count);

@@ -47,6 +47,7 @@ bool IsNan(const Json& value) { return value.is_number_float() && std::isnan(val
 
 // As NumPy writes it: "<f4". Its kind is the first letter of its name.
 std::string TypeCode(DType dtype) {
+  if (dtype == DType::kText) return "|S1";
   return fmt::format("{}{}{}", SizeOf(dtype) == 1 ? '|' : '<', DTypeName(dtype).front(),
                      SizeOf(dtype));
 }
@@ -66,10 +67,11 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
 Status WriteEmptyChunks(const fs::path& folder, const Manifest& manifest, std::size_t array) {
   const auto keys = EmptyChunksOf(manifest, array).value_or(std::vector<std::string>());
   if (keys.empty()) return {};
-  const Bytes mark = manifest.FormOf(array).fill;
-  Bytes chunk(geometry::Elements(ChunkShapeOf(manifest, array)) * mark.size());
-  FillWith(mark, chunk);
-  const ByteView stored = IsCompressed(manifest, array) ? Compress(chunk, mark.size()) : chunk;
+  const ZarrForm form = manifest.FormOf(array);
+  Bytes chunk(geometry::Elements(ChunkShapeOf(manifest, array)) * SizeOf(form.dtype));
+  FillWith(form.fill, chunk);
+  const ByteView stored =
+      IsCompressed(manifest, array) ? Compress(chunk, SizeOf(form.dtype)) : chunk;
   Status status;
   for (const std::string& key : keys) {
     if (status) status = Save(folder / key, stored);
@@ -181,8 +183,9 @@ ZarrNode DescribeArray(const Manifest& manifest, std::size_t array) {
 Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
   const fs::path folder = step_folder / FileNameFor(manifest.declaration.arrays[array].name);
   if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
-  const Status filled =
-      manifest.hidden_marks.contains(array) ? WriteEmptyChunks(folder, manifest, array) : Status();
+  const bool shows_no_fill = manifest.hidden_marks.contains(array) ||
+                             manifest.declaration.arrays[array].dtype == DType::kText;
+  const Status filled = shows_no_fill ? WriteEmptyChunks(folder, manifest, array) : Status();
   return filled.and_then([&] { return WriteNode(folder, DescribeArray(manifest, array)); });
 }
 

@@ -62,6 +62,7 @@ std::uint64_t DrawMark(std::uint64_t fingerprint) {
 }
 
 ZarrForm ZarrForm::For(const ArraySpec& array, bool has_holes, std::uint64_t drawn) {
+  if (array.dtype == DType::kText) return {array.dtype};
   const std::vector<Bytes> marks = packing::StoredMarks(array);
   if (!marks.empty() && array.dtype != DType::kBool) return AsZarrHoldsIt(array.dtype, marks[0]);
   const ZarrForm form = WithoutOwnMark(array, has_holes, drawn);

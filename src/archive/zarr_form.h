@@ -26,6 +26,7 @@ struct ZarrForm {
   // and bool may use every value of their type, so with holes they are stored twice as wide, which
   // leaves a value over. Those of 64 bits get `drawn`. Zarr lacks bfloat16, which becomes float32.
   // So does scaled float16 with no mark but NaN, which xarray would scale in float16.
+  // Text has no fill value: its holes are NULs, which end it.
   [[nodiscard]] static ZarrForm For(const ArraySpec& array, bool has_holes, std::uint64_t drawn);
   // What it has in a folder that records none, as those of releases up to 0.4.0.
   [[nodiscard]] static ZarrForm Unrecorded(const ArraySpec& array, bool has_holes,

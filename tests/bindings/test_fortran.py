@@ -76,6 +76,7 @@ def build(
         "workers",
         "precision",
         "thin",
+        "texts",
         "buffered",
         "null_lists",
     ],

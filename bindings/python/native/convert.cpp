@@ -77,6 +77,7 @@ ArraySpec ToArraySpec(py::handle array) {
   spec.units = ToText(array.attr("units"), "units");
   spec.attributes = ToAttributes(array.attr("_attributes"));
   spec.shared = array.attr("shared").cast<bool>();
+  spec.fixed = array.attr("fixed").cast<bool>();
   spec.convertible = array.attr("convertible").cast<bool>();
   if (const py::object bits = array.attr("keep_bits"); !bits.is_none()) {
     spec.keep_bits = ToUint32(bits, "keep_bits");
@@ -160,8 +161,8 @@ DType ToDType(py::handle dtype, std::string_view array) {
     if (DTypeName(DType{number}) == name) return DType{number};
   }
   Raise({Code::kInvalidArgument, fmt::format("array '{}' has type {}: use bool, an integer type, "
-                                             "float16, bfloat16, float32, float64, complex64 or "
-                                             "complex128, in native byte order",
+                                             "text, float16, bfloat16, float32, float64, complex64 "
+                                             "or complex128, in native byte order",
                                              array, name)});
 }
 
@@ -191,14 +192,15 @@ py::object FromDeclaration(const Declaration& declaration, const py::object& dec
                            const py::object& make) {
   py::list arrays;
   for (const ArraySpec& spec : declaration.arrays) {
-    arrays.append(Call(decode_array,
-                       py::make_tuple(FromBytes(spec.fill), FromText(spec.name),
-                                      DTypeName(spec.dtype), spec.shape),
-                       py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
-                                "attrs"_a = FromAttributes(spec.attributes),
-                                "shared"_a = spec.shared, "convertible"_a = spec.convertible,
-                                "keep_bits"_a = spec.keep_bits > 0 ? std::optional(spec.keep_bits)
-                                                                   : std::nullopt)));
+    arrays.append(
+        Call(decode_array,
+             py::make_tuple(FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype),
+                            spec.shape),
+             py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
+                      "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared,
+                      "fixed"_a = spec.fixed, "convertible"_a = spec.convertible,
+                      "keep_bits"_a =
+                          spec.keep_bits > 0 ? std::optional(spec.keep_bits) : std::nullopt)));
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;

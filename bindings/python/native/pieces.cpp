@@ -32,6 +32,7 @@ std::optional<DType> PlainDType(const Py_buffer& buffer) {
   if (format == "e") return DType::kFloat16;
   if (format == "?") return DType::kBool;
   if (format.ends_with("H:bfloat16:}") && buffer.itemsize == 2) return DType::kBfloat16;
+  if (format == "1s" || format == "s" || format == "c") return DType::kText;
   if (format == "Zf") return DType::kComplex64;
   if (format == "Zd") return DType::kComplex128;
   const std::size_t at = std::string_view("bBhHiIlLqQ").find(format);
@@ -40,6 +41,12 @@ std::optional<DType> PlainDType(const Py_buffer& buffer) {
   static constexpr std::array kUnsigned{DType::kUint8, DType::kUint16, DType::kUint32,
                                         DType::kUint64};
   return (at % 2 == 0 ? kSigned : kUnsigned).at(std::countr_zero<std::size_t>(buffer.itemsize));
+}
+
+// Whole texts, rather than single bytes of them.
+bool HoldsTexts(const Py_buffer& buffer) {
+  const std::string_view format = buffer.format;
+  return format.ends_with('w') || (format.ends_with('s') && buffer.itemsize > 1);
 }
 
 // Subclasses count, such as that of numpy.ma.masked, and so do lists that hold one. Going by name
@@ -119,6 +126,9 @@ py::memoryview ViewOf(py::handle data, P& piece) {
     if (IsMasked(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim) || HidesAny(values)) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
+    }
+    if (HoldsTexts(*PyMemoryView_GET_BUFFER(view.ptr()))) {
+      return {Call(Import("sluice._element_types", "as_letters"), py::make_tuple(values))};
     }
     piece.dims = DimsOf(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim, array);
     return view;

@@ -72,6 +72,8 @@ class Array:
     units: str
     shared: bool
     """Any number of ranks may put it, each of them whole and with the same bytes."""
+    fixed: bool
+    """It has the same values in every step until a rewind, so each writer puts its part once."""
     convertible: bool
     """Puts and reads may use any type of real floats, whichever of those it holds."""
     keep_bits: int | None
@@ -92,6 +94,7 @@ class Array:
         shared: bool = False,
         keep_bits: int | None = None,
         convertible: bool = False,
+        fixed: bool = False,
     ) -> None:
         if isinstance(keep_bits, bool) or keep_bits == 0:
             raise InvalidArgumentError(
@@ -107,15 +110,20 @@ class Array:
             dims=(dims,) if isinstance(dims, str) else tuple(() if dims is None else dims),
             units=units,
             shared=bool(shared),
+            fixed=bool(fixed),
             keep_bits=keep_bits,
             convertible=bool(convertible),
             _attributes=encode_all(attrs),
         )
         vars(self)["_fill"] = b"" if fill is None else self._encode(fill)
+        if element_type == "text":  # So a text may be shorter than its axis.
+            vars(self)["_fill"] = b"\0"
 
     @property
     def fill(self) -> np.number[Any] | None:
-        """What holes read as."""
+        """What holes read as. Those of text are empty."""
+        if self.element_type == "text":
+            return None
         widened = self._fill.rjust(self.dtype.itemsize, b"\0")  # A bfloat16 is a float32's top.
         return np.frombuffer(widened, self.dtype)[0] if self._fill else None
 
@@ -161,6 +169,8 @@ class Array:
             # NumPy would compare its own numbers with the limits after rounding both.
             whole = int(fill) if -math.inf < fill < math.inf else None
             return whole is not None and limits.min <= whole <= limits.max and bool(fill == whole)
+        if self.element_type == "text":
+            return fill in ("", b"", "\0", b"\0")
         if self.dtype.kind == "b":
             return fill in (0, 1)
         if self.dtype.kind not in "fc":

@@ -59,6 +59,11 @@ class Variable:
         return self._array.keep_bits
 
     @property
+    def fixed(self) -> bool:
+        """Whether it has the same values in every step until a rewind."""
+        return self._array.fixed
+
+    @property
     def ndim(self) -> int:
         return len(self.shape)
 

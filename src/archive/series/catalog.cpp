@@ -40,6 +40,8 @@ class Names {
     return name;
   }
 
+  void Reserve(const std::string& name) { variables_.insert(name); }
+
   std::string ForCoordinate(const ArraySpec& array) {
     std::string name = ForAxis(FileNameFor(array.name), array.shape[0]);
     while (!variables_.insert(name).second) name = ForAxis(name.append("_"), array.shape[0]);
@@ -68,7 +70,9 @@ Json SeriesJson(const Series& one) {
           {"is_field", one.is_field},
           {"descends", one.descends},
           {"misses_times", one.times.misses_some},
-          {"plain_units", TextJson(one.times.plain_units)}};
+          {"plain_units", TextJson(one.times.plain_units)},
+          {"fixed_sum", one.fixed_sum},
+          {"is_edition", one.is_edition}};
 }
 
 Series SeriesFrom(const Json& json, std::uint64_t mark) {
@@ -91,7 +95,9 @@ Series SeriesFrom(const Json& json, std::uint64_t mark) {
       .once_spanned = json.value("once_spanned", false),
       .is_field = json.value("is_field", true),
       .descends = json.value("descends", false),
-      .times = {json.value("misses_times", false), TextFrom(json.value("plain_units", Json("")))}};
+      .times = {json.value("misses_times", false), TextFrom(json.value("plain_units", Json("")))},
+      .fixed_sum = json.value("fixed_sum", std::uint64_t{}),
+      .is_edition = json.value("is_edition", false)};
 }
 
 Json RecipeJson(const Recipe& recipe) {
@@ -147,6 +153,9 @@ Status Series::CheckFits(const ArraySpec& now) const {
   if (now.dims != declared.dims) return changed("axes' names");
   if (now.units != declared.units) return changed("units");
   if (now.keep_bits != declared.keep_bits) return changed("keep_bits");
+  if (declared.fixed && !now.fixed) {
+    return Fail(Code::kConflict, "array {} was fixed in step {}", Quoted(now.name), since);
+  }
   if (now.fill != declared.fill) return changed("fill value");
   for (const char* name : packing::kDecodingAttributes) {
     const Attribute* const before = FindAttribute(declared.attributes, name);
@@ -162,22 +171,30 @@ Status Series::CheckFits(const ArraySpec& now) const {
 void Catalog::Add(std::vector<Series> met) {
   if (met.empty()) return;
   Names names(series);
+  names.Reserve(axis);
   for (Series& one : met) {
-    if (one.coordinate) one.dims = one.variables = {names.ForCoordinate(one.declared)};
+    if (one.coordinate && IsNamedAfterItsAxis(one.declared))
+      one.dims = one.variables = {names.ForCoordinate(one.declared)};
   }
   for (Series& one : met) {
-    if (one.coordinate || one.statistics.front() > Statistic::kMean) continue;
-    one.variables = {names.ForVariable(one.declared.name)};
+    if (!one.variables.empty() || one.statistics.front() > Statistic::kMean) continue;
+    const std::string& name = one.declared.name;
+    if (series.empty() && name == axis && axis != kStepAxis) {
+      one.variables = {axis};
+    } else {
+      one.variables = {
+          names.ForVariable(one.is_edition ? fmt::format("{}_from_{}", name, one.since) : name)};
+    }
   }
   for (Series& one : met) {
-    if (one.coordinate) continue;
+    if (!one.dims.empty()) continue;
     const auto derived = [&](std::string_view suffix) {
       return names.ForVariable(fmt::format("{}_{}", one.declared.name, suffix));
     };
     for (const Statistic each : std::span(one.statistics).subspan(one.variables.size())) {
       one.variables.push_back(derived(NameOf(each)));
     }
-    one.count_variable = derived(kStepCount);
+    if (!one.coordinate) one.count_variable = derived(kStepCount);
     for (const std::string& dim : DimensionsOf(one.declared)) {
       one.dims.push_back(names.ForAxis(FileNameFor(dim), one.declared.shape[one.dims.size()]));
     }
@@ -201,6 +218,14 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
   return variable;
 }
 
+const Series* Catalog::NextEditionOf(const Series& one) const {
+  if (!one.declared.fixed) return nullptr;
+  const auto next = std::ranges::find_if(series, [&](const Series& other) {
+    return other.is_edition && other.since > one.since && other.declared.name == one.declared.name;
+  });
+  return next != series.end() ? &*next : nullptr;
+}
+
 bool Catalog::InOnePeriod(Step one, Step other) const {
   const std::uint64_t span = recipe.period * recipe.every;
   const std::uint64_t shift = span - period_start % span;
@@ -214,7 +239,7 @@ Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
                      json.at("period_start"), json.at("mark"),
                      Each(json.at("attributes"), AttributeFrom),
                      Each(json.at("series"), series_from), json.value("id", std::uint64_t{}),
-                     json.value("has_begun", json.at("mark") != 0)});
+                     json.value("has_begun", json.at("mark") != 0), json.value("axis", kStepAxis)});
   });
 }
 
@@ -228,7 +253,8 @@ Status Catalog::Write(const std::filesystem::path& archive) {
                                           {"attributes", Each(attributes, AttributeJson)},
                                           {"series", Each(series, SeriesJson)},
                                           {"id", id},
-                                          {"has_begun", has_begun}});
+                                          {"has_begun", has_begun},
+                                          {"axis", axis}});
 }
 
 }  // namespace sluice::archive

@@ -22,7 +22,8 @@ inline constexpr const char* kStepCount = "step_count";
 struct Series {
   ArraySpec declared;  // In the first step that had it,
   Step since = 0;      // which is this one.
-  // It is named after its one axis, and so is stored once, with these values and no step axis.
+  // It is fixed, or named after its one axis. So it is stored once, with these values and no step
+  // axis. See stored_once.h.
   std::optional<Checksum> coordinate{};
   ZarrForm form{};
   Dims tile{};                          // The shape of a chunk, without the step axis.
@@ -35,10 +36,12 @@ struct Series {
   bool hides_mark = false;       // From Zarr, since readers would round its values to mask that.
   // It holds a time's bounds, so in place of a mean it gets the span of its steps.
   bool spans = false;
-  bool once_spanned = false;  // Release 0.5.0 began it, and did that with all bounds.
-  bool is_field = true;       // Otherwise it says when or where the fields are. See roles.h.
-  bool descends = false;      // Its least stored number is its greatest value.
-  Times times{};              // Of all the steps that have had it.
+  bool once_spanned = false;    // Release 0.5.0 began it, and did that with all bounds.
+  bool is_field = true;         // Otherwise it says when or where the fields are. See roles.h.
+  bool descends = false;        // Its least stored number is its greatest value.
+  Times times{};                // Of all the steps that have had it.
+  std::uint64_t fixed_sum = 0;  // A step with this one has the same values, if it is fixed.
+  bool is_edition = false;  // It has the later values of a fixed array that an earlier series has.
 
   [[nodiscard]] bool HasOnlyMeans() const { return statistics.back() == Statistic::kMean; }
   [[nodiscard]] Storage storage() const { return {declared, form}; }
@@ -57,12 +60,16 @@ struct Catalog {
   std::vector<Series> series{};  // In the order in which they were met.
   std::uint64_t id = 0;          // Of the folder. Release 0.4.0 drew none.
   bool has_begun = false;        // It has had a step, though that may have been taken back.
+  // Of the rows. It is named after the first step's time, if that has one.
+  std::string axis = kStepAxis;
 
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);
 
   // What a row holds of the series' statistic of that number.
   [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;
+  // Null unless a rewind has given that fixed array other values.
+  [[nodiscard]] const Series* NextEditionOf(const Series& one) const;
   [[nodiscard]] bool InOnePeriod(Step one, Step other) const;
   [[nodiscard]] bool EndsPeriod(Step step) const { return !InOnePeriod(step, step + recipe.every); }
 

@@ -3,6 +3,7 @@
 #include "archive/series/reduced_attributes.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/roles.h"
+#include "archive/series/stored_once.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
 #include "archive/series/valid_range.h"
@@ -17,8 +18,7 @@ namespace {
 
 // An axis of one place is a model's way to give the time, which changes.
 bool IsCoordinate(const ArraySpec& array) {
-  return array.dims == std::vector{array.name} && array.shape[0] > 1 &&
-         core::ArrayBytes(array) <= kBatchBytes;
+  return IsNamedAfterItsAxis(array) && array.shape[0] > 1 && core::ArrayBytes(array) <= kBatchBytes;
 }
 
 // Integers are widened if some are missing, or if no variable shows their type.
@@ -102,20 +102,29 @@ ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& ca
   return now;
 }
 
-Status CheckAgainst(const Catalog& catalog, const Series& series, SourceStep& step,
-                    std::size_t array, const Client& client) {
-  Status fits =
-      series.CheckFits(AsFolderKnowsIt(step.manifest().declaration.arrays[array], series, catalog));
-  if (!fits || !series.coordinate) return fits;
-  if (step.manifest().HasHoles(array)) {
+// Whether the step has other values of a fixed array, for which a further variable will do. A grid
+// or a coordinate would be taken for that of all rows.
+Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& step,
+                          std::size_t array, const Client& client) {
+  const ArraySpec& now = step.manifest().declaration.arrays[array];
+  const Status fits = series.CheckFits(AsFolderKnowsIt(now, series, catalog));
+  if (!fits || !series.coordinate) return fits.map([] { return false; });
+  const bool is_fixed = series.declared.fixed;
+  if (is_fixed && !now.shared && step.fixed_sum() != 0 && step.fixed_sum() == series.fixed_sum)
+    return false;
+  if (!is_fixed && step.manifest().HasHoles(array)) {
     return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
                 Quoted(series.declared.name));
   }
-  return GetWhole(step, array, series.form, client).and_then([&](const Bytes& values) -> Status {
-    if (ChecksumOf(values) == series.coordinate) return {};
-    return Fail(Code::kConflict,
-                "array {} is the coordinate of its axis, and has changed its values since step {}",
-                Quoted(series.declared.name), series.since);
+  return ChecksumOfValues(series, step, client).and_then([&](Checksum values) -> Result<bool> {
+    if (values == series.coordinate) {
+      series.fixed_sum = now.shared ? 0 : step.fixed_sum();
+      return false;
+    }
+    if (is_fixed && series.is_field && now.shape.size() < 2) return true;
+    return Fail(Code::kConflict, "array {} is {}, and has changed its values since step {}",
+                Quoted(series.declared.name), is_fixed ? "fixed" : "the coordinate of its axis",
+                series.since);
   });
 }
 
@@ -129,8 +138,20 @@ std::vector<Statistic> StatisticsOf(const Recipe& recipe, bool is_field, bool is
   return statistics;
 }
 
+// CDO takes the coordinate of the rows' axis for the time, whatever it holds.
+std::string AxisFor(const Declaration& step, const std::vector<Series>& met) {
+  Declaration taken{.attributes = step.attributes};
+  for (const Series& series : met) taken.arrays.push_back(series.declared);
+  const std::string axis = RecordAxisOf(taken).value_or(kStepAxis);
+  const bool is_reduced_away = std::ranges::any_of(met, [&](const Series& series) {
+    return series.declared.name == axis && series.statistics.front() > Statistic::kMean;
+  });
+  const bool is_free = FileNameFor(axis) == axis && axis != kStepCount && axis != "zarr.json";
+  return is_free && !is_reduced_away ? axis : kStepAxis;
+}
+
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
-                    Catalog& catalog, std::map<std::string, Bytes>& new_coordinates) {
+                    Catalog& catalog, const ArrayNames& changed) {
   const Manifest& manifest = step.manifest();
   if (std::ranges::count(is_known, false) == 0) return {};
   const Recipe& recipe = catalog.recipe;
@@ -138,35 +159,34 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
   const ArrayNames coordinates = CoordinatesOf({}, manifest.declaration);
   const ArrayNames implied =
       recipe.takes_coordinates ? CoordinatesOf(recipe.arrays, manifest.declaration) : ArrayNames();
+  const std::optional<std::string> record_axis = RecordAxisOf(manifest.declaration);
   std::vector<Series> met;
   for (std::size_t array = 0; array < is_known.size(); ++array) {
     const ArraySpec& spec = arrays[array];
-    const bool is_wanted = recipe.Takes(spec) || implied.contains(spec.name);
+    const bool is_wanted =
+        recipe.Takes(spec) || implied.contains(spec.name) || changed.contains(spec.name);
     if (is_known[array] || !is_wanted || !step.Find(spec.name)) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
-    series.is_field = !coordinates.contains(spec.name);
+    series.is_field = !coordinates.contains(spec.name) && spec.name != record_axis;
     const auto owner =
         series.is_field ? arrays.end() : std::ranges::find_if(arrays, [&](const ArraySpec& other) {
           return HasAsBounds(other, spec.name);
         });
     series.statistics = StatisticsOf(recipe, series.is_field, owner != arrays.end());
-    if (IsCoordinate(spec) && !manifest.HasHoles(array)) {
-      series.form = ZarrForm::For(spec, false, 0);
-      Result<Bytes> values = GetWhole(step, array, series.form, client);
-      if (!values) return Fail(values.error());
-      series.coordinate = ChecksumOf(*values);
-      series.tile = spec.shape;
-      new_coordinates[spec.name] = std::move(*values);
-      continue;
-    }
+    const bool is_once = spec.fixed || (IsCoordinate(spec) && !manifest.HasHoles(array));
+    if (is_once || spec.dtype == DType::kText) series.statistics = {Statistic::kValue};
     if (IsComplex(spec.dtype) && series.statistics.back() > Statistic::kMean) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
     const bool misses_some = manifest.HasHoles(array) || step.live().step != catalog.first_step;
+    const bool is_marked = is_once ? manifest.HasHoles(array)
+                                   : IsMarkedAtOnce(spec, misses_some, series.HasOnlyMeans());
     series.form =
-        ZarrForm::For(spec, IsMarkedAtOnce(spec, misses_some, series.HasOnlyMeans()), catalog.mark);
-    series.tile = TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);
+        ZarrForm::For(spec, is_marked, is_once ? DrawMark(step.live().fingerprint) : catalog.mark);
+    series.tile = is_once && !spec.fixed
+                      ? Dims(spec.shape)
+                      : TileShapeOf(catalog.recipe, manifest, array, series.form.dtype);
     if (IsTooSparse(series, manifest.FilledBytes(array))) {
       return Fail(
           Code::kConflict,
@@ -174,10 +194,19 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
           Quoted(spec.name), FormatSize(manifest.FilledBytes(array)),
           FormatSize(core::ArrayBytes(spec)));
     }
+    if (is_once) {
+      const Result<Checksum> values = ChecksumOfValues(series, step, client);
+      if (!values) return Fail(values.error());
+      series.coordinate = *values;
+      series.fixed_sum = spec.shared ? 0 : step.fixed_sum();
+      series.is_edition = changed.contains(spec.name);
+      continue;
+    }
     series.spans = owner != arrays.end() && IsTime(*owner) && !spec.shape.empty() &&
                    spec.shape.back() == 2 && series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);
   }
+  if (catalog.series.empty()) catalog.axis = AxisFor(manifest.declaration, met);
   catalog.Add(std::move(met));
   return {};
 }
@@ -190,24 +219,27 @@ std::vector<Attribute> ShownAttributes(const Declaration& step) {
   return shown;
 }
 
-Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog& catalog,
-                                 std::map<std::string, Bytes>& new_coordinates) {
+Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog& catalog) {
   const Declaration& declaration = step.manifest().declaration;
   StepLog::Addition addition{{step.live().step, step.live().fingerprint}};
   if (const auto shown = ShownAttributes(declaration); shown != catalog.attributes) {
     addition.attributes["attrs"] = AttributesJson(shown);
   }
   std::vector<bool> is_known(declaration.arrays.size());
+  ArrayNames changed;
   Status status;
   for (std::uint32_t number = 0; status && number < catalog.series.size(); ++number) {
-    const Series& series = catalog.series[number];
+    Series& series = catalog.series[number];
+    if (catalog.NextEditionOf(series) != nullptr) continue;
     const std::optional<std::size_t> array = step.Find(series.declared.name);
     if (!array) {
       if (!series.coordinate) addition.lacking.push_back(number);
       continue;
     }
-    is_known[*array] = true;
-    status = CheckAgainst(catalog, series, step, *array, client);
+    status = CheckAgainst(catalog, series, step, *array, client).map([&](bool has_changed) {
+      is_known[*array] = !has_changed;
+      if (has_changed) changed.insert(series.declared.name);
+    });
     if (const std::string_view fault = FaultOfOldRows(catalog, series); !fault.empty()) {
       status = Fail(Code::kConflict, "for array {}, the release that began this folder has {}",
                     Quoted(series.declared.name), fault);
@@ -228,7 +260,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
       addition.attributes["bytes"][spec.name] = Hex(bytes);
     });
   }
-  if (status) status = AddNewArrays(step, is_known, client, catalog, new_coordinates);
+  if (status) status = AddNewArrays(step, is_known, client, catalog, changed);
   if (status) return addition;
   if (status.error().code != Code::kConflict) return Fail(status.error());
   return Fail(Code::kConflict,

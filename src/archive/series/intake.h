@@ -11,8 +11,7 @@ namespace sluice::archive {
 // such. Gives what the log must note of its arrays and attributes. Fails with kConflict if an array
 // cannot be stored with its earlier steps.
 [[nodiscard]] Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client,
-                                               Catalog& catalog,
-                                               std::map<std::string, Bytes>& new_coordinates);
+                                               Catalog& catalog);
 
 // Those of a step that the store may show.
 [[nodiscard]] std::vector<Attribute> ShownAttributes(const Declaration& step);

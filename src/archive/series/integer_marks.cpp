@@ -278,7 +278,8 @@ Result<bool> MarkIntegers(const std::filesystem::path& archive, const StepLog& l
   bool changed = false;
   for (std::size_t number = 0; number < catalog.series.size(); ++number) {
     const Series& series = catalog.series[number];
-    if (geometry::Elements(series.declared.shape) == 0) continue;
+    if (geometry::Elements(series.declared.shape) == 0 || series.declared.dtype == DType::kText)
+      continue;
     const bool hid_mark = series.hides_mark;
     IntegerMarker marker(archive, log, steps, client, catalog, number);
     Result<bool> updated = marker.Update();

@@ -39,12 +39,12 @@ struct Publisher::Variable {
         node(DescribeArray(stored, chunks, CompressorJson())),
         description(JsonText(node.description) + "\n") {}
   // One whose values come from the log.
-  Variable(const std::string& called, const std::string& long_name, std::uint64_t rows,
-           Numbers each)
+  Variable(const std::string& called, const std::string& long_name, const std::string& axis,
+           std::uint64_t rows, Numbers each)
       : Variable({.name = called,
                   .dtype = DType::kInt64,
                   .shape = {rows},
-                  .dims = {kStepAxis},
+                  .dims = {axis},
                   .attributes = {Attribute::Of("long_name", long_name)}},
                  {kNumbersInChunk}) {
     numbers = std::move(each);
@@ -91,8 +91,8 @@ Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
   const auto has_it = [this, &one, series](const LoggedStep& step) {
     return step.step >= one.since && !log_.Lacks(step, series);
   };
-  return {one.count_variable, "number of steps that have " + one.declared.name, log_.rows(),
-          [this, has_it](std::uint64_t row) {
+  return {one.count_variable, "number of steps that have " + one.declared.name, catalog_.axis,
+          log_.rows(), [this, has_it](std::uint64_t row) {
             return log_.IsMasked(row) ? 0 : std::ranges::count_if(log_.InRow(row), has_it);
           }};
 }
@@ -100,11 +100,11 @@ Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
 std::vector<Publisher::Variable> Publisher::Variables() const {
   const bool reduces = catalog_.recipe.Reduces();
   std::vector<Variable> all;
-  all.emplace_back(kStepAxis, reduces ? "first step of the period" : "step", log_.rows(),
-                   [this](std::uint64_t row) { return log_.InRow(row).front().step; });
+  all.emplace_back(kStepAxis, reduces ? "first step of the period" : "step", catalog_.axis,
+                   log_.rows(), [this](std::uint64_t row) { return log_.InRow(row).front().step; });
   if (reduces) {
     all.emplace_back(
-        kStepCount, "number of steps in the period", log_.rows(),
+        kStepCount, "number of steps in the period", catalog_.axis, log_.rows(),
         [this](std::uint64_t row) { return log_.IsMasked(row) ? 0 : log_.InRow(row).size(); });
     all.back().node.attributes["whole_period"] = catalog_.recipe.period;
   }
@@ -117,12 +117,14 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
         const std::size_t row_bytes = geometry::Elements(chunks) * SizeOf(stored.dtype);
         chunks.insert(chunks.begin(), ChunkForm::RowsFor(row_bytes));
         stored.shape.insert(stored.shape.begin(), log_.rows());
-        stored.dims.insert(stored.dims.begin(), kStepAxis);
+        stored.dims.insert(stored.dims.begin(), catalog_.axis);
       }
       const bool hides_mark = series.hides_mark && IsInteger(stored.dtype);
       if (hides_mark) HideMarks(stored);
       if (ShowsTimesAsNumbers(number)) stored.units = series.times.plain_units;
       Variable& variable = all.emplace_back(stored, chunks);
+      if (const Series* const next = catalog_.NextEditionOf(series))
+        variable.node.attributes["sluice_replaced_by"] = next->variables.front();
       if (!hides_mark || series.coordinate) continue;
       variable.prepare = [this, number, statistic] { return WriteEmptyChunks(number, statistic); };
     }
@@ -185,6 +187,12 @@ Status Publisher::Write(const Variable& variable) const {
 
 Status Publisher::Consolidate(const std::vector<Variable>& variables) const {
   ZarrNode group = DescribeGroup(catalog_.attributes);
+  if (catalog_.axis != kStepAxis) {
+    // xarray then keeps the steps' numbers with each variable.
+    const Json named = group.attributes.value("coordinates", Json());
+    group.attributes["coordinates"] =
+        (named.is_string() ? named.get<std::string>() + " " : "") + kStepAxis;
+  }
   if (!log_.source().aborted.empty()) group.attributes[kAbortedAttribute] = log_.source().aborted;
   const std::string attributes = JsonText(group.attributes) + "\n";
   std::string text = fmt::format(R"({{"zarr_consolidated_format": 1, "metadata": {{

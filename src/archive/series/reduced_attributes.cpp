@@ -20,9 +20,10 @@ bool DescribesElements(const Attribute& attribute) {
 }
 
 // As CF has it, after what the model did.
-void AddCellMethod(std::vector<Attribute>& attributes, Statistic statistic) {
-  std::string methods = fmt::format("{}: {}{}", kStepAxis, NameOf(statistic),
-                                    statistic == Statistic::kMean ? "" : "imum");
+void AddCellMethod(std::vector<Attribute>& attributes, const std::string& axis,
+                   Statistic statistic) {
+  std::string methods =
+      fmt::format("{}: {}{}", axis, NameOf(statistic), statistic == Statistic::kMean ? "" : "imum");
   const Attribute* const earlier = FindAttribute(attributes, "cell_methods");
   if (earlier != nullptr) methods = fmt::format("{} {}", fmt::join(earlier->texts, " "), methods);
   std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
@@ -74,7 +75,7 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
                          (series.spans || std::ranges::any_of(catalog.series, is_its_owner));
   if (is_bounds) return;
   AddUnitsOfOwner(catalog, series.declared, attributes);
-  if (statistic != Statistic::kValue) AddCellMethod(attributes, statistic);
+  if (statistic != Statistic::kValue) AddCellMethod(attributes, catalog.axis, statistic);
 }
 
 }  // namespace sluice::archive

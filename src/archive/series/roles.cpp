@@ -30,7 +30,38 @@ std::vector<std::string> NamedBy(const ArraySpec& array) {
   return names;
 }
 
+// The higher, the likelier it is the step's own time. 0 if it cannot be.
+int RankAsTime(const ArraySpec& array) {
+  const std::string standard_name = TextCalled(array, "standard_name");
+  if (array.fixed || !array.shape.empty() || !(standard_name.empty() || standard_name == "time") ||
+      !boost::icontains(array.units + TextCalled(array, "units"), " since ")) {
+    return 0;
+  }
+  if (TextCalled(array, "axis") == "T") return 4;
+  return boost::iequals(array.name, "time") ? 3 : (standard_name.empty() ? 1 : 2);
+}
+
 }  // namespace
+
+bool IsNamedAfterItsAxis(const ArraySpec& array) { return array.dims == std::vector{array.name}; }
+
+std::optional<std::string> RecordAxisOf(const Declaration& step) {
+  const Attribute* const told = FindAttribute(step.attributes, "sluice_record_dim");
+  const auto time = std::ranges::max_element(step.arrays, {}, RankAsTime);
+  std::string name;
+  if (told != nullptr && told->texts.size() == 1) {
+    name = told->texts.front();
+  } else if (time != step.arrays.end() && RankAsTime(*time) > 0) {
+    name = time->name;
+  }
+  const auto takes_it = [&](const ArraySpec& array) {
+    return std::ranges::count(array.dims, name) > 0 ||
+           (array.name == name &&
+            (array.fixed || !array.shape.empty() || array.dtype == DType::kText));
+  };
+  return name.empty() || std::ranges::any_of(step.arrays, takes_it) ? std::nullopt
+                                                                    : std::optional(name);
+}
 
 // CF goes by the units. The rest is for models that count seconds, or write dates as numbers.
 bool IsTime(const ArraySpec& array) {

@@ -3,6 +3,7 @@
 #include "archive/files.h"
 #include "archive/series/publisher.h"
 #include "archive/series/share.h"
+#include "archive/series/stored_once.h"
 #include "archive/zarr.h"
 #include "launch/data_folder.h"
 #include "wire/settings_file.h"
@@ -26,9 +27,12 @@ Status MakeVariables(const fs::path& archive, const Catalog& catalog, const fs::
   for (const Series& series : catalog.series) {
     for (const std::string& variable : series.variables) {
       if (status) status = launch::CreateFolders(copy / variable);
-      if (!status || !series.coordinate) continue;
-      status = LoadAll(archive / variable / "0").and_then([&](const Bytes& chunk) {
-        return Save(copy / variable / "0", chunk);
+    }
+    for (const Tile& tile : series.coordinate ? TilesStoredOnce(series) : std::vector<Tile>()) {
+      const fs::path file = FileOfTile(series, tile);
+      if (!status) break;
+      status = LoadAll(archive / file).and_then([&](const Bytes& chunk) {
+        return Save(copy / file, chunk);
       });
     }
   }

@@ -6,6 +6,7 @@
 #include "archive/series/valid_range.h"
 #include "archive/survey.h"
 #include "base/text.h"
+#include "client/archive_calls.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -20,11 +21,13 @@ Status SourceStep::Survey(std::deque<SourceStep>& steps, Crew& crew) {
 
 Status SourceStep::Describe(const OpenStep& step) {
   manifest_ = {.fingerprint = live_.fingerprint, .declaration = step.declaration()};
+  fixed_sum_ = client::ArchiveCalls::FixedSumOf(step);
   std::ranges::for_each(manifest_.declaration.arrays, SpellOutSign);
   return SurveyArrays(step, patience_, manifest_).map([&] {
     for (std::size_t array = 0; array < manifest_.declaration.arrays.size(); ++array) {
-      if (manifest_.FilledBytes(array) == 0 && manifest_.HasHoles(array)) continue;
-      places_.emplace(manifest_.declaration.arrays[array].name, array);
+      const ArraySpec& spec = manifest_.declaration.arrays[array];
+      if (manifest_.FilledBytes(array) == 0 && manifest_.HasHoles(array) && !spec.fixed) continue;
+      places_.emplace(spec.name, array);
     }
   });
 }

@@ -20,7 +20,9 @@ class SourceStep {
 
   [[nodiscard]] const LiveStep& live() const { return live_; }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
-  // Its place in the declaration. An array of which nothing was put counts as absent.
+  [[nodiscard]] std::uint64_t fixed_sum() const { return fixed_sum_; }
+  // Its place in the declaration. An array of which nothing was put counts as absent, unless it is
+  // fixed, as a grid mapping is, which has only attributes.
   [[nodiscard]] std::optional<std::size_t> Find(std::string_view array) const;
 
   // Leaves each chunk in `buffer` as it is stored. Any thread may call it, with its own client.
@@ -41,6 +43,7 @@ class SourceStep {
   const LiveStep live_;
   const Timeout patience_;
   Manifest manifest_;
+  std::uint64_t fixed_sum_ = 0;
   std::map<std::string_view, std::size_t> places_;
   std::mutex mutex_;
   std::map<const Client*, OpenStep> opened_;

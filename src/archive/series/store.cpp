@@ -4,7 +4,6 @@
 #include <charconv>
 #include <ranges>
 
-#include "archive/compression.h"
 #include "archive/files.h"
 #include "archive/large_integers.h"
 #include "archive/series/intake.h"
@@ -12,6 +11,7 @@
 #include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/set_aside.h"
+#include "archive/series/stored_once.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "geometry/box.h"
@@ -105,8 +105,7 @@ Status SeriesStore::MakeWay(const Arrival& arrival) {
   std::erase_if(trial.series, [&](const Series& series) {
     return series.since >= ruling.replaced_from.value_or(kNoStep);
   });
-  std::map<std::string, Bytes> coordinates;
-  return TakeIn(arrival.steps.front(), arrival.client, trial, coordinates)
+  return TakeIn(arrival.steps.front(), arrival.client, trial)
       .and_then([&](const auto&) {
         return ruling.replaced_from ? TakeBack(*ruling.replaced_from) : Status();
       })
@@ -147,12 +146,10 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   Status status;
   Additions additions;
   bool has_new_times = false;
-  std::map<std::string, Bytes> coordinates;
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
-    status =
-        TakeIn(*step, arrival.client, catalog_, coordinates).map([&](StepLog::Addition addition) {
-          additions.push_back(std::move(addition));
-        });
+    status = TakeIn(*step, arrival.client, catalog_).map([&](StepLog::Addition addition) {
+      additions.push_back(std::move(addition));
+    });
     status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_.series); })
                  .map([&](bool changed) { has_new_times = has_new_times || changed; });
   }
@@ -172,25 +169,25 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   }
   if (*marked || has_new_times || is_first || catalog_.series.size() > known) {
     status = catalog_.Write(folder_).and_then(
-        [&] { return MakeFolders(std::span(catalog_.series).subspan(known), coordinates); });
+        [&] { return MakeFolders(std::span(catalog_.series).subspan(known), arrival); });
   }
   return status.map([&] { return std::move(additions); });
 }
 
-Status SeriesStore::MakeFolders(std::span<const Series> added,
-                                const std::map<std::string, Bytes>& coordinates) const {
+Status SeriesStore::MakeFolders(std::span<const Series> added, const Arrival& arrival) const {
   Status status;
   for (const Series& series : added) {
     for (const std::string& variable : series.variables) {
       if (status) status = launch::CreateFolders(folder_ / variable);
     }
     if (!status || !series.coordinate) continue;
-    const ArraySpec& array = series.declared;
-    const fs::path place = folder_ / series.variables.front();
-    status =
-        Save(place / "0", Compress(coordinates.at(array.name), SizeOf(array.dtype))).and_then([&] {
-          return SyncFolder(place);
-        });
+    const auto first = std::ranges::find(arrival.steps, series.since,
+                                         [](const SourceStep& step) { return step.live().step; });
+    status = SaveValues(folder_, series, *first, arrival.client);
+    if (!status || !series.is_edition) continue;
+    context_.options.tell(fmt::format(
+        "Note: the fixed array {} has other values from step {} on, which are in the variable {}",
+        Quoted(series.declared.name), series.since, Quoted(series.variables.front())));
   }
   return status.and_then([&] { return SyncFolder(folder_); });
 }

@@ -57,8 +57,7 @@ class SeriesStore {
   [[nodiscard]] Status MakeWay(const Arrival& arrival);
   void Begin(const SourceStep& first, const StreamView& view);
   [[nodiscard]] Result<Additions> Admit(const Arrival& arrival);
-  [[nodiscard]] Status MakeFolders(std::span<const Series> added,
-                                   const std::map<std::string, Bytes>& coordinates) const;
+  [[nodiscard]] Status MakeFolders(std::span<const Series> added, const Arrival& arrival) const;
   [[nodiscard]] Status ReopenPeriod(Step next);
   [[nodiscard]] Round Plan(const Arrival& arrival, Additions& additions) const;
   [[nodiscard]] Status Write(Round round, std::deque<SourceStep>& steps,

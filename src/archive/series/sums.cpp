@@ -154,6 +154,8 @@ void Sums::Add(ByteView tile, const ArraySpec& array) {
         AddUp(values, missing_, parts_, is_first, As<double>(total));
       } else if (is_first) {
         std::ranges::copy(tile, total.begin());
+      } else if (statistics_[each] == Statistic::kValue) {
+        continue;  // A period has the text of its first step.
       } else if (statistics_[each] == least_) {
         KeepExtremes(values, missing_, std::less(), As<T>(total));
       } else {

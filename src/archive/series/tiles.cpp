@@ -14,6 +14,8 @@ constexpr std::uint64_t kTileBytes = 8 * kMiB;
 constexpr std::uint64_t kBundleBytes = 512 * kKiB;
 constexpr std::size_t kTilesInBundle = 24;
 
+}  // namespace
+
 std::vector<Tile> TilesOf(const Series& series, std::size_t number) {
   std::vector<Tile> tiles;
   Dims grid = series.tile;
@@ -25,8 +27,6 @@ std::vector<Tile> TilesOf(const Series& series, std::size_t number) {
   });
   return tiles;
 }
-
-}  // namespace
 
 Dims TileShapeOf(const Recipe& recipe, const Manifest& step, std::size_t array, DType stored) {
   const DType widest = recipe.Reduces() ? TypeOfMean(stored) : stored;

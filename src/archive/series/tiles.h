@@ -21,6 +21,7 @@ struct Bundle {
 
 [[nodiscard]] Dims TileShapeOf(const Recipe& recipe, const Manifest& step, std::size_t array,
                                DType stored);
+[[nodiscard]] std::vector<Tile> TilesOf(const Series& series, std::size_t number);
 // The arrays that come with a later step add bundles, and change none.
 [[nodiscard]] std::vector<Bundle> BundlesOf(const Catalog& catalog);
 // Those that hold the first `rows` of a variable. One that has only missing rows need not exist.

@@ -59,7 +59,8 @@ long double AsRounded(const ArraySpec& array, long double bound) {
 }  // namespace
 
 std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
-  if (IsComplex(array.dtype) || array.dtype == DType::kBool) return std::nullopt;
+  if (IsComplex(array.dtype) || array.dtype == DType::kBool || array.dtype == DType::kText)
+    return std::nullopt;
   std::vector<long double> given = GivenRange(array);
   ValidRange range;
   const auto admit = [&](long double least, long double most) {

@@ -52,8 +52,11 @@ class Model:
         for step in steps:
             fields = self.fields(step, self.attempt)
             arrays = [sluice.Array(name, "float32", each.shape) for name, each in fields.items()]
-            self.writer.put(step, fields, sluice.Declaration(arrays, **self.declared))
+            self.send(step, arrays, fields)
             self.history[step] = self.attempt
+
+    def send(self, step: int, arrays: list[sluice.Array], fields: Fields) -> None:
+        self.writer.put(step, fields, sluice.Declaration(arrays, **self.declared))
 
     def restart(self, first: int) -> None:
         self.cluster.sluice("rewind", "s", first).must()
@@ -109,6 +112,36 @@ class Model:
     def periods(self, length: int) -> list[list[int]]:
         numbers = sorted({step // length for step in self.history})
         return [[step for step in sorted(self.history) if step // length == n] for n in numbers]
+
+
+class DatedModel(Model):
+    """It also has a true time, a text, a grid, and a fixed number that each attempt changes."""
+
+    GRID = np.arange(6.0).reshape(2, 3)
+    MORE = (
+        sluice.Array("clock", "float64", units="hours since 2000-01-01"),
+        sluice.Array("label", "text", 12, dims="letters"),
+        sluice.Array("grid", "float64", GRID.shape, dims=("y", "x"), fixed=True),
+        sluice.Array("leg", "int32", fixed=True),
+    )
+    gave_grid: sluice.Writer | None = None
+
+    def send(self, step: int, arrays: list[sluice.Array], fields: Fields) -> None:
+        more = {"clock": np.array(float(step)), "label": np.array(f"{step} of {self.attempt}")}
+        if self.gave_grid is not self.writer:
+            more |= {"grid": self.GRID, "leg": np.array(self.attempt, np.int32)}
+            self.gave_grid = self.writer
+        super().send(step, [*arrays, *self.MORE], fields | more)
+
+    def check_more(self, store: xarray.Dataset) -> None:
+        """A row has the text and the fixed values of its first step."""
+        assert store.step.dims == ("clock",)
+        np.testing.assert_array_equal(store.grid, self.GRID)
+        names = [str(name) for name in store.variables if str(name).startswith("leg_from_")]
+        legs = {int(name.removeprefix("leg_from_")): name for name in names} | {0: "leg"}
+        for step, label in zip(store.step.values, store.label.values, strict=True):
+            assert label.decode() == f"{step} of {self.history[step]}"
+            assert store[legs[max(n for n in legs if n <= step)]] == self.history[step]
 
 
 def reducing(period: int) -> list[object]:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from following import Archiver, Model, opened, reducing
+from following import Archiver, DatedModel, opened, reducing
 
 from lab import Lab, LocalCluster, wait_until
 from lab.archives import archive
@@ -26,7 +26,7 @@ class Chain:
     def __init__(self, lab: Lab, seed: int) -> None:
         self.lab, self.draw = lab, random.Random(seed)
         self.cluster: LocalCluster = lab.up("--nodes", 3, name="job-0")
-        self.model = Model(self.cluster, consumers={"archive": 1, "means": 1})
+        self.model = DatedModel(self.cluster, consumers={"archive": 1, "means": 1})
         self.archivers: list[Archiver] = []
         self.exports: list[str] = []
         self.released: set[int] = set()  # By `time`, which names a step and its attempt.
@@ -57,6 +57,7 @@ class Chain:
         )
         assert not self.cluster.steps(), self.archivers[0].said()
         self.model.check()
+        self.model.check_more(opened())
         self.released |= {step + 1000 * attempt for step, attempt in self.model.history.items()}
         self.saved_to = self.end()
 
@@ -152,6 +153,7 @@ def test_chain_of_jobs_keeps_every_released_step(lab: Lab, seed: int) -> None:
         archiver.finish()
 
     chain.model.check_periods(chain.model.periods(PERIOD), "means")
+    chain.model.check_more(opened("means"))
     stores = [Path("out"), *Path("out/.sluice/rewound").glob("[0-9]*")]
     assert chain.released <= {int(time) for store in stores for time in opened(store).time.values}
 

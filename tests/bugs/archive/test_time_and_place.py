@@ -87,6 +87,27 @@ def test_manuals_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
     expect(means == ["11.5", "35.5"], means)
 
 
+def test_plain_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    tas = sluice.Array("tas", "float32", (2, 2), dims=("lat", "lon"), attrs={"coordinates": "time"})
+    arrays = [*ARRAYS[:2], sluice.Array("lat", "float64", 2, dims="lat"), ARRAYS[4], tas]
+    place = {"lat": np.array([10.0, 20.0]), "lon": np.array([30.0, 40.0])}
+    hours = [
+        {
+            "time": np.array(hour + 0.5),
+            "time_bnds": np.array([hour, hour + 1.0]),
+            "tas": np.full((2, 2), hour, np.float32),
+        }
+        for hour in range(48)
+    ]
+    put_stream(cluster, arrays, [place | hour for hour in hours])
+    archive(cluster).must()
+    opened(decode_times=False).to_netcdf("hours.nc")
+    operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
+    means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
+    expect(means == ["11.5", "35.5"], means)
+
+
 def test_adios2_time_keeps_its_bounds(lab: Lab) -> None:
     cluster = lab.up()
     said = "say t/axis T; say t/bounds ends; say rain/coordinates x"

@@ -64,6 +64,15 @@ class Dice:
         counts = [self._pick(lengths) for _ in range(steps - 1)] + [LENGTH]
         return Field(array, [self._row(recipe, count) if count else None for count in counts])
 
+    def fixed_field(self, name: str, steps: int) -> Field:
+        recipe = self._type()
+        self._add_marks(recipe)
+        if recipe.meant.kind in "iuf":
+            self._add_decoding(recipe)
+        options = recipe.options | {"attrs": recipe.attrs, "fixed": True}
+        array = sluice.Array(name, recipe.element_type, LENGTH, dims="x", **options)
+        return Field(array, [self._row(recipe, self._pick([LENGTH, SHORT]))] * steps)
+
     def _pick(self, choices: list[Any]) -> Any:
         return choices[self._random.integers(len(choices))]
 

@@ -28,7 +28,8 @@ def put(cluster: Cluster, fields: list[Field], steps: range) -> None:
             rows = [(each.array, row) for each in fields if (row := each.rows[step])]
             groups = dict.fromkeys(["live", "steps", "means", "extremes"], 1)
             layout = sluice.Declaration([array for array, _ in rows], consumers=groups)
-            writer.put(step, {array.name: row.put for array, row in rows}, layout)
+            due = {a.name: row.put for a, row in rows if step == steps[0] or not a.fixed}
+            writer.put(step, due, layout)
 
 
 def in_step(fields: list[Field], step: int) -> Meanings:
@@ -83,7 +84,8 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
     dice = Dice(seed)
     fields = [dice.field(f"a{number}", STEPS) for number in range(150)]
     real = [each for each in fields if each.array.dtype.kind != "c"]
-    names = ",".join(each.array.name for each in real)
+    fixed = [dice.fixed_field(f"f{number}", STEPS) for number in range(30)]
+    names = ",".join(each.array.name for each in real + fixed)
     recipes: dict[str, list[object]] = {
         "steps": [],
         "means": ["--mean", PERIOD],
@@ -91,7 +93,7 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
     }
     cluster = lab.up()
     for steps in range(1), range(1, STEPS):  # So the archives go on from what they have recorded.
-        put(cluster, fields, steps)
+        put(cluster, fields + fixed, steps)
         for name, options in recipes.items():
             words = ["--to", name, "--group", name, "--trust-filters", "--threads", 4, *options]
             ended = cluster.sluice("archive", "s", *words)
@@ -101,6 +103,8 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
         "means": reduced(fields, "mean"),
         "extremes": reduced(real, "mean") | reduced(real, "min") | reduced(real, "max"),
     }
+    stores = {name: meanings | in_step(fixed, 0) for name, meanings in stores.items()}
+    fields += fixed
     found = faults_of_live_steps(cluster, fields)
     cluster.sluice("export", "--to", "saved").must()
     for step in range(STEPS):

@@ -1,0 +1,61 @@
+"""Fixed arrays and texts in archives and exports."""
+
+import numpy as np
+
+import sluice
+from lab import Lab
+from lab.archives import archive, opened
+
+# Two tiles, which stick out.
+GRID = np.random.default_rng(0).random((1025, 1101))
+LAYOUT = sluice.Declaration(
+    [
+        sluice.Array("h", "float64", GRID.shape, dims=("y", "x"), fixed=True),
+        sluice.Array("crs", "int32", fill=-9, attrs={"grid_mapping_name": "mercator"}, fixed=True),
+        sluice.Array("note", "text", (2, 3_000_000), dims=("line", "letters")),
+    ],
+    consumers={"archive": 1},
+)
+
+
+def restart(client: sluice.Client, first: int, grid: object) -> None:
+    client.rewind("s", first)
+    with client.writer("s") as writer:
+        writer.put(first, {"h": np.asarray(grid), "note": [f"step {first}"]}, LAYOUT)
+        writer.put(first + 1, {}, LAYOUT)
+
+
+def test_another_grid_does_not_pass_for_that_of_surviving_rows(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3, "--memory", "512MiB")
+    restart(cluster.connect(), 0, GRID)
+    archive(cluster).must()
+    restart(cluster.connect(), 1, GRID + 1)
+    refused = archive(cluster)
+    assert refused.code == 1
+    assert "'h' is fixed, and has changed its values" in refused.err
+    assert cluster.steps() == [1, 2]
+    (aside,) = (lab.folder / "out/.sluice/rewound").glob("1-1-*")
+    for store in opened(), opened(aside):
+        np.testing.assert_array_equal(store.h, GRID)
+        assert store.crs.grid_mapping_name == "mercator"
+    assert opened().note.values.tolist() == [[b"step 0", b""]]
+    restart(cluster.connect(), 0, GRID + 1)
+    archive(cluster).must()
+    np.testing.assert_array_equal(opened().h, GRID + 1)
+
+
+def test_imported_steps_keep_their_own_and_bind_the_next(lab: Lab) -> None:
+    cluster, later = (lab.up("--nodes", 3, "--memory", "512MiB", name=name) for name in "ab")
+    restart(cluster.connect(), 0, GRID)
+    restart(cluster.connect(), 1, GRID + 1)
+    cluster.sluice("export", "--to", "saved").must()
+    assert opened("saved/s/0", consolidated=False).note.values.tolist() == [b"step 0", b""]
+    assert opened("saved/s/2", consolidated=False).note.values.tolist() == [b"", b""]
+    later.sluice("import", "--from", "saved", "--keep-open").must()
+    client = later.connect()
+    for number, wanted in enumerate([GRID, GRID + 1, GRID + 1]):
+        np.testing.assert_array_equal(client.observer("s").open(number)["h"][...], wanted)
+    with client.writer("s") as writer:
+        with np.testing.assert_raises_regex(sluice.errors.ConflictError, "need a rewind"):
+            writer.put(3, {"h": GRID}, LAYOUT)
+        writer.put(3, {"h": GRID + 1}, LAYOUT)
