@@ -31,6 +31,7 @@ target_compile_options(sluice_summary PRIVATE -O3 -fno-trapping-math) # Its loop
 sluice_layer(transfer sluice_summary deps::isal)
 sluice_layer(directory sluice_transfer)
 sluice_layer(client sluice_directory)
+sluice_layer(dataset sluice_client ${CMAKE_DL_LIBS})
 
 if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(core sluice_protocol sluice_node_fmt)
@@ -41,5 +42,5 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_directory deps::spdlog
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
-  sluice_layer(archive sluice_launch deps::blosc)
+  sluice_layer(archive sluice_launch sluice_dataset deps::blosc)
 endif()

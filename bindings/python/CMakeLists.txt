@@ -28,11 +28,17 @@ foreach(name ${python_files})
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/sluice/${name} ${package}/${name} SYMBOLIC)
 endforeach()
 
+# xarray finds its engines by these.
+set(info ${PROJECT_BINARY_DIR}/python/sluice-${PROJECT_VERSION}.dist-info)
+configure_file(entry_points.txt ${info}/entry_points.txt COPYONLY)
+file(CONFIGURE OUTPUT ${info}/METADATA CONTENT "Metadata-Version: 2.1\nName: sluice\nVersion: ${PROJECT_VERSION}\n")
+
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 Python_add_library(sluice_python MODULE WITH_SOABI
-                   native/calls.cpp native/convert.cpp native/module.cpp native/pieces.cpp)
+                   native/calls.cpp native/convert.cpp native/dataset.cpp native/module.cpp
+                   native/pieces.cpp)
 sluice_unity(sluice_python)
-target_link_libraries(sluice_python PRIVATE sluice_client pybind11::headers)
+target_link_libraries(sluice_python PRIVATE sluice_dataset pybind11::headers)
 target_link_options(sluice_python PRIVATE LINKER:--version-script=${exports})
 set_target_properties(sluice_python PROPERTIES OUTPUT_NAME _native
                       LIBRARY_OUTPUT_DIRECTORY ${package} LINK_DEPENDS ${exports})
@@ -46,6 +52,7 @@ install(TARGETS sluice_python RUNTIME_DEPENDENCY_SET needed_by_python
 install(RUNTIME_DEPENDENCY_SET needed_by_python DESTINATION ${site}/libs COMPONENT python
         PRE_EXCLUDE_REGEXES ${sluice_system_libraries})
 install(DIRECTORY sluice/ DESTINATION ${site} COMPONENT python PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${info} DESTINATION lib/python COMPONENT python)
 sluice_install_notices(${site}/libs python ${sluice_client_packages})
 
 if(BUILD_TESTING)

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "archive/points.h"
+#include "dataset/points.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
@@ -41,7 +41,7 @@ std::set<Dims> ChunksThatMeet(const Coverage& coverage, const ArraySpec& array, 
       box.start[axis] /= shape[axis];
       box.count[axis] = end - box.start[axis];
     }
-    ForEachPoint(box, [&](const Dims& place) { places.insert(place); });
+    dataset::ForEachPoint(box, [&](const Dims& place) { places.insert(place); });
   });
   return places;
 }
@@ -150,7 +150,7 @@ std::optional<std::vector<std::string>> EmptyChunksOf(const Manifest& manifest, 
     grid.count[axis] = DivideUp(spec.shape[axis], shape[axis]);
   if (geometry::Elements(grid.count) > kFewChunks + 16 * filled.size()) return std::nullopt;
   std::vector<std::string> keys;
-  ForEachPoint(grid, [&](const Dims& place) {
+  dataset::ForEachPoint(grid, [&](const Dims& place) {
     if (!filled.contains(place)) keys.push_back(KeyOf(place));
   });
   return keys;
@@ -160,8 +160,8 @@ std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk) {
   if (chunk.box.count.empty()) return {!manifest.HasHoles(chunk.array)};
   std::vector<bool> put(geometry::Elements(chunk.box.count));
   manifest.Filled(chunk.array).ForEachBox(chunk.box, [&](const Box& box) {
-    ForEachRow(box, [&](const Dims& first, std::uint64_t length) {
-      const auto place = static_cast<std::ptrdiff_t>(PlaceOf(first, chunk.box));
+    dataset::ForEachRow(box, [&](const Dims& first, std::uint64_t length) {
+      const auto place = static_cast<std::ptrdiff_t>(dataset::PlaceOf(first, chunk.box));
       std::fill_n(put.begin() + place, length, true);
     });
   });

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "archive/points.h"
+#include "dataset/points.h"
 #include "geometry/box.h"
 
 namespace sluice::archive {
@@ -17,8 +17,8 @@ std::uint64_t AllPoints(const Band& band) {
 Band Band::Of(const std::vector<Box>& boxes, const Box& bounds) {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> rows;
   for (const Box& box : boxes) {
-    ForEachRow(box, [&](const Dims& first, std::uint64_t length) {
-      rows.emplace_back(PlaceOf(first, bounds), length);
+    dataset::ForEachRow(box, [&](const Dims& first, std::uint64_t length) {
+      rows.emplace_back(dataset::PlaceOf(first, bounds), length);
     });
   }
   std::ranges::sort(rows);
@@ -49,8 +49,8 @@ void Band::ForEachBox(const Box& within, const std::function<void(const Box&)>& 
     (each >= axis && each < last ? run : rows).count[each] = 1;
   }
   Runs::Cursor cursor(points);
-  ForEachPoint(rows, [&](const Dims& first) {
-    const std::uint64_t origin = PlaceOf(first, box, axis, axes);
+  dataset::ForEachPoint(rows, [&](const Dims& first) {
+    const std::uint64_t origin = dataset::PlaceOf(first, box, axis, axes);
     run.start = first;
     cursor.ForEachIn(origin, origin + part->count[last], [&](std::uint64_t from, std::uint64_t to) {
       run.start[last] = first[last] + from - origin;

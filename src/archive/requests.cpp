@@ -3,8 +3,8 @@
 #include <map>
 #include <numeric>
 
-#include "archive/points.h"
 #include "base/codec.h"
+#include "dataset/points.h"
 #include "geometry/box.h"
 
 namespace sluice::archive {
@@ -85,7 +85,8 @@ class Requests {
     std::exclusive_scan(std::make_reverse_iterator(chunk.box.count.end()),
                         std::make_reverse_iterator(chunk.box.count.begin()), strides.rbegin(),
                         element, std::multiplies());
-    std::byte* const first = &buffer_[chunk.offset + PlaceOf(box.start, chunk.box) * element];
+    std::byte* const first =
+        &buffer_[chunk.offset + dataset::PlaceOf(box.start, chunk.box) * element];
     return {array.name, std::move(box), array.dtype, first, std::move(strides)};
   }
 
@@ -106,10 +107,11 @@ class Requests {
     const Box whole = geometry::Whole(ArrayOf(chunk).shape);
     std::vector<std::int64_t> indices;
     band.ForEachBox(part, [&](const Box& run) {
-      const std::uint64_t place = PlaceOf(run.start, chunk.box, band.axis, band.axes);
+      const std::uint64_t place = dataset::PlaceOf(run.start, chunk.box, band.axis, band.axes);
       indices.resize(place + run.count[band.axis + band.axes - 1], IndexList::kSkip);
-      std::iota(indices.begin() + static_cast<std::ptrdiff_t>(place), indices.end(),
-                static_cast<std::int64_t>(PlaceOf(run.start, whole, band.axis, band.axes)));
+      std::iota(
+          indices.begin() + static_cast<std::ptrdiff_t>(place), indices.end(),
+          static_cast<std::int64_t>(dataset::PlaceOf(run.start, whole, band.axis, band.axes)));
     });
     if (indices.empty()) return {};
     if (entries_ + indices.size() > kMostEntries) std::ignore = Flush();

@@ -10,6 +10,7 @@
 #include "archive/files.h"
 #include "archive/large_integers.h"
 #include "archive/with_type.h"
+#include "dataset/roles.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
 
@@ -72,7 +73,7 @@ Status WriteEmptyChunks(const fs::path& folder, const Manifest& manifest, std::s
   FillWith(form.fill, chunk);
   const ByteView stored =
       IsCompressed(manifest, array) ? Compress(chunk, SizeOf(form.dtype)) : chunk;
-  Status status;
+  Status status = launch::CreateFolders(folder);
   for (const std::string& key : keys) {
     if (status) status = Save(folder / key, stored);
   }
@@ -116,14 +117,6 @@ Json AttributesJson(std::span<const Attribute> attributes) {
   return all;
 }
 
-std::vector<std::string> DimensionsOf(const ArraySpec& spec) {
-  std::vector<std::string> dims = spec.dims;
-  while (dims.size() < spec.shape.size()) {
-    dims.push_back(fmt::format("{}_dim_{}", spec.name, dims.size()));
-  }
-  return dims;
-}
-
 ZarrNode DescribeGroup(std::span<const Attribute> attributes) {
   return {".zgroup", {{"zarr_format", 2}}, AttributesJson(attributes)};
 }
@@ -136,7 +129,7 @@ ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks, const Json& 
   }
   if (!stored.units.empty()) attributes["units"] = stored.units;
   if (stored.keep_bits > 0) attributes["quantization_nsb"] = stored.keep_bits;
-  attributes["_ARRAY_DIMENSIONS"] = DimensionsOf(stored);
+  attributes["_ARRAY_DIMENSIONS"] = dataset::DimensionsOf(stored);
   Json description{{"zarr_format", 2},
                    {"shape", stored.shape},
                    {"chunks", std::vector(chunks.begin(), chunks.end())},

@@ -21,8 +21,6 @@ struct ZarrNode {
 [[nodiscard]] ZarrNode DescribeArray(const ArraySpec& stored, const Dims& chunks,
                                      const Json& compressor);
 [[nodiscard]] ZarrNode DescribeArray(const Manifest& manifest, std::size_t array);
-// A name for each axis, also if the array declares none.
-[[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
 [[nodiscard]] Json AttributesJson(std::span<const Attribute> attributes);
 // As Zarr does for a fill value, gives texts for the numbers that JSON lacks.
 [[nodiscard]] Json SpellNonFinite(Json number);

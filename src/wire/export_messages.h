@@ -21,6 +21,7 @@ struct ReadStream {
   std::optional<Step> only{};  // Asks for that step alone, without releases or the record.
   core::Landmark seen{};
   std::optional<std::uint8_t> dormant_page{};  // With no stream: asks for that page alone.
+  std::optional<Step> consumed_from{};         // Asks for `first_consumed`.
 };
 
 struct StepImage {
@@ -81,6 +82,7 @@ struct StreamImage {
   std::map<std::string, std::uint64_t> quotas_sized_for{};  // With the lists. See core::SetQuota.
   std::optional<Bytes> parting_note{};                      // See core::Mark.
   std::byte record_format = kRecordFormat;
+  std::optional<Step> first_consumed{};  // From there on, that was freed by its readers.
 };
 
 }  // namespace sluice::wire

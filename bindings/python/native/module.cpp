@@ -10,6 +10,7 @@
 #include "client/archive_calls.h"
 #include "client/run_variables.h"
 #include "convert.h"
+#include "dataset.h"
 #include "packing/conversion.h"
 #include "packing/marks.h"
 #include "pieces.h"
@@ -325,6 +326,7 @@ PYBIND11_MODULE(_native, module) {
   BindWriter(module);
   BindReader(module);
   BindClient(module);
+  BindDataset(module);
 }
 
 }  // namespace sluice::python

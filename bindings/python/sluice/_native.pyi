@@ -1,5 +1,5 @@
 from collections.abc import Callable, Sequence
-from typing import SupportsIndex, TypeAlias, TypeVar
+from typing import SupportsIndex, TypeAlias, TypeVar, overload
 
 from .status import ClusterStatus, Subscription
 
@@ -124,3 +124,22 @@ class Client:
     ) -> None: ...
     def drain_node(self, node: int, timeout: _Seconds, /) -> None: ...
     def remove_node(self, node: int, timeout: _Seconds, /) -> None: ...
+
+class Dataset:
+    @overload
+    def __init__(
+        self,
+        stream: str,
+        archive: bytes,
+        first: int,
+        last: int | None,
+        client: Client | None,
+        timeout: _Seconds,
+        /,
+    ) -> None: ...
+    @overload
+    def __init__(self, saved: bytes, client: Client | None, /) -> None: ...
+    def save(self) -> bytes: ...
+    def axis(self) -> str: ...
+    def declaration(self, array: Callable[..., object], make: Callable[..., _Made], /) -> _Made: ...
+    def read(self, pieces: Sequence[Target], /) -> None: ...

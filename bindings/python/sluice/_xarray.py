@@ -86,7 +86,7 @@ def to_dataset(
         decode_times=decode_times,
         decode_timedelta=False,
     )
-    _unmake_missing_dates(dataset, variables)
+    unmake_missing_dates(dataset, variables)
     for name, named in bounds.items():
         dataset.variables[name].attrs["bounds"] = named
     # Given earlier, these would tell xarray that its own masking has widened the values.
@@ -100,7 +100,7 @@ def to_dataset(
     return dataset if lazy else dataset.load()
 
 
-def _unmake_missing_dates(dataset: xarray.Dataset, raw: Mapping[str, xarray.Variable]) -> None:
+def unmake_missing_dates(dataset: xarray.Dataset, raw: Mapping[str, xarray.Variable]) -> None:
     """In the calendars that need cftime, xarray takes a missing time for the epoch."""
     for name, each in raw.items():
         dates = dataset.variables[name]

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "archive/series/reduced_attributes.h"
-#include "archive/series/roles.h"
 #include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
+#include "dataset/roles.h"
 #include "launch/data_folder.h"
-#include "packing/decoding_attributes.h"
 
 namespace sluice::archive {
 namespace {
@@ -126,12 +125,13 @@ Catalog Upgraded(Catalog catalog) {
   if (catalog.series.empty() || !catalog.series.front().statistics.empty()) return catalog;
   Declaration all;
   for (const Series& one : catalog.series) all.arrays.push_back(one.declared);
-  const ArrayNames coordinates = CoordinatesOf({}, all);
+  const dataset::ArrayNames coordinates = dataset::CoordinatesOf({}, all);
   for (Series& one : catalog.series) {
     one.statistics = catalog.recipe.statistics;
-    one.once_spanned = one.spans && std::ranges::any_of(all.arrays, [&](const ArraySpec& owner) {
-                         return HasAsBounds(owner, one.declared.name) && !IsTime(owner);
-                       });
+    one.once_spanned =
+        one.spans && std::ranges::any_of(all.arrays, [&](const ArraySpec& owner) {
+          return dataset::HasAsBounds(owner, one.declared.name) && !dataset::IsTime(owner);
+        });
     one.spans = one.spans && !one.once_spanned;
     one.is_field = !one.spans && !coordinates.contains(one.declared.name);
     // Its rows lack the upper half of the range, but are right.
@@ -144,27 +144,10 @@ Catalog Upgraded(Catalog catalog) {
 }  // namespace
 
 Status Series::CheckFits(const ArraySpec& now) const {
-  const auto changed = [&](std::string_view what) {
-    return Fail(Code::kConflict, "array {} has changed its {} since step {}", Quoted(now.name),
-                what, since);
-  };
-  if (now.dtype != declared.dtype) return changed("type");
-  if (now.shape != declared.shape) return changed("shape");
-  if (now.dims != declared.dims) return changed("axes' names");
-  if (now.units != declared.units) return changed("units");
-  if (now.keep_bits != declared.keep_bits) return changed("keep_bits");
-  if (declared.fixed && !now.fixed) {
-    return Fail(Code::kConflict, "array {} was fixed in step {}", Quoted(now.name), since);
-  }
-  if (now.fill != declared.fill) return changed("fill value");
-  for (const char* name : packing::kDecodingAttributes) {
-    const Attribute* const before = FindAttribute(declared.attributes, name);
-    const Attribute* const after = FindAttribute(now.attributes, name);
-    if (before != nullptr && after != nullptr ? *before != *after : before != after) {
-      return changed(name);
-    }
-  }
-  return {};
+  const std::string_view changed = dataset::ChangeOf(declared, now);
+  if (changed.empty()) return {};
+  return Fail(Code::kConflict, "array {} has changed its {} since step {}", Quoted(now.name),
+              changed, since);
 }
 
 // Declared names go first, so that a derived one never takes theirs.
@@ -173,7 +156,7 @@ void Catalog::Add(std::vector<Series> met) {
   Names names(series);
   names.Reserve(axis);
   for (Series& one : met) {
-    if (one.coordinate && IsNamedAfterItsAxis(one.declared))
+    if (one.coordinate && dataset::IsNamedAfterItsAxis(one.declared))
       one.dims = one.variables = {names.ForCoordinate(one.declared)};
   }
   for (Series& one : met) {
@@ -183,7 +166,7 @@ void Catalog::Add(std::vector<Series> met) {
       one.variables = {axis};
     } else {
       one.variables = {
-          names.ForVariable(one.is_edition ? fmt::format("{}_from_{}", name, one.since) : name)};
+          names.ForVariable(one.is_edition ? dataset::EditionOf(name, one.since) : name)};
     }
   }
   for (Series& one : met) {
@@ -195,7 +178,7 @@ void Catalog::Add(std::vector<Series> met) {
       one.variables.push_back(derived(NameOf(each)));
     }
     if (!one.coordinate) one.count_variable = derived(kStepCount);
-    for (const std::string& dim : DimensionsOf(one.declared)) {
+    for (const std::string& dim : dataset::DimensionsOf(one.declared)) {
       one.dims.push_back(names.ForAxis(FileNameFor(dim), one.declared.shape[one.dims.size()]));
     }
   }

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "archive/series/catalog.h"
-#include "archive/series/roles.h"
 #include "base/text.h"
+#include "dataset/roles.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -19,7 +19,7 @@ EarlyCoordinates::EarlyCoordinates(const std::filesystem::path& archive, const R
 void EarlyCoordinates::Note(const LiveStep& step, const Declaration& declaration) {
   if (!recipe_.takes_coordinates) return;
   for (const ArraySpec& array : declaration.arrays) {
-    if (!IsTime(array)) noted_.insert_or_assign(array.name, std::pair(step, array));
+    if (!dataset::IsTime(array)) noted_.insert_or_assign(array.name, std::pair(step, array));
   }
 }
 
@@ -29,7 +29,7 @@ Status EarlyCoordinates::SaveFor(const Declaration& declaration) {
   Declaration all = declaration;
   for (const auto& [step, array] : std::views::values(noted_)) all.arrays.push_back(array);
   std::set<LiveStep> wanted;
-  for (const std::string& name : CoordinatesOf(recipe_.arrays, all)) {
+  for (const std::string& name : dataset::CoordinatesOf(recipe_.arrays, all)) {
     if (const auto found = noted_.find(name); found != noted_.end()) {
       wanted.insert(found->second.first);
     }

@@ -8,6 +8,7 @@
 #include "archive/fence.h"
 #include "archive/files.h"
 #include "archive/storage.h"
+#include "dataset/frames.h"
 #include "packing/unaligned.h"
 #include "wire/settings_file.h"
 
@@ -47,15 +48,10 @@ void AppendBlock(ByteView values, std::size_t element, Bytes& blocks) {
   }
 }
 
-// No block is so long, so this tells a checksum from the next block. Release 0.4.0 wrote none.
-constexpr std::uint32_t kChecksumTag = 0xc5c5'c5c5;
-
-std::uint64_t TrailerOf(ByteView block) { return ChecksumOf(block) << 32U | kChecksumTag; }
-
 void AppendCheckedBlock(ByteView values, std::size_t element, Bytes& blocks) {
   const std::size_t start = blocks.size();
   AppendBlock(values, element, blocks);
-  std::ranges::copy(FillValue(TrailerOf(ByteView(blocks).subspan(start))),
+  std::ranges::copy(FillValue(dataset::TrailerOf(ByteView(blocks).subspan(start))),
                     std::back_inserter(blocks));
 }
 
@@ -66,8 +62,8 @@ bool IsSoundBlock(ByteView blocks, std::size_t origin, std::size_t start) {
   const std::size_t length = sizeof(std::uint32_t) + packing::Load<std::uint32_t>(rest.data());
   if (length + sizeof(std::uint64_t) > rest.size()) return length <= rest.size();
   const auto trailer = packing::Load<std::uint64_t>(&rest[length]);
-  return static_cast<std::uint32_t>(trailer) != kChecksumTag ||
-         trailer == TrailerOf(rest.first(length));
+  return static_cast<std::uint32_t>(trailer) != dataset::kChecksumTag ||
+         trailer == dataset::TrailerOf(rest.first(length));
 }
 
 // A block should fit in a core's cache, but must divide the row.

@@ -2,24 +2,19 @@
 
 #include "archive/series/reduced_attributes.h"
 #include "archive/series/restart_points.h"
-#include "archive/series/roles.h"
 #include "archive/series/stored_once.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
 #include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
+#include "dataset/roles.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
 namespace {
-
-// An axis of one place is a model's way to give the time, which changes.
-bool IsCoordinate(const ArraySpec& array) {
-  return IsNamedAfterItsAxis(array) && array.shape[0] > 1 && core::ArrayBytes(array) <= kBatchBytes;
-}
 
 // Integers are widened if some are missing, or if no variable shows their type.
 bool IsMarkedAtOnce(const ArraySpec& array, bool misses_some, bool has_only_means) {
@@ -56,11 +51,6 @@ std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
              : "";
 }
 
-// The ADIOS2 plugin's own. Their lengths vary, and their means would be nonsense.
-bool IsAdiosMetadata(const ArraySpec& array) {
-  return array.name.starts_with("adios2:") && array.dtype == DType::kUint8;
-}
-
 Result<Bytes> GetWhole(SourceStep& step, std::size_t array, const ZarrForm& form,
                        const Client& client) {
   const ArraySpec& spec = step.manifest().declaration.arrays[array];
@@ -91,7 +81,7 @@ ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& ca
   if (IsUnsignedByRange(series.declared)) {
     std::erase_if(now.attributes, [](const Attribute& each) { return each.name == "_Unsigned"; });
   }
-  if (!IsAdiosMetadata(catalog.series.front().declared)) return now;
+  if (!dataset::IsAdiosMetadata(catalog.series.front().declared)) return now;
   now.units = series.declared.units;
   std::erase_if(now.attributes, [&](const Attribute& each) {
     const bool is_mark =
@@ -102,8 +92,7 @@ ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& ca
   return now;
 }
 
-// Whether the step has other values of a fixed array, for which a further variable will do. A grid
-// or a coordinate would be taken for that of all rows.
+// Whether the step has other values of a fixed array, for which a further variable will do.
 Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& step,
                           std::size_t array, const Client& client) {
   const ArraySpec& now = step.manifest().declaration.arrays[array];
@@ -121,7 +110,7 @@ Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& st
       series.fixed_sum = now.shared ? 0 : step.fixed_sum();
       return false;
     }
-    if (is_fixed && series.is_field && now.shape.size() < 2) return true;
+    if (is_fixed && dataset::MayHaveEditions(now, step.manifest().declaration)) return true;
     return Fail(Code::kConflict, "array {} is {}, and has changed its values since step {}",
                 Quoted(series.declared.name), is_fixed ? "fixed" : "the coordinate of its axis",
                 series.since);
@@ -142,7 +131,7 @@ std::vector<Statistic> StatisticsOf(const Recipe& recipe, bool is_field, bool is
 std::string AxisFor(const Declaration& step, const std::vector<Series>& met) {
   Declaration taken{.attributes = step.attributes};
   for (const Series& series : met) taken.arrays.push_back(series.declared);
-  const std::string axis = RecordAxisOf(taken).value_or(kStepAxis);
+  const std::string axis = dataset::RecordAxisOf(taken).value_or(kStepAxis);
   const bool is_reduced_away = std::ranges::any_of(met, [&](const Series& series) {
     return series.declared.name == axis && series.statistics.front() > Statistic::kMean;
   });
@@ -151,15 +140,16 @@ std::string AxisFor(const Declaration& step, const std::vector<Series>& met) {
 }
 
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
-                    Catalog& catalog, const ArrayNames& changed) {
+                    Catalog& catalog, const dataset::ArrayNames& changed) {
   const Manifest& manifest = step.manifest();
   if (std::ranges::count(is_known, false) == 0) return {};
   const Recipe& recipe = catalog.recipe;
   const std::vector<ArraySpec>& arrays = manifest.declaration.arrays;
-  const ArrayNames coordinates = CoordinatesOf({}, manifest.declaration);
-  const ArrayNames implied =
-      recipe.takes_coordinates ? CoordinatesOf(recipe.arrays, manifest.declaration) : ArrayNames();
-  const std::optional<std::string> record_axis = RecordAxisOf(manifest.declaration);
+  const dataset::ArrayNames coordinates = dataset::CoordinatesOf({}, manifest.declaration);
+  const dataset::ArrayNames implied =
+      recipe.takes_coordinates ? dataset::CoordinatesOf(recipe.arrays, manifest.declaration)
+                               : dataset::ArrayNames();
+  const std::optional<std::string> record_axis = dataset::RecordAxisOf(manifest.declaration);
   std::vector<Series> met;
   for (std::size_t array = 0; array < is_known.size(); ++array) {
     const ArraySpec& spec = arrays[array];
@@ -170,10 +160,11 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     series.is_field = !coordinates.contains(spec.name) && spec.name != record_axis;
     const auto owner =
         series.is_field ? arrays.end() : std::ranges::find_if(arrays, [&](const ArraySpec& other) {
-          return HasAsBounds(other, spec.name);
+          return dataset::HasAsBounds(other, spec.name);
         });
     series.statistics = StatisticsOf(recipe, series.is_field, owner != arrays.end());
-    const bool is_once = spec.fixed || (IsCoordinate(spec) && !manifest.HasHoles(array));
+    const bool is_once =
+        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec) && !manifest.HasHoles(array));
     if (is_once || spec.dtype == DType::kText) series.statistics = {Statistic::kValue};
     if (IsComplex(spec.dtype) && series.statistics.back() > Statistic::kMean) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
@@ -202,7 +193,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       series.is_edition = changed.contains(spec.name);
       continue;
     }
-    series.spans = owner != arrays.end() && IsTime(*owner) && !spec.shape.empty() &&
+    series.spans = owner != arrays.end() && dataset::IsTime(*owner) && !spec.shape.empty() &&
                    spec.shape.back() == 2 && series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);
   }
@@ -226,7 +217,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
     addition.attributes["attrs"] = AttributesJson(shown);
   }
   std::vector<bool> is_known(declaration.arrays.size());
-  ArrayNames changed;
+  dataset::ArrayNames changed;
   Status status;
   for (std::uint32_t number = 0; status && number < catalog.series.size(); ++number) {
     Series& series = catalog.series[number];
@@ -252,7 +243,7 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
   addition.attributes = SpellNonFinite(std::move(addition.attributes));
   for (std::size_t array = 0; status && array < is_known.size(); ++array) {
     const ArraySpec& spec = declaration.arrays[array];
-    if (is_known[array] || !IsAdiosMetadata(spec)) continue;
+    if (is_known[array] || !dataset::IsAdiosMetadata(spec)) continue;
     is_known[array] = true;
     if (!catalog.recipe.Takes(spec) || FindAttribute(spec.attributes, "dispensable") != nullptr)
       continue;

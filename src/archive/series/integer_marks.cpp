@@ -9,11 +9,11 @@
 #include "archive/series/growing_chunk.h"
 #include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
-#include "archive/series/roles.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
 #include "archive/series/valid_range.h"
 #include "base/text.h"
+#include "dataset/roles.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
@@ -119,7 +119,8 @@ class IntegerMarker {
   // A time keeps its marks, which would otherwise be shown as dates.
   Result<bool> HideOwnMarks() {
     const bool shows_integers = series_.coordinate || !series_.HasOnlyMeans();
-    if (series_.hides_mark || !shows_integers || series_.spans || IsTime(series_.declared)) {
+    if (series_.hides_mark || !shows_integers || series_.spans ||
+        dataset::IsTime(series_.declared)) {
       return false;
     }
     for (SourceStep& step : steps_) {

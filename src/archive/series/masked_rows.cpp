@@ -1,6 +1,6 @@
 #include "archive/series/masked_rows.h"
 
-#include "archive/series/roles.h"
+#include "dataset/roles.h"
 
 namespace sluice::archive {
 
@@ -22,7 +22,8 @@ std::set<std::uint64_t> RowsToMask(const Catalog& catalog, const StepLog& log) {
 }
 
 bool IsMaskedWithItsRow(const Series& series) {
-  return !series.coordinate && (series.is_field || !(series.spans || IsTime(series.declared)));
+  return !series.coordinate &&
+         (series.is_field || !(series.spans || dataset::IsTime(series.declared)));
 }
 
 }  // namespace sluice::archive

@@ -10,6 +10,7 @@
 #include "archive/series/masked_rows.h"
 #include "archive/series/tiles.h"
 #include "archive/zarr.h"
+#include "dataset/roles.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
 #include "wire/settings_file.h"
@@ -34,10 +35,16 @@ Status OverwriteAlike(const fs::path& path, std::string_view text) {
 struct Publisher::Variable {
   using Numbers = std::function<std::uint64_t(std::uint64_t row)>;
 
-  Variable(const ArraySpec& stored, const Dims& chunks)
+  Variable(const ArraySpec& stored, const Dims& chunks, bool has_rows = true)
       : name(stored.name),
         node(DescribeArray(stored, chunks, CompressorJson())),
-        description(JsonText(node.description) + "\n") {}
+        description(JsonText(node.description) + "\n"),
+        shown{stored, chunks} {
+    shown.stored.fixed = !has_rows;
+    if (shown.stored.fixed) return;
+    shown.stored.shape.erase(shown.stored.shape.begin());
+    shown.stored.dims.erase(shown.stored.dims.begin());
+  }
   // One whose values come from the log.
   Variable(const std::string& called, const std::string& long_name, const std::string& axis,
            std::uint64_t rows, Numbers each)
@@ -58,6 +65,7 @@ struct Publisher::Variable {
   std::string name;
   ZarrNode node;
   std::string description;
+  dataset::ShownVariable shown;
   Numbers numbers;
   std::function<Status()> prepare = [] { return Status(); };  // Before it is described anew.
 };
@@ -122,9 +130,14 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
       const bool hides_mark = series.hides_mark && IsInteger(stored.dtype);
       if (hides_mark) HideMarks(stored);
       if (ShowsTimesAsNumbers(number)) stored.units = series.times.plain_units;
-      Variable& variable = all.emplace_back(stored, chunks);
       if (const Series* const next = catalog_.NextEditionOf(series))
-        variable.node.attributes["sluice_replaced_by"] = next->variables.front();
+        stored.attributes.push_back(
+            Attribute::Of(dataset::kReplacedAttribute, next->variables.front()));
+      Variable& variable = all.emplace_back(stored, chunks, !series.coordinate);
+      variable.shown.stored.units = series.declared.units;
+      variable.shown.array = series.declared;
+      variable.shown.since = series.since;
+      variable.shown.series = number;
       if (!hides_mark || series.coordinate) continue;
       variable.prepare = [this, number, statistic] { return WriteEmptyChunks(number, statistic); };
     }
@@ -185,6 +198,25 @@ Status Publisher::Write(const Variable& variable) const {
   return OverwriteAlike(folder / variable.node.file, variable.description);
 }
 
+Status Publisher::DescribeExactly(const std::vector<Variable>& variables) {
+  const Recipe& recipe = catalog_.recipe;
+  dataset::Shown shown{recipe.stream,
+                       !recipe.Reduces() && recipe.every == 1 && recipe.arrays.empty(),
+                       catalog_.attributes};
+  if (const std::set<Step>& aborted = log_.source().aborted; !aborted.empty())
+    shown.attributes.push_back(
+        Attribute::Of(kAbortedAttribute, std::vector(aborted.begin(), aborted.end())));
+  for (const Variable& each : variables) {
+    if (each.name != kStepAxis) shown.variables.push_back(each.shown);
+  }
+  if (shown == shown_) return {};
+  shown_.reset();
+  const fs::path folder = dataset::Shown::FolderIn(archive_);
+  return launch::CreateFolders(folder)
+      .and_then([&] { return WriteRecord(folder, shown.ToJson()); })
+      .map([&] { shown_ = std::move(shown); });
+}
+
 Status Publisher::Consolidate(const std::vector<Variable>& variables) const {
   ZarrNode group = DescribeGroup(catalog_.attributes);
   if (catalog_.axis != kStepAxis) {
@@ -221,7 +253,8 @@ Status Publisher::ShowGrowth() {
   }
   const std::vector<Variable> variables = Variables();
   const auto write = [&](std::size_t each, ByteSpan) { return Write(variables[each]); };
-  return crew_.RunOffline(variables.size(), write)
+  return DescribeExactly(variables)
+      .and_then([&] { return crew_.RunOffline(variables.size(), write); })
       .and_then([&] { return Consolidate(variables); })
       .map([&] {
         has_grown_ = has_grown_ || (!described_.empty() && rows_ != log_.rows());
@@ -243,6 +276,7 @@ Status Publisher::Sync() const {
 Status Publisher::ShowAfresh() {
   rows_ = 0;
   described_.clear();
+  shown_.reset();
   Status status = ShowGrowth();
   for (const Series& series : catalog_.series) {
     if (!status || series.coordinate || described_.contains(series.count_variable)) continue;

@@ -7,6 +7,7 @@
 #include "archive/crew.h"
 #include "archive/series/catalog.h"
 #include "archive/series/step_log.h"
+#include "dataset/shown.h"
 
 namespace sluice::archive {
 
@@ -33,6 +34,7 @@ class Publisher {
   [[nodiscard]] Status WriteEmptyChunks(std::uint32_t number, std::size_t statistic) const;
   [[nodiscard]] Status Write(const Variable& variable) const;
   [[nodiscard]] Status WriteNumbers(const Variable& variable, std::uint64_t first_row) const;
+  [[nodiscard]] Status DescribeExactly(const std::vector<Variable>& variables);
   [[nodiscard]] Status Consolidate(const std::vector<Variable>& variables) const;
 
   const std::filesystem::path& archive_;
@@ -42,6 +44,7 @@ class Publisher {
   // What was shown last: the rows, and each variable's outline.
   std::uint64_t rows_ = 0;
   std::map<std::string, std::string> described_;
+  std::optional<dataset::Shown> shown_;
   bool has_grown_ = false;  // So the descriptions are files of its own making. See fence.h.
 };
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "archive/series/roles.h"
 #include "archive/zarr.h"
+#include "dataset/roles.h"
 
 namespace sluice::archive {
 namespace {
@@ -32,9 +32,9 @@ void AddCellMethod(std::vector<Attribute>& attributes, const std::string& axis,
 
 // The bounds of a place are averaged as the place is, but those of a time must not be.
 bool HasTrueBounds(const Series& owner, const Series& bounds) {
-  return HasAsBounds(owner.declared, bounds.declared.name) &&
+  return dataset::HasAsBounds(owner.declared, bounds.declared.name) &&
          bounds.variables.front() == bounds.declared.name &&
-         (bounds.spans || !IsTime(owner.declared));
+         (bounds.spans || !dataset::IsTime(owner.declared));
 }
 
 // Bounds that nothing names any more no longer inherit these.
@@ -42,7 +42,7 @@ void AddUnitsOfOwner(const Catalog& catalog, const ArraySpec& bounds,
                      std::vector<Attribute>& attributes) {
   if (!bounds.units.empty() || bounds.shape.empty() || bounds.shape.back() != 2) return;
   for (const Series& owner : catalog.series) {
-    if (!HasAsBounds(owner.declared, bounds.name)) continue;
+    if (!dataset::HasAsBounds(owner.declared, bounds.name)) continue;
     std::vector<Attribute> inherited = owner.declared.attributes;
     if (!owner.declared.units.empty())
       inherited.push_back(Attribute::Of("units", owner.declared.units));
@@ -68,7 +68,7 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
   const auto is_its_owner = [&](const Series& other) { return HasTrueBounds(other, series); };
   std::erase_if(attributes, [&](const Attribute& each) {
     if (each.name == "actual_range") return statistic != Statistic::kValue;
-    return NamesBounds(each) &&
+    return dataset::NamesBounds(each) &&
            (statistic > Statistic::kMean || std::ranges::none_of(catalog.series, is_its_bounds));
   });
   const bool is_bounds = statistic == Statistic::kMean && !series.is_field &&

@@ -1,7 +1,7 @@
 #include "archive/series/shelf.h"
 
 #include "archive/files.h"
-#include "archive/series/roles.h"
+#include "dataset/roles.h"
 #include "launch/data_folder.h"
 
 namespace sluice::archive {
@@ -17,11 +17,11 @@ Shelf::Shelf(std::filesystem::path folder, const Client& client, Options options
 }
 
 Status Shelf::Keep(const LiveStep& step) {
-  ArrayNames arrays = arrays_;
+  dataset::ArrayNames arrays = arrays_;
   if (!arrays.empty()) {
     const Result<OpenStep> opened = Observe(client_, step, alone_.patience);
     if (!opened) return Fail(opened.error());
-    arrays.merge(CoordinatesOf(arrays_, opened->declaration()));
+    arrays.merge(dataset::CoordinatesOf(arrays_, opened->declaration()));
   }
   if (!context_ || context_->arrays != arrays) {
     Status made =

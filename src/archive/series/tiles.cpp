@@ -1,8 +1,8 @@
 #include "archive/series/tiles.h"
 
 #include "archive/chunks.h"
-#include "archive/points.h"
 #include "archive/series/growing_chunk.h"
+#include "dataset/points.h"
 #include "geometry/box.h"
 
 namespace sluice::archive {
@@ -20,7 +20,7 @@ std::vector<Tile> TilesOf(const Series& series, std::size_t number) {
   std::vector<Tile> tiles;
   Dims grid = series.tile;
   std::ranges::transform(series.declared.shape, series.tile, grid.begin(), DivideUp);
-  ForEachPoint(geometry::Whole(grid), [&](const Dims& place) {
+  dataset::ForEachPoint(geometry::Whole(grid), [&](const Dims& place) {
     Tile& tile = tiles.emplace_back(Tile{number, {place, series.tile}, ""});
     std::ranges::transform(place, series.tile, tile.box.start.begin(), std::multiplies());
     for (const std::uint64_t index : place) tile.key += fmt::format(".{}", index);

@@ -33,6 +33,13 @@ wire::StepImage ImageOf(const core::State& state, const core::Stream& stream,
           .is_lost = staged.storage.lost || core::CatalogIsLost(state, staged)};
 }
 
+std::optional<Step> FirstConsumed(const core::EndedSteps& history, Step from) {
+  std::optional<Step> step = history.freed.FirstFrom(from);
+  while (step && (history.aborted.contains(*step) || history.given_up.contains(*step)))
+    step = history.freed.FirstFrom(*step + 1);
+  return step;
+}
+
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
                           const wire::ReadStream& request) {
   wire::StreamImage image{stream.epoch(), core::LandmarkOf(state),
@@ -42,6 +49,8 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     image.imported_to = stream.origin->imported_to;
   }
   image.end = stream.End();
+  if (request.consumed_from)
+    image.first_consumed = FirstConsumed(stream.history, *request.consumed_from);
   image.mark = stream.mark;
   image.parting_note = stream.parting_note;
   image.index = state.index;

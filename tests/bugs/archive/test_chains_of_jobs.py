@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+import xarray
 from following import Archiver, DatedModel, opened, reducing
 
 from lab import Lab, LocalCluster, wait_until
@@ -58,6 +59,7 @@ class Chain:
         assert not self.cluster.steps(), self.archivers[0].said()
         self.model.check()
         self.model.check_more(opened())
+        xarray.testing.assert_equal(xarray.open_dataset("out", engine="sluice"), opened())
         self.released |= {step + 1000 * attempt for step, attempt in self.model.history.items()}
         self.saved_to = self.end()
 
@@ -154,6 +156,7 @@ def test_chain_of_jobs_keeps_every_released_step(lab: Lab, seed: int) -> None:
 
     chain.model.check_periods(chain.model.periods(PERIOD), "means")
     chain.model.check_more(opened("means"))
+    xarray.testing.assert_equal(xarray.open_dataset("means", engine="sluice"), opened("means"))
     stores = [Path("out"), *Path("out/.sluice/rewound").glob("[0-9]*")]
     assert chain.released <= {int(time) for store in stores for time in opened(store).time.values}
 

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import xarray
 from drawn_fields import LENGTH, SHORT, Dice, Field
 from numpy.typing import NDArray
 
@@ -106,6 +107,14 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
     stores = {name: meanings | in_step(fixed, 0) for name, meanings in stores.items()}
     fields += fixed
     found = faults_of_live_steps(cluster, fields)
+    for store, meanings in stores.items():
+        found += faults(
+            f"the engine on {store}", xarray.open_dataset(store, engine="sluice"), meanings
+        )
+    # In the cluster, only a mark can show that an integer is missing.
+    can_miss = [each for each in fields if each.array.dtype.kind in "fc" and not each.array.fixed]
+    live = xarray.open_dataset("s", engine="sluice", cluster=cluster.file)
+    found += faults("the engine on the stream", live, along_steps(can_miss))
     cluster.sluice("export", "--to", "saved").must()
     for step in range(STEPS):
         run(sys.executable, "-m", "zipfile", "-e", f"saved/s/{step}/small-0.zip", step).must()

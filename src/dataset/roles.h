@@ -8,11 +8,20 @@
 
 #include "sluice/model.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 
 using ArrayNames = std::set<std::string>;
 
+// On a fixed array's variable, it names the one that has its later values.
+inline constexpr const char* kReplacedAttribute = "sluice_replaced_by";
+
+// A name for each axis, also if the array declares none.
+[[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
 [[nodiscard]] bool IsNamedAfterItsAxis(const ArraySpec& array);
+// It has no record axis, though it need not be fixed.
+[[nodiscard]] bool IsCoordinateOfItsAxis(const ArraySpec& array);
+// The ADIOS2 plugin's own. Their lengths vary, and their means would be nonsense.
+[[nodiscard]] bool IsAdiosMetadata(const ArraySpec& array);
 [[nodiscard]] bool IsTime(const ArraySpec& array);
 [[nodiscard]] bool NamesBounds(const Attribute& attribute);
 [[nodiscard]] bool HasAsBounds(const ArraySpec& owner, const std::string& bounds);
@@ -21,10 +30,17 @@ using ArrayNames = std::set<std::string>;
 // cell measures or formula terms, also by way of each other. With no `fields`, of every array.
 [[nodiscard]] ArrayNames CoordinatesOf(const ArrayNames& fields, const Declaration& step);
 
+// What keeps a later step's array from being read as the earlier one is. Empty if nothing does.
+[[nodiscard]] std::string_view ChangeOf(const ArraySpec& before, const ArraySpec& now);
+// Whether a further variable will do for other values of an array that has no record axis. A grid
+// or a coordinate would be taken for that of all rows.
+[[nodiscard]] bool MayHaveEditions(const ArraySpec& array, const Declaration& step);
+[[nodiscard]] std::string EditionOf(const std::string& array, Step since);
+
 // The name of the axis along which such steps follow each other: the one that the attribute
 // sluice_record_dim gives, or else that of the scalar which is their time. None if there is
 // neither, or if the name is taken by an axis, or by an array that cannot be that axis's
 // coordinate.
 [[nodiscard]] std::optional<std::string> RecordAxisOf(const Declaration& step);
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

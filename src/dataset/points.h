@@ -3,7 +3,7 @@
 
 #include "sluice/model.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 
 // Visits the points of a box that is not empty, in C order.
 template <class Visit>
@@ -38,4 +38,4 @@ void ForEachRow(Box rows, Visit visit) {
   ForEachPoint(rows, [&](const Dims& first) { visit(first, length); });
 }
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

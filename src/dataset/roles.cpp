@@ -1,4 +1,4 @@
-#include "archive/series/roles.h"
+#include "dataset/roles.h"
 
 #include <algorithm>
 #include <map>
@@ -6,8 +6,10 @@
 #include <boost/algorithm/string.hpp>
 
 #include "geometry/box.h"
+#include "packing/decoding_attributes.h"
+#include "protocol/declaration.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 namespace {
 
 std::string TextCalled(const ArraySpec& array, std::string_view name) {
@@ -44,6 +46,47 @@ int RankAsTime(const ArraySpec& array) {
 }  // namespace
 
 bool IsNamedAfterItsAxis(const ArraySpec& array) { return array.dims == std::vector{array.name}; }
+
+std::vector<std::string> DimensionsOf(const ArraySpec& spec) {
+  std::vector<std::string> dims = spec.dims;
+  while (dims.size() < spec.shape.size()) {
+    dims.push_back(fmt::format("{}_dim_{}", spec.name, dims.size()));
+  }
+  return dims;
+}
+
+// An axis of one place is a model's way to give the time, which changes.
+bool IsCoordinateOfItsAxis(const ArraySpec& array) {
+  return IsNamedAfterItsAxis(array) && array.shape[0] > 1 && core::ArrayBytes(array) <= 32 * kMiB;
+}
+
+bool IsAdiosMetadata(const ArraySpec& array) {
+  return array.name.starts_with("adios2:") && array.dtype == DType::kUint8;
+}
+
+std::string_view ChangeOf(const ArraySpec& before, const ArraySpec& now) {
+  if (now.dtype != before.dtype) return "type";
+  if (now.shape != before.shape) return "shape";
+  if (now.dims != before.dims) return "axes' names";
+  if (now.units != before.units) return "units";
+  if (now.keep_bits != before.keep_bits) return "keep_bits";
+  if (now.fill != before.fill) return "fill value";
+  if (before.fixed && !now.fixed) return "being fixed";
+  for (const char* name : packing::kDecodingAttributes) {
+    const Attribute* const was = FindAttribute(before.attributes, name);
+    const Attribute* const is = FindAttribute(now.attributes, name);
+    if (was != nullptr && is != nullptr ? *was != *is : was != is) return name;
+  }
+  return "";
+}
+
+bool MayHaveEditions(const ArraySpec& array, const Declaration& step) {
+  return array.fixed && array.shape.size() < 2 && !CoordinatesOf({}, step).contains(array.name);
+}
+
+std::string EditionOf(const std::string& array, Step since) {
+  return fmt::format("{}_from_{}", array, since);
+}
 
 std::optional<std::string> RecordAxisOf(const Declaration& step) {
   const Attribute* const told = FindAttribute(step.attributes, "sluice_record_dim");
@@ -105,4 +148,4 @@ ArrayNames CoordinatesOf(const ArrayNames& fields, const Declaration& step) {
   return found;
 }
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

@@ -1,0 +1,38 @@
+// An archive as it was at one moment, for a reader that is not its writer.
+#pragma once
+
+#include <set>
+
+#include "dataset/shown.h"
+
+namespace sluice::dataset {
+
+struct ArchivedRow {
+  Step step = 0;                  // The first of its period.
+  std::uint64_t fingerprint = 0;  // That step's, or a hash of all that it was reduced from.
+  Step last = 0;
+  std::set<std::uint32_t> lacking{};  // The series that none of its steps has.
+};
+
+struct ArchivedRows {
+  [[nodiscard]] static Result<ArchivedRows> Load(const std::filesystem::path& archive);
+  // Whether the archive still has just these steps.
+  [[nodiscard]] bool IsCurrent() const;
+
+  [[nodiscard]] bool Has(const ShownVariable& variable, std::uint64_t row) const;
+  // The piece has no axis for the row, which a fixed variable ignores.
+  [[nodiscard]] Status Read(const ShownVariable& variable, std::uint64_t row,
+                            const Target& piece) const;
+
+  std::filesystem::path folder;
+  Shown shown{};
+  std::vector<ArchivedRow> rows{};
+  // Of the stream that it last followed.
+  std::string cluster{};
+  std::uint64_t life = 0;
+  std::uint32_t attempt = 0;
+  bool has_missed = false;
+  Json log{};
+};
+
+}  // namespace sluice::dataset

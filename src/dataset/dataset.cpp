@@ -1,0 +1,229 @@
+#include "dataset/dataset.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "dataset/joining.h"
+#include "dataset/outline.h"
+#include "dataset/region.h"
+#include "geometry/box.h"
+#include "protocol/declaration.h"
+
+namespace sluice::dataset {
+
+class Dataset::Parts {
+ public:
+  using Archive = std::shared_ptr<const ArchivedRows>;
+
+  [[nodiscard]] Status Read(std::size_t variable, const Target& piece) const {
+    std::vector<std::uint64_t> rows{outline.origins[variable].row};
+    const bool has_rows = !outline.variables[variable].fixed;
+    if (has_rows) rows.resize(piece.box.count[0]);
+    for (std::size_t each = 0; has_rows && each < rows.size(); ++each)
+      rows[each] = piece.box.start[0] + each * piece.every[0];
+    const auto piece_of = [&](std::size_t each) { return has_rows ? RowOf(piece, each) : piece; };
+    if (variable == 0) {
+      for (std::size_t each = 0; each < rows.size(); ++each)
+        std::memcpy(piece_of(each).data, &outline.rows[rows[each]].step, sizeof(Step));
+      return {};
+    }
+    // A row may be overwritten while it is read, but only after the log has lost it.
+    std::vector<std::uint8_t> from_archive(rows.size());
+    const Result<Archive> before = rows.front() < outline.archived ? ArchiveNow() : Archive();
+    if (!before) return Fail(before.error());
+    const Status read = InParallel(rows.size(), [&](std::size_t each) -> Status {
+      Result<Archive> archive = before;
+      if (rows[each] >= outline.archived) {
+        Status got = ReadLive(variable, rows[each], piece_of(each));
+        if (got || !IsGone(got.error()) || outline.sources.archive.empty()) return got;
+        archive = ArchiveNow();
+        if (!archive || !PlaceIn(**archive, rows[each])) return got;
+      }
+      from_archive[each] = 1;
+      return ReadArchived(**archive, variable, rows[each], piece_of(each));
+    });
+    if (std::ranges::count(from_archive, 1) == 0) return read;
+    return ArchiveNow().and_then([&](const Archive& after) -> Status {
+      for (std::size_t each = 0; each < rows.size(); ++each) {
+        if (from_archive[each] == 0) continue;
+        if (const auto place = PlaceIn(*after, rows[each]); !place) return Fail(place.error());
+      }
+      return read;
+    });
+  }
+
+  [[nodiscard]] Result<Archive> ArchiveNow() const {
+    const std::scoped_lock lock(mutex_);
+    if (archive_ && archive_->IsCurrent()) return archive_;
+    return ArchivedRows::Load(outline.sources.archive).map([&](ArchivedRows loaded) {
+      return archive_ = std::make_shared<const ArchivedRows>(std::move(loaded));
+    });
+  }
+
+  Outline outline;
+  std::optional<LiveRows> live;
+
+ private:
+  static Target RowOf(Target piece, std::size_t each) {
+    const auto rest = [](const auto& all) { return std::vector(all.begin() + 1, all.end()); };
+    piece.data =
+        static_cast<std::byte*>(piece.data) + static_cast<std::int64_t>(each) * piece.strides[0];
+    piece.box = {rest(piece.box.start), rest(piece.box.count)};
+    piece.strides = rest(piece.strides);
+    piece.every = rest(piece.every);
+    return piece;
+  }
+
+  [[nodiscard]] Status FillLacking(std::size_t number, std::uint64_t row,
+                                   const Target& piece) const {
+    const ArraySpec& variable = outline.variables[number];
+    if (variable.fill.empty() && variable.dtype != DType::kText) {
+      return Fail(Code::kHole, "step {} lacks {}, which has no fill value to mark that",
+                  outline.rows[row].step, Quoted(variable.name));
+    }
+    FillPiece(piece, variable.fill.empty() ? Bytes(1) : Bytes(variable.fill));
+    return {};
+  }
+
+  [[nodiscard]] Status ReadLive(std::size_t variable, std::uint64_t row, Target piece) const {
+    const LiveRows& steps = live.value();
+    return steps.Open(outline.rows[row].step, outline.rows[row].fingerprint)
+        .and_then([&](const OpenStep& step) {
+          piece.array = outline.origins[variable].array;
+          const std::vector<ArraySpec>& arrays = step.declaration().arrays;
+          const auto array = std::ranges::find(arrays, piece.array, &ArraySpec::name);
+          if (array == arrays.end()) return FillLacking(variable, row, piece);
+          return steps.Get(step, piece, *array, outline.variables[variable].fill);
+        });
+  }
+
+  [[nodiscard]] Result<std::uint64_t> PlaceIn(const ArchivedRows& archive,
+                                              std::uint64_t row) const {
+    const auto [step, fingerprint] = outline.rows[row];
+    const auto found = std::ranges::lower_bound(archive.rows, step, {}, &ArchivedRow::step);
+    if (found != archive.rows.end() && found->fingerprint == fingerprint)
+      return found - archive.rows.begin();
+    return Fail(
+        Code::kRewound,
+        "the row of step {} in {} has been taken back or changed since the dataset was opened",
+        step, Quoted(outline.sources.archive));
+  }
+
+  [[nodiscard]] Status ReadArchived(const ArchivedRows& archive, std::size_t number,
+                                    std::uint64_t row, const Target& piece) const {
+    const ArraySpec& variable = outline.variables[number];
+    const Origin& origin = outline.origins[number];
+    const ShownVariable* stored = nullptr;
+    for (const ShownVariable& each : archive.shown.variables) {
+      const bool is_its = origin.stored.empty() ? each.array && each.array->name == origin.array &&
+                                                      each.since <= outline.rows[row].step
+                                                : each.stored.name == origin.stored;
+      if (is_its) stored = &each;
+    }
+    return PlaceIn(archive, row).and_then([&](std::uint64_t place) -> Status {
+      if (stored == nullptr ? origin.stored.empty() : !archive.Has(*stored, place))
+        return FillLacking(number, row, piece);
+      // Floats that are stored once have no mark unless they have holes.
+      if (stored != nullptr && stored->stored.dtype == variable.dtype &&
+          stored->stored.fixed == variable.fixed &&
+          (stored->stored.fill == variable.fill || stored->stored.fill.empty())) {
+        return archive.Read(*stored, place, piece);
+      }
+      return Fail(Code::kConflict,
+                  "the archive {} has changed how it stores {}: open the dataset again",
+                  Quoted(outline.sources.archive), Quoted(variable.name));
+    });
+  }
+
+  mutable std::mutex mutex_;
+  mutable Archive archive_;
+};
+
+namespace {
+
+Result<std::shared_ptr<Dataset::Parts>> PartsFor(Outline outline, std::optional<Client> client) {
+  auto parts = std::make_shared<Dataset::Parts>();
+  if (!outline.sources.stream.empty()) {
+    if (!client) return Fail(Code::kInvalidArgument, "the dataset of a stream needs a client");
+    parts->live.emplace(*std::move(client), outline.sources.stream, outline.timeout);
+  } else if (outline.sources.archive.empty()) {
+    return Fail(Code::kInvalidArgument, "a dataset needs a stream or an archive");
+  }
+  parts->outline = std::move(outline);
+  return parts;
+}
+
+Status CheckPiece(const Target& piece, const ArraySpec& variable) {
+  const std::size_t axes = variable.shape.size();
+  const auto fits = [&](std::size_t axis) {
+    const std::uint64_t start = piece.box.start[axis];
+    const std::uint64_t count = piece.box.count[axis];
+    return piece.every[axis] > 0 &&
+           (count == 0 || (start < variable.shape[axis] &&
+                           count - 1 <= (variable.shape[axis] - 1 - start) / piece.every[axis]));
+  };
+  bool valid = piece.dtype == variable.dtype && !piece.list && piece.box.start.size() == axes &&
+               piece.box.count.size() == axes && piece.every.size() == axes &&
+               piece.strides.size() == axes;
+  for (std::size_t axis = 0; valid && axis < axes; ++axis) valid = fits(axis);
+  if (valid) return {};
+  return Fail(Code::kInvalidArgument, "variable {} is {}[{}], which the piece does not fit",
+              Quoted(variable.name), DTypeName(variable.dtype), fmt::join(variable.shape, ", "));
+}
+
+}  // namespace
+
+Result<Dataset> Dataset::Open(const Sources& sources, std::optional<Client> client,
+                              Timeout timeout) {
+  const auto parts = PartsFor({sources, timeout}, client);
+  if (!parts) return Fail(parts.error());
+  const LiveRows* const live = (*parts)->live ? &*(*parts)->live : nullptr;
+  Result<Listing> listing =
+      live != nullptr ? List(sources, client.value(), *live, timeout) : Listing();
+  if (!listing) return Fail(listing.error());
+  const Result<Parts::Archive> archive =
+      sources.archive.empty() ? Parts::Archive() : (*parts)->ArchiveNow();
+  if (!archive) return Fail(archive.error());
+  const Status joined = live != nullptr && *archive
+                            ? Join(sources, **archive, client.value(), timeout, *listing)
+                            : Status();
+  return joined.and_then([&] { return OutlineOf(sources, archive->get(), live, listing->steps); })
+      .and_then([&](Outline outline) -> Result<Dataset> {
+        if (outline.rows.empty()) {
+          return Fail(
+              Code::kNotYet, "{} has no complete step{}",
+              live != nullptr ? "stream " + Quoted(sources.stream) : Quoted(sources.archive),
+              *archive ? " in that range"
+                       : " to show. Those that were freed are only in its archive");
+        }
+        outline.timeout = timeout;
+        (*parts)->outline = std::move(outline);
+        return Dataset(*parts);
+      });
+}
+
+Bytes Dataset::Save() const { return Encode(parts_->outline); }
+
+Result<Dataset> Dataset::Restore(ByteView saved, std::optional<Client> client) {
+  return Decode<Outline>(saved)
+      .and_then([&](Outline outline) { return PartsFor(std::move(outline), std::move(client)); })
+      .map([](std::shared_ptr<Parts> parts) { return Dataset(std::move(parts)); });
+}
+
+const std::string& Dataset::axis() const { return parts_->outline.axis; }
+std::uint64_t Dataset::rows() const { return parts_->outline.rows.size(); }
+const std::vector<Attribute>& Dataset::attributes() const { return parts_->outline.attributes; }
+const std::vector<ArraySpec>& Dataset::variables() const { return parts_->outline.variables; }
+
+Status Dataset::Read(const Target& piece) const {
+  const auto variable = std::ranges::find(variables(), piece.array, &ArraySpec::name);
+  if (variable == variables().end())
+    return Fail(Code::kNoSuchArray, "the dataset has no variable {}", Quoted(piece.array));
+  const Target spelt = Spelt(piece);
+  if (Status valid = CheckPiece(spelt, *variable); !valid) return valid;
+  if (geometry::Elements(piece.box.count) == 0) return {};
+  return parts_->Read(variable - variables().begin(), spelt);
+}
+
+}  // namespace sluice::dataset

@@ -1,0 +1,56 @@
+// A stream's live steps, its archive or both, as variables along one record axis. xarray and the
+// netCDF layer read through this. See journal/one-dataset.md.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/basics.h"
+#include "sluice/client.h"
+
+namespace sluice::dataset {
+
+struct Sources {
+  std::string stream{};   // Empty: the archive alone.
+  std::string archive{};  // Its folder. Empty: the live steps alone.
+  Step first_step = 0;    // Only these rows are shown.
+  Step last_step = kMaxStep;
+};
+
+// Its rows are fixed when it opens. It is an observer, and so holds and releases nothing. Any
+// threads may use it at once.
+class Dataset {
+ public:
+  // It needs the client only for a stream. It joins the two only if the archive has every step
+  // unreduced. kConflict if an array changes its form from one step to another.
+  [[nodiscard]] static Result<Dataset> Open(const Sources& sources, std::optional<Client> client,
+                                            Timeout timeout = kDefaultTimeout);
+  // The very same rows, in another process of this release.
+  [[nodiscard]] Bytes Save() const;
+  [[nodiscard]] static Result<Dataset> Restore(ByteView saved, std::optional<Client> client);
+
+  // It is named after the steps' time if they have one, and is otherwise "step".
+  [[nodiscard]] const std::string& axis() const;
+  [[nodiscard]] std::uint64_t rows() const;
+  // Those of its first step.
+  [[nodiscard]] const std::vector<Attribute>& attributes() const;
+  // The record axis is the first of each that is not `fixed`, and all axes have names. `fill` marks
+  // what is missing, if anything can. The first variable has the steps' numbers.
+  [[nodiscard]] const std::vector<ArraySpec>& variables() const;
+
+  // As OpenStep::Get, for a piece of a variable's own type, with no index list. A row whose step
+  // has gone or been rewound is an error. So is one that lacks the array, if that has no `fill`.
+  [[nodiscard]] Status Read(const Target& piece) const;
+
+  class Parts;
+
+ private:
+  explicit Dataset(std::shared_ptr<const Parts> parts) : parts_(std::move(parts)) {}
+
+  std::shared_ptr<const Parts> parts_;
+};
+
+}  // namespace sluice::dataset

@@ -1,0 +1,238 @@
+#include "dataset/outline.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/text.h"
+#include "client/archive_calls.h"
+#include "dataset/roles.h"
+#include "geometry/box.h"
+#include "packing/marks.h"
+#include "protocol/declaration.h"
+
+namespace sluice::dataset {
+namespace {
+
+// With the type in which it is read, and the number that marks what is missing.
+ArraySpec AsShown(const ArraySpec& array) {
+  ArraySpec shown = array;
+  shown.dims = DimensionsOf(array);
+  const std::vector<Bytes> marks = packing::StoredMarks(array);
+  shown.fill = marks.empty() || array.dtype == DType::kBool ? Bytes() : marks.front();
+  if (array.dtype == DType::kBfloat16) {
+    shown.dtype = DType::kFloat32;
+    if (!shown.fill.empty()) shown.fill.insert(shown.fill.begin(), 2, std::byte{});
+  }
+  constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+  if (!shown.fill.empty()) return shown;
+  if (shown.dtype == DType::kFloat16) shown.fill = FillValue(Float16(kNan));
+  if (shown.dtype == DType::kFloat32) shown.fill = FillValue(static_cast<float>(kNan));
+  if (shown.dtype == DType::kFloat64) shown.fill = FillValue(kNan);
+  if (shown.dtype == DType::kComplex64) shown.fill = FillValue(std::complex<float>(kNan));
+  if (shown.dtype == DType::kComplex128) shown.fill = FillValue(std::complex<double>(kNan));
+  return shown;
+}
+
+class Outliner {
+ public:
+  Outliner(const Sources& sources, const ArchivedRows* archive, const LiveRows* live)
+      : outline_{sources}, archive_(archive), live_(live) {
+    AddVariable({.name = "step",
+                 .dtype = DType::kInt64,
+                 .shape = {},
+                 .attributes = {Attribute::Of("long_name", "step")}},
+                {});
+  }
+
+  void AddArchive() {
+    const Sources& sources = outline_.sources;
+    for (const ArchivedRow& row : archive_->rows) {
+      if (row.step >= sources.first_step && row.step <= sources.last_step)
+        outline_.rows.push_back({row.step, row.fingerprint});
+    }
+    outline_.archived = outline_.rows.size();
+    if (outline_.rows.empty()) return;
+    outline_.attributes = archive_->shown.attributes;
+    for (const ShownVariable& each : archive_->shown.variables) {
+      const bool counts_only = !each.array;
+      if (counts_only ? live_ != nullptr : each.since > LastArchived()) continue;
+      if (!counts_only) arrays_[each.array->name] = {*each.array, outline_.variables.size(), &each};
+      const auto since = std::ranges::lower_bound(outline_.rows, each.since, {}, &Row::step);
+      const std::size_t row =
+          std::min<std::size_t>(since - outline_.rows.begin(), outline_.archived - 1);
+      AddVariable(each.stored, {counts_only ? "" : each.array->name, each.stored.name, row});
+    }
+  }
+
+  Status AddStep(const OpenStep& step) {
+    const Declaration& declaration = step.declaration();
+    if (outline_.rows.empty()) outline_.attributes = declaration.attributes;
+    outline_.rows.push_back({step.step(), step.fingerprint()});
+    const bool repeats = last_ != nullptr && (last_ == &declaration || *last_ == declaration);
+    last_ = &declaration;
+    Status status;
+    for (const ArraySpec& array : declaration.arrays) {
+      if (!status || IsAdiosMetadata(array)) continue;
+      const auto known = arrays_.find(array.name);
+      if (known == arrays_.end()) {
+        status = AddArray(step, array, array.name);
+        continue;
+      }
+      if (!repeats) status = CheckFits(array, known->second);
+      if (status && outline_.variables[known->second.variable].fixed)
+        status = CheckValues(step, array, known->second);
+    }
+    return status.map_error([&](Error error) {
+      if (error.code != Code::kConflict) return error;
+      error.message = fmt::format(
+          "{} does not fit the steps before it: {}. Open the steps from there on by themselves",
+          core::NameOf(outline_.sources.stream, step.step()), error.message);
+      return error;
+    });
+  }
+
+  Outline Finish() && {
+    const Declaration all{.arrays = outline_.variables, .attributes = outline_.attributes};
+    outline_.axis = RecordAxisOf(all).value_or("step");
+    for (ArraySpec& variable : outline_.variables) {
+      if (variable.fixed) continue;
+      variable.dims.insert(variable.dims.begin(), outline_.axis);
+      variable.shape.insert(variable.shape.begin(), outline_.rows.size());
+    }
+    return std::move(outline_);
+  }
+
+ private:
+  struct Known {
+    ArraySpec declared;
+    std::size_t variable = 0;
+    const ShownVariable* stored = nullptr;
+    std::optional<Checksum> values{};  // If it has no record axis.
+    std::uint64_t fixed_sum = 0;       // A step with this one has those values.
+  };
+
+  [[nodiscard]] Step LastArchived() const {
+    return std::ranges::lower_bound(archive_->rows, outline_.rows.back().step, {},
+                                    &ArchivedRow::step)
+        ->last;
+  }
+
+  // In a dataset an axis has one length, and a name stands for one variable.
+  void AddVariable(ArraySpec variable, Origin origin) {
+    const bool is_axis = variable.fixed && IsNamedAfterItsAxis(variable);
+    for (std::size_t axis = 0; axis < variable.dims.size(); ++axis) {
+      std::string& dim = variable.dims[axis];
+      const auto is_taken = [&] {
+        return lengths_.contains(dim) ? lengths_[dim] != variable.shape[axis]
+                                      : names_.contains(dim);
+      };
+      while (is_taken()) dim += '_';
+      lengths_[dim] = variable.shape[axis];
+    }
+    if (is_axis) variable.name = variable.dims.front();
+    while ((!is_axis && lengths_.contains(variable.name)) || !names_.insert(variable.name).second)
+      variable.name += '_';
+    outline_.variables.push_back(std::move(variable));
+    outline_.origins.push_back(std::move(origin));
+  }
+
+  Status AddArray(const OpenStep& step, const ArraySpec& array, std::string name) {
+    ArraySpec variable = AsShown(array);
+    variable.name = std::move(name);
+    variable.fixed = array.fixed || IsCoordinateOfItsAxis(array);
+    Known& known = arrays_[array.name] = {array, outline_.variables.size()};
+    AddVariable(std::move(variable), {array.name, "", outline_.rows.size() - 1});
+    if (!array.fixed || array.shared)
+      return outline_.variables.back().fixed ? CheckValues(step, array, known) : Status();
+    known.fixed_sum = client::ArchiveCalls::FixedSumOf(step);
+    first_steps_.insert_or_assign(array.name, step);
+    return {};
+  }
+
+  [[nodiscard]] Status CheckFits(const ArraySpec& array, const Known& known) const {
+    std::string_view changed = ChangeOf(known.declared, array);
+    if (changed.empty() && outline_.variables[known.variable].dtype != AsShown(array).dtype)
+      changed = "stored type, which the archive has widened to mark holes,";
+    if (changed.empty()) return {};
+    return Fail(Code::kConflict, "array {} has changed its {}", Quoted(array.name), changed);
+  }
+
+  // From the archive, if there is no step.
+  [[nodiscard]] Result<Checksum> ValuesOf(const Known& known, const OpenStep* step) const {
+    const ArraySpec& variable = outline_.variables[known.variable];
+    Bytes values(core::ArrayBytes(variable));
+    const Target whole = Spelt(
+        {known.declared.name, geometry::Whole(variable.shape), variable.dtype, values.data()});
+    if (values.empty()) return Checksum{};
+    const Status read = step != nullptr ? live_->Get(*step, whole, known.declared, variable.fill)
+                                        : archive_->Read(*known.stored, 0, whole);
+    if (!read && read.error().code == Code::kHole) return Checksum{};
+    return read.map([&] { return ChecksumOf(values); });
+  }
+
+  // As in an archive, a fixed array that is no grid or coordinate gets a further variable.
+  Status CheckValues(const OpenStep& step, const ArraySpec& array, Known& known) {
+    const std::uint64_t sum =
+        array.fixed && !array.shared ? client::ArchiveCalls::FixedSumOf(step) : 0;
+    if (sum == 0 || sum != known.fixed_sum) {
+      const auto first = first_steps_.find(array.name);
+      if (!known.values && (known.stored != nullptr || first != first_steps_.end())) {
+        const Result<Checksum> before =
+            ValuesOf(known, known.stored != nullptr ? nullptr : &first->second);
+        if (!before) return Fail(before.error());
+        known.values = *before;
+      }
+      const Result<Checksum> now = ValuesOf(known, &step);
+      if (!now) return Fail(now.error());
+      if (known.values.value_or(*now) != *now) {
+        if (!MayHaveEditions(array, step.declaration()))
+          return Fail(Code::kConflict, "array {} has changed its values", Quoted(array.name));
+        const std::size_t earlier = known.variable;
+        Status added = AddArray(step, array, EditionOf(array.name, step.step()));
+        outline_.variables[earlier].attributes.push_back(
+            Attribute::Of(kReplacedAttribute, outline_.variables.back().name));
+        return added;
+      }
+      known.values = *now;
+      known.fixed_sum = sum;
+    }
+    // The newest step is the last to be freed.
+    if (known.stored == nullptr) outline_.origins[known.variable].row = outline_.rows.size() - 1;
+    return {};
+  }
+
+  Outline outline_;
+  const ArchivedRows* archive_;
+  const LiveRows* live_;
+  const Declaration* last_ = nullptr;
+  std::map<std::string, Known> arrays_;
+  std::map<std::string, OpenStep> first_steps_;  // Of fixed arrays, which are read only if need be.
+  std::set<std::string> names_;
+  std::map<std::string, std::uint64_t> lengths_;
+};
+
+}  // namespace
+
+Target Spelt(Target piece) {
+  const std::size_t axes = piece.box.count.size();
+  if (piece.every.empty()) piece.every.assign(axes, 1);
+  if (!piece.strides.empty()) return piece;
+  piece.strides.resize(axes);
+  for (std::uint64_t axis = axes, stride = SizeOf(piece.dtype); axis-- > 0;) {
+    piece.strides[axis] = static_cast<std::int64_t>(stride);
+    stride *= piece.box.count[axis];
+  }
+  return piece;
+}
+
+Result<Outline> OutlineOf(const Sources& sources, const ArchivedRows* archive, const LiveRows* live,
+                          std::span<const OpenStep> steps) {
+  Outliner outliner(sources, archive, live);
+  if (archive != nullptr) outliner.AddArchive();
+  for (const OpenStep& step : steps) {
+    if (Status added = outliner.AddStep(step); !added) return Fail(added.error());
+  }
+  return std::move(outliner).Finish();
+}
+
+}  // namespace sluice::dataset

@@ -1,0 +1,30 @@
+#include "dataset/shown.h"
+
+namespace sluice::dataset {
+
+Json Shown::ToJson() const {
+  const auto variable_json = [](const ShownVariable& each) -> Json {
+    return {{"stored", ArrayJson(each.stored)},
+            {"chunks", std::vector<std::uint64_t>(each.chunks)},
+            {"array", each.array ? ArrayJson(*each.array) : Json()},
+            {"since", each.since},
+            {"series", each.series}};
+  };
+  return {{"stream", TextJson(stream)},
+          {"takes_all", takes_all},
+          {"attributes", Each(attributes, AttributeJson)},
+          {"variables", Each(variables, variable_json)}};
+}
+
+Shown Shown::From(const Json& json) {
+  const auto variable_from = [](const Json& each) -> ShownVariable {
+    const Json& array = each.at("array");
+    return {ArrayFrom(each.at("stored")), each.at("chunks").get<std::vector<std::uint64_t>>(),
+            array.is_null() ? std::nullopt : std::optional(ArrayFrom(array)), each.at("since"),
+            each.at("series")};
+  };
+  return {TextFrom(json.at("stream")), json.at("takes_all"),
+          Each(json.at("attributes"), AttributeFrom), Each(json.at("variables"), variable_from)};
+}
+
+}  // namespace sluice::dataset
