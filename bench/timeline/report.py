@@ -28,7 +28,8 @@ class Span:
 class Machine:
     def __init__(self, folder: Path) -> None:
         self.name = folder.name
-        self.samples = np.genfromtxt(folder / "samples.csv", delimiter=",", names=True)
+        names, *samples = csv.reader((folder / "samples.csv").read_text().split())
+        self.samples = dict(zip(names, np.array(samples, dtype=float).T, strict=True))
         lines = [line for file in folder.glob("spans.csv") for line in file.read_text().split()]
         self.spans = [
             Span(int(process), name, int(step) if step else None, int(a) / 1e9, int(b) / 1e9)

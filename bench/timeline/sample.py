@@ -13,7 +13,7 @@ def rows(path: str) -> list[list[str]]:
 
 def counters(interface: str, tunnel: int | None) -> dict[str, int]:
     card = next(row for row in rows("/proc/net/dev") if row[0] == interface)
-    tcp = dict(zip(*(row for row in rows("/proc/net/snmp") if row[0] == "Tcp"), strict=True))
+    tcp_names, tcp = (row for row in rows("/proc/net/snmp") if row[0] == "Tcp")
     own = rows(f"/proc/{tunnel}/stat")[0][13:15] if tunnel else []
     return {
         "ns": time.time_ns(),
@@ -21,7 +21,7 @@ def counters(interface: str, tunnel: int | None) -> dict[str, int]:
         "tunnel": sum(map(int, own)),
         "bytes": int(card[1]) + int(card[9]),
         "packets": int(card[2]) + int(card[10]),
-        "resent": int(tcp["RetransSegs"]),
+        "resent": int(tcp[tcp_names.index("RetransSegs")]),
         "disk_ms": max(int(row[12]) for row in rows("/proc/diskstats")),
     }
 
