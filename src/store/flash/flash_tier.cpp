@@ -13,6 +13,7 @@ constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
 constexpr Duration kRunTime = 2ms;
 // No operation moves more than a segment, so a working device never takes this long.
 constexpr Duration kHungAfter = 10s;
+constexpr int kRollsPerScrub = 10;
 
 }  // namespace
 
@@ -23,7 +24,8 @@ FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
       spiller_(index, files_, loop_),
       scrubber_(index, files_, options.scrub_period),
       read_ahead_(index),
-      pacer_(options.flash_bytes_per_s) {}
+      pacer_(options.flash_bytes_per_s),
+      roll_period_(options.scrub_period / kRollsPerScrub) {}
 
 Status FlashTier::Recover() {
   if (Status recovered = files_.Recover(); !recovered) return recovered;
@@ -105,7 +107,17 @@ bool FlashTier::Hung() {
 
 void FlashTier::Step() {
   const bool removed = RemoveGarbage();
+  CallRoll();
   if (Transfer() || removed) Wake();
+}
+
+// It moves no data, so it is not paced, and a busy device does not put it off.
+void FlashTier::CallRoll() {
+  if (!upkeep_allowed_ || files_.empty() || !files_.Recovered()) return;
+  if (roll_due_at_ && !Reached(*roll_due_at_)) return;
+  if (roll_due_at_) files_.CallRoll();
+  roll_due_at_ = loop_.Now() + roll_period_;
+  std::ignore = Reached(*roll_due_at_);
 }
 
 bool FlashTier::RemoveGarbage() {

@@ -70,6 +70,7 @@ class FlashTier {
   [[nodiscard]] bool CheckAndTrim();
   [[nodiscard]] bool RecoverMore();
   [[nodiscard]] bool Scrub();
+  void CallRoll();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
   [[nodiscard]] bool Compact();
@@ -91,6 +92,8 @@ class FlashTier {
   Scrubber scrubber_;
   ReadAhead read_ahead_;
   Pacer pacer_;
+  const Duration roll_period_;
+  std::optional<Instant> roll_due_at_;
   Anticipation anticipation_;
   Backoff removal_backoff_;
   Backoff recovery_backoff_;

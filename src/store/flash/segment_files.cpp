@@ -405,6 +405,19 @@ Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, Byt
 
 void SegmentFiles::LookFor(const File& file) { std::ignore = ReadFile(file.name, 0, {}); }
 
+void SegmentFiles::CallRoll() {
+  constexpr std::size_t kMostFilesInRoll = 256;
+  constexpr Duration kLongestRoll = 2ms;
+  const Instant end = loop_.Now() + kLongestRoll;
+  for (std::size_t left = std::min(files_.size(), kMostFilesInRoll); left > 0; --left) {
+    auto next = files_.upper_bound(last_called_);
+    if (next == files_.end()) next = files_.begin();
+    last_called_ = next->first;
+    LookFor(next->second);
+    if (loop_.Now() >= end) return;
+  }
+}
+
 bool SegmentFiles::HasGarbage() {
   for (const SegmentNumber dead : index_.TakeDeadSegments()) {
     index_.Uncache(dead);

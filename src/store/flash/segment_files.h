@@ -55,6 +55,8 @@ class SegmentFiles {
   // It also sees to it that a restart would find the copy. Pages that were read since the last
   // ForgetPages may not be read again.
   std::uint32_t Verify(const FragmentId& id);
+  // Opens the next few files in turn, which shows long before a read that some were deleted.
+  void CallRoll();
   void ForgetPages() { cache_.Clear(); }
   [[nodiscard]] std::uint64_t read_bytes_per_s() const { return reading_.bytes_per_s(); }
   [[nodiscard]] bool empty() const { return files_.empty(); }
@@ -132,6 +134,7 @@ class SegmentFiles {
   bool some_are_missing_;
   bool progressing_ = false;  // In taking them back.
   SegmentNumber last_number_ = 0;
+  SegmentNumber last_called_ = 0;
   std::map<SegmentNumber, File> files_;
   std::deque<SegmentName> unread_;
   std::set<SegmentNumber> partly_read_;  // Of those.

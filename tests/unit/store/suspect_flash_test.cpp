@@ -51,6 +51,20 @@ class SuspectFlash : public Rig {
   std::vector<Generation> damaged_;
 };
 
+using DeletedFlash = Rig;
+
+TEST_F(DeletedFlash, IsMissedLongBeforeThePassThatWouldReadIt) {
+  Start();
+  Fill(1, kSuspectFragments);
+  Evict(1);
+  flash_.disk.files().clear();
+  const auto is_missed = [&] {
+    const StoreNews news = store_->TakeNews();
+    return news.flash_suspect || !news.damaged.empty();
+  };
+  EXPECT_TRUE(world_.RunUntil(is_missed, scrub_period_ / 5));
+}
+
 TEST_F(SuspectFlash, AReadAheadMeetsADeletedFile) {
   files().erase(files().begin());
   ReadAhead();
