@@ -29,6 +29,7 @@ one that it names is independent from then on, and one that agrees is a plain co
 - With one witness, a verdict first came only as the next round began. So an idle cluster with a dead voter compared for ever, three entries a second.
   Such a verdict now comes at once, and the round stays open for a late vote.
 - A vote first named the root of a chain of copies. If the sound node was that root, its two descendants both became independent, and outvoted it.
+  Naming the nearest [lost the link when that one died](bugs/chain_of_copies_counts_twice.md).
 
 **Cost.** If it is the returning third that is damaged, it used to be mended, and now ties. Its copy on disk or an operator settles that.
 

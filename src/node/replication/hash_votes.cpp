@@ -34,6 +34,17 @@ void AddWitness(const core::StateHash& vote, std::vector<Kin>& kins) {
   kins.push_back(std::move(kin));
 }
 
+// A vote names only its nearest source. If that is silent, it may have been a copy of any other.
+bool HasKnownSource(const core::StateHash& vote, std::span<const core::StateHash> votes) {
+  const core::StateHash* link = &vote;
+  for (std::size_t left = votes.size(); left > 0 && link->shares_with != kNoNode; --left) {
+    const auto source = std::ranges::find(votes, link->shares_with, &core::StateHash::node);
+    if (source == votes.end() || !IsWitness(*source)) return false;
+    link = &*source;
+  }
+  return true;
+}
+
 // For each hash that a vote stands up for. States that have skipped entries differ from all others,
 // however sound. So only the first of them stands, and only if no whole one does.
 std::map<std::uint64_t, std::size_t> CountWitnesses(std::span<const core::StateHash> votes) {
@@ -43,8 +54,10 @@ std::map<std::uint64_t, std::size_t> CountWitnesses(std::span<const core::StateH
   std::map<std::uint64_t, std::size_t> witnesses;
   for (const core::StateHash& vote : votes) {
     if (vote.hash == kNoHash || (HasSkipped(vote) && std::exchange(one_stands, true))) continue;
-    if (IsWitness(vote)) AddWitness(vote, kins[vote.hash]);
-    witnesses[vote.hash] = kins[vote.hash].size();
+    if (IsWitness(vote) && HasKnownSource(vote, votes)) AddWitness(vote, kins[vote.hash]);
+    std::size_t& count = witnesses[vote.hash];
+    count = std::max<std::size_t>(
+        {kins[vote.hash].size(), IsWitness(vote) ? 1U : 0U, std::min<std::size_t>(count, 1)});
   }
   return witnesses;
 }

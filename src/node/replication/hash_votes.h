@@ -23,7 +23,8 @@ struct HashVerdict {
 };
 
 // A replica that was copied from another only repeats that one's word, so it is no witness,
-// and witnesses with one source count as one. The state with most witnesses is right: at once if
+// and witnesses that may have one source count as one.
+// The state with most witnesses is right: at once if
 // those are most voters, and otherwise when most have voted and the vote is `over`.
 // It takes two witnesses if any vote differs, or is disputed.
 // It also does while an absent voter may only be late: while fewer nodes are `dead` than absent.

@@ -313,6 +313,18 @@ TEST(HashVotes, ACopyThatOnlyItsSourceHasConfirmedIsNoSecondWitness) {
   EXPECT_EQ(node::JudgeHashes(votes, true, 0).right_hash, 8);
 }
 
+// Node 2 is a copy of node 1, which was a copy of node 0, and is dead.
+TEST(HashVotes, AChainOfCopiesIsOneWitnessWithoutItsMiddle) {
+  using Standing = core::StateHash::Standing;
+  std::vector<core::StateHash> votes{
+      {0, 1, 7, 5, Standing::kOwn}, {2, 1, 7, 5, Standing::kOwn, 1}, {4, 1, 8, 5, Standing::kOwn}};
+  EXPECT_TRUE(node::JudgeHashes(votes, true, 2).tied);
+  votes.push_back({3, 1, 7, 5, Standing::kOwn, 2});
+  EXPECT_TRUE(node::JudgeHashes(votes, true, 1).tied);
+  votes.back().shares_with = kNoNode;
+  EXPECT_EQ(node::JudgeHashes(votes, true, 1).right_hash, 7);
+}
+
 TEST(HashVotes, OneWitnessDoesNotOutvoteACopyOfAnotherState) {
   using Standing = core::StateHash::Standing;
   std::vector<core::StateHash> votes{{0, 1, 7, 3, Standing::kOwn}, {1, 1, 8, 3, Standing::kCopied}};
