@@ -18,6 +18,7 @@ struct Reign {
   std::uint64_t id = 0;
   LogIndex last = 0;
   bool cut_short = false;  // By a salvage, which may lack its later entries.
+  LogIndex first = 0;      // 0 if an earlier release began it.
 };
 
 // No node deletes the files of steps that the ledger has lost, nor its older copy of the ledger.

@@ -29,7 +29,7 @@ void SkipGenerationsOf(State& state, const Landmark& seen) {
 }  // namespace
 
 Status Apply(State& state, const BeginReign& begin) {
-  AddReign(state, {begin.id, state.index});
+  AddReign(state, {.id = begin.id, .last = state.index, .first = state.index});
   return {};
 }
 
@@ -91,6 +91,11 @@ Landmark LandmarkOnDisk(const Overview& state) {
   // The first that is kept may have begun after that entry.
   const bool forgotten = state.reigns.size() == kKeptReigns && reign == state.reigns.begin();
   if (reign == state.reigns.end() || forgotten) return {};
+  // An election leaves empty entries between two reigns. A disk that ends there lacks the later.
+  if (state.on_disk < reign->first && reign != state.reigns.begin()) {
+    const Reign& before = *std::prev(reign);
+    if (!before.cut_short) return {state.era, before.id, before.last, before.last};
+  }
   return {state.era, reign->id, state.on_disk, state.on_disk};
 }
 
