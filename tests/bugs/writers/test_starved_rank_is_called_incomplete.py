@@ -1,16 +1,10 @@
-"""Readers get `incomplete` for a live rank whose non-blocking put is under way on a crowded core.
-
-Trigger: a fill timeout of a few seconds, and a rank that has a 240th of a core. Blocking puts
-seldom show it.
-Cause: probably that the client's keeper does the starved thread's work (`kStarvedFor` in
-src/client/driver.cpp). While it does, nobody sends spare renewals, and the lease lapses.
-"""
+"""A live rank is not called late, though it has a 240th of a core and a put under way."""
 
 import os
 import random
 import time
 
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from sluice.errors import IncompleteError
 
 RANK = """
@@ -27,7 +21,6 @@ RANK = """
 """
 
 
-@open_bug("starved_rank_is_called_incomplete", by_chance=True)
 def test_starved_rank_is_called_incomplete(lab: Lab, trigger: bool) -> None:
     reader = lab.up("--nodes", 3, "--memory", "128MiB").connect().reader("s", "g", timeout=1)
     core = ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))]
