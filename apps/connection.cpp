@@ -122,7 +122,7 @@ Result<Reader> Consumer::Open(Connection& connection) const {
   return connection.Connect().and_then([&](const Client& client) {
     const ReaderOptions options{ranks != 0 ? std::optional(ranks) : std::nullopt};
     return client::ArchiveCalls(client).OpenReader(stream, {group, rank}, options,
-                                                   /*of_script=*/true);
+                                                   {.of_script = true});
   });
 }
 

@@ -45,12 +45,23 @@ with no trace left in its stream, counts as having had one. So does one that has
 
 ## One owner
 
-A program notices a second reader by the highest step that its consumer has read. A script could not, since each of its commands is
+A program notices a second reader by the steps that its consumer has read. A script could not, since each of its commands is
 a new reader. Now the stream keeps one flag for a consumer as which a script has opened a step: a program has read since. The script's `next`
 then fails until `sluice confirm`. A script that hands over on purpose makes the same calls, so it is told too.
 
-**Not done:** a second program goes unnoticed while it takes only steps below one that the first has had. An owner's token for each
-consumer would show it. But tokens differ between ranks, where today's marks share one run of ranks, so the ledger would have to
-find room for each reader as it does for leases. And a dead predecessor's late release must not fence its successor, also across a
-salvage, which turns the ledger's indices back. A count of releases would share runs, but a reader cannot know its own exactly,
-since a release may fail after it has taken effect.
+At first a program went by the highest such step, and so [missed a second reader below it](bugs/second_reader_takes_lower_steps.md). Only the last of these was built.
+
+| Option | Verdict |
+|---|---|
+| An owner's token for each consumer | Tokens differ between ranks, so the ledger needs room for each reader. A dead predecessor's late release must not fence, also across a salvage, which turns indices back. And it would fence a program that hands the numbers of its steps to a pool, whose readers release them |
+| A count of releases | A reader cannot know its own exactly, since a release may fail after it has taken effect. Any slack hides a second reader |
+| The set of all steps that were read | Uneven numbers make it grow, for each rank. Cut to a bound, it loses the very low steps that matter |
+| Only the releases below the highest | A reader that holds step 4 open has set no mark yet. With open steps counted, every reader that opens ahead needs a record of its own |
+| **The last four steps, shown to whoever pushes one out** | Chosen |
+
+One foreign step is proof enough, so the record need only last until the first reader's next call. `Next` shows it the marks, and so does each of its releases, which might push one out. Four leave room for
+lost answers. The marks name no reader and no index, so ranks in step share them, and a salvage changes nothing. A new reader inherits them, and the steps that its predecessors have open.
+A gateway may be behind, so its refusal only makes the reader ask the ledger.
+
+**Cost.** Up to four numbers in each `Next` and in each release's answer. A reader keeps 1,024 runs of the steps that it has had, and beyond that takes the lowest gaps for its own.
+A program that iterates, and has a second reader release a step that the first never had, is now fenced at any number, where it was only above its highest.

@@ -53,7 +53,7 @@ keeps the stream open for ranks that have a turn to come.
 
 **Cost.** A program that leaves by `_exit(0)` is reported as lost. One that waits for its reader after `MPI_Finalize` needs `Close`.
 
-The claim stands for a stream that only a part of the job has opened, and [that stays open](bugs/adios2_part_of_job_ends_stream.md).
+The claim stands only where [a reader says that it may be of the job](bugs/adios2_part_of_job_ends_stream.md).
 
 | Rejected for it | Why |
 |---|---|

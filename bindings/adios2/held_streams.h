@@ -9,10 +9,10 @@
 
 namespace sluice::adios {
 
-// Closes the writer as the process exits with 0, or in MPI_Finalize if a reader in the same job may
-// be waiting for that.
-void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Writer writer,
-                bool may_be_awaited);
+// Closes the writer as the process exits with 0, or within MPI_Finalize once a reader has said that
+// it may be of the same job, which would wait for that. There is none unless it `may_be_awaited`.
+void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Client client,
+                Writer writer, bool may_be_awaited);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.

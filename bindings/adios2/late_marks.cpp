@@ -1,47 +1,125 @@
 #include "late_marks.h"
 
+#include <bit>
+#include <cmath>
 #include <ranges>
 
+#include "base/codec.h"
 #include "base/text.h"
 #include "packing/marks.h"
 #include "packing/plain_arithmetic.h"
 #include "precision.h"
 
 namespace sluice::adios {
+namespace {
+
+// So that a restart from before a stray value is not refused for it.
+constexpr std::size_t kMostPeriods = 6;
+// This leaves a double its sign, its exponent and four bits.
+constexpr int kDroppedBits = 48;
+
+long double BoundOf(std::uint16_t top) {
+  return std::bit_cast<double>(std::uint64_t{top} << kDroppedBits);
+}
+
+// The top of a double that is at most `least`.
+std::uint16_t BoundBelow(long double least) {
+  const auto top = static_cast<std::uint16_t>(
+      std::bit_cast<std::uint64_t>(static_cast<double>(least)) >> kDroppedBits);
+  return BoundOf(top) > least ? top + 1 : top;
+}
+
+}  // namespace
+
+Step LateMarks::ForgetFrom(Variables& variables, Step first) {
+  Step end = 0;
+  for (auto& [type, periods] : std::views::values(variables)) {
+    std::erase_if(periods, [first](const Period& period) { return period.first >= first; });
+    if (!periods.empty()) end = std::max(end, periods.back().first + 1);
+  }
+  std::erase_if(variables, [](const auto& variable) { return variable.second.periods.empty(); });
+  return end;
+}
+
+void LateMarks::Resume(ByteView stored, Step next) {
+  Variables streams = Decode<Variables>(stored).value_or(Variables());
+  if (ForgetFrom(streams, next) >= ForgetFrom(rounded_, next)) rounded_ = std::move(streams);
+  has_changed_ = !std::ranges::equal(rounded_.empty() ? Bytes() : Encode(rounded_), stored);
+}
+
+Bytes LateMarks::Whole() const { return Encode(std::pair(rounded_, has_changed_)); }
+
+void LateMarks::Adopt(ByteView whole) {
+  std::tie(rounded_, has_changed_) = Must(Decode<std::pair<Variables, bool>>(whole));
+}
+
+std::optional<Bytes> LateMarks::TakeChange() {
+  if (!std::exchange(has_changed_, false)) return std::nullopt;
+  return rounded_.empty() ? Bytes() : Encode(rounded_);
+}
 
 void LateMarks::Check(const Catalog& catalog, const Settings& settings) const {
   const PlainArithmetic arithmetic;
-  for (const Rounded& earlier : std::views::values(rounded_)) {
-    const ArraySpec now = ArrayFor(earlier.variable, catalog, settings);
-    for (const char* name : packing::kMarkAttributes) {
-      if (FindAttribute(earlier.array.attributes, name) != nullptr) continue;
-      packing::ForEachNumber(FindAttribute(now.attributes, name), [&](DType dtype, ByteView bytes) {
-        const long double mark = packing::RealOf(dtype, bytes);
-        const long double became = AsStored({mark, -mark}, earlier.variable, earlier.array).first;
-        const bool may_be_there = became >= earlier.range.first && -became >= earlier.range.second;
-        if (!may_be_there || became == AsStored({mark, -mark}, earlier.variable, now).first) return;
+  for (const auto& [named, rounded] : rounded_) {
+    const Variable variable{named, rounded.type, Kind::kGlobalArray, {}};
+    const ArraySpec now = ArrayFor(variable, catalog, settings);
+    for (const Period& period : rounded.periods) {
+      const Rounding& rounding = period.rounding;
+      const auto check = [&](const char* name, long double mark) {
+        ArraySpec then{named, rounding.dtype, {}, FillBytes(SizeOf(rounding.dtype))};
+        then.attributes = rounding.marks;
+        then.keep_bits = rounding.keep_bits;
+        then.convertible = rounding.convertible;
+        const long double became = AsStored({mark, -mark}, variable, then).first;
+        if (!(became >= BoundOf(period.range[0]) && -became >= BoundOf(period.range[1])) ||
+            became == AsStored({mark, -mark}, variable, now).first) {
+          return;
+        }
         Refuse(
-            "variable {} gets its {} only now, so earlier steps may hold {} where {} was put. "
-            "With KeepBits or Float32, define that attribute before the variable's first EndStep",
-            Quoted(now.name), name, static_cast<double>(became), static_cast<double>(mark));
-      });
+            "variable {} gets its {} only now, so steps from {} on may hold {} where {} was put. "
+            "With KeepBits or Float32, define that attribute before the variable's first EndStep. "
+            "Restart from that step, or go on under another name",
+            Quoted(named), name, period.first, static_cast<double>(became),
+            static_cast<double>(mark));
+      };
+      for (const char* name : packing::kMarkAttributes) {
+        if (FindAttribute(rounding.marks, name) != nullptr) continue;
+        packing::ForEachNumber(
+            FindAttribute(now.attributes, name),
+            [&](DType dtype, ByteView bytes) { check(name, packing::RealOf(dtype, bytes)); });
+      }
     }
   }
 }
 
-void LateMarks::Note(const Header& header, const Settings& settings) {
+void LateMarks::Note(Step step, const Header& header, const Settings& settings) {
+  const PlainArithmetic arithmetic;
   for (auto extremes = header.extremes.begin();
        const Variable& variable : header.catalog.variables) {
     const auto& [least, most] = *extremes++;
-    ArraySpec array = ArrayFor(variable, header.catalog, settings);
+    const ArraySpec array = ArrayFor(variable, header.catalog, settings);
     if (array.keep_bits == 0 && !array.convertible) continue;
+    Rounding rounding{array.dtype, array.keep_bits, array.convertible, {}};
+    for (const char* name : packing::kMarkAttributes) {
+      if (const auto* mark = FindAttribute(array.attributes, name)) rounding.marks.push_back(*mark);
+    }
     const DType dtype = DTypeFor(variable.type);
-    Rounded& rounded = rounded_[variable.name];
-    rounded.variable = variable;
-    rounded.array = std::move(array);
-    Widen(rounded.range, settings.extremes
-                             ? Range(packing::RealOf(dtype, least), -packing::RealOf(dtype, most))
-                             : Range(-kInfinity, -kInfinity));
+    auto& [type, periods] = rounded_[variable.name];
+    const bool goes_on = !periods.empty() && periods.back().rounding == rounding;
+    Range range(kInfinity, kInfinity);
+    if (goes_on) range = {BoundOf(periods.back().range[0]), BoundOf(periods.back().range[1])};
+    Widen(range, settings.extremes
+                     ? Range(packing::RealOf(dtype, least), -packing::RealOf(dtype, most))
+                     : Range(-kInfinity, -kInfinity));
+    const std::array coarse{BoundBelow(range.first), BoundBelow(range.second)};
+    if (goes_on && coarse == periods.back().range) continue;
+    type = variable.type;
+    periods.push_back({step, std::move(rounding), coarse});
+    has_changed_ = true;
+    if (periods.size() <= kMostPeriods) continue;
+    const auto alike = std::ranges::adjacent_find(periods, {}, &Period::rounding);
+    if (alike != periods.end()) std::next(alike)->first = alike->first;
+    periods.erase(alike != periods.end() ? alike : periods.begin());
   }
 }
 

@@ -29,6 +29,9 @@ class Ranks {
   [[nodiscard]] std::uint32_t rank() const { return rank_; }
   [[nodiscard]] std::uint32_t size() const { return size_; }
 
+  // Not collective.
+  [[nodiscard]] bool MayBePartOfJob() const;
+
   void Barrier() const;
   // Rank 0's.
   [[nodiscard]] Bytes Broadcast(Bytes bytes) const;

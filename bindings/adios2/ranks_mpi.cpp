@@ -34,6 +34,8 @@ void Ranks::AtFinalize(void (*call)()) {
   MPI_Comm_set_attr(MPI_COMM_SELF, key, reinterpret_cast<void*>(call));
 }
 
+bool Ranks::MayBePartOfJob() const { return World().value_or(Ranks()).size() > size(); }
+
 void Ranks::Barrier() const {
   if (size_ > 1) MPI_Barrier(communicator_);
 }

@@ -5,6 +5,9 @@ namespace sluice::adios {
 
 std::optional<Ranks> Ranks::World() { return std::nullopt; }
 void Ranks::AtFinalize(void (* /*call*/)()) {}
+// The program may use MPI though its ADIOS2 does not.
+bool Ranks::MayBePartOfJob() const { return true; }
+
 void Ranks::Barrier() const {}
 Bytes Ranks::Broadcast(Bytes bytes) const { return bytes; }
 std::vector<Bytes> Ranks::AllGather(const Bytes& bytes) const { return {bytes}; }

@@ -23,9 +23,10 @@ bool IsRefusal(Code code) {
 
 }  // namespace
 
-StepFinder::StepFinder(std::string stream, Settings settings)
+StepFinder::StepFinder(std::string stream, Settings settings, bool is_part_of_job)
     : stream_(std::move(stream)),
       settings_(std::move(settings)),
+      is_part_of_job_(is_part_of_job),
       patience_(Connect()),
       reader_(OpenReader()),
       observer_(Must(patience_.client.OpenObserver(stream_))) {}
@@ -37,7 +38,9 @@ Patience StepFinder::Connect() const {
 }
 
 Reader StepFinder::OpenReader() const {
-  return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0, {.ranks = 1}));
+  return Must(client::ArchiveCalls(patience_.client)
+                  .OpenReader(stream_, {settings_.groups.front(), 0}, {.ranks = 1},
+                              {.may_share_job = is_part_of_job_}));
 }
 
 // Every rank does so, since only a reader that is opened afterwards states the group's size.

@@ -15,7 +15,8 @@ namespace sluice::adios {
 // that this program reads.
 class StepFinder {
  public:
-  StepFinder(std::string stream, Settings settings);
+  // `is_part_of_job`: other ranks of its MPI job may be the writers.
+  StepFinder(std::string stream, Settings settings, bool is_part_of_job);
 
   // Each does nothing unless the settings ask for it.
   void Subscribe();
@@ -47,6 +48,7 @@ class StepFinder {
 
   std::string stream_;
   Settings settings_;
+  bool is_part_of_job_;
   Patience patience_;
   Reader reader_;
   Observer observer_;

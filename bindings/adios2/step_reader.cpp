@@ -33,7 +33,7 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
     : stream_(stream),
       ranks_(ranks),
-      finder_(stream, settings),
+      finder_(stream, settings, ranks_.MayBePartOfJob()),
       wants_extremes_(settings.extremes) {
   if (!settings.subscription) return;
   Together(ranks_, [this] { finder_.Subscribe(); });

@@ -93,6 +93,7 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
   HandOverHeldStream(stream_, settings_, ranks_.rank());
   try {
     MustAll(ranks_, CheckNoReaderHasLeft(stream_, run_, ranks_, settings_));
+    ResumeLateMarks();
   } catch (...) {
     std::ignore = writer_.Detach(std::max(patience_.for_cluster, kLeastPatience));
     ranks_.Barrier();  // The exception may end the job.
@@ -200,7 +201,8 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
   if (began_) EndStep(attributes);
   if (run_.step == settings_.first_step.value_or(0) && any[1] > 0) LeaveAttributes(attributes);
   if (settings_.stream_end == StreamEnd::kExit) {
-    return HoldStream(stream_, settings_, ranks_.rank(), writer_, !run_.job_has_opened);
+    return HoldStream(stream_, settings_, ranks_.rank(), patience_.client, writer_,
+                      !run_.job_has_opened);
   }
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
@@ -377,12 +379,35 @@ void StepWriter::CheckExemptions(const Catalog& catalog) {
   exemptions_.clear();
 }
 
-// Ranks that take turns each know only their own steps.
-void StepWriter::CheckNoLateMarks(const Header& header) {
-  if (settings_.keep_bits.empty() && settings_.float32.empty()) return;
+void StepWriter::ResumeLateMarks() {
+  Result<Bytes> stored;
+  if (ranks_.rank() == 0 && run_.step > 0) {
+    stored = Patiently(patience_, [&](Timeout each) {
+               return client::ArchiveCalls(patience_.client).Read({stream_, run_.step}, each);
+             }).map([](wire::StreamImage image) { return std::move(image.lasting_note); });
+  }
+  MustAll(ranks_, stored);
+  // Ranks that have taken other turns remember others, and all must agree.
   LateMarks& marks = HabitsOfRun(run_).marks;
+  if (ranks_.rank() == 0) marks.Resume(*stored, run_.step);
+  marks.Adopt(ranks_.Broadcast(ranks_.rank() == 0 ? marks.Whole() : Bytes()));
+}
+
+void StepWriter::CheckNoLateMarks(const Header& header) {
+  LateMarks& marks = HabitsOfRun(run_).marks;
+  if (settings_.keep_bits.empty() && settings_.float32.empty() && marks.IsIdle()) return;
   Together(ranks_, [&] { marks.Check(header.catalog, settings_); });
-  marks.Note(header, settings_);
+  marks.Note(run_.step, header, settings_);
+  std::optional<Bytes> note = marks.TakeChange();
+  if (!note || note->size() > core::Mark::kMaxPartingBytes) return;
+  Status kept;
+  if (ranks_.rank() == 0) {
+    kept = Patiently(patience_, [&](Timeout each) {
+      return client::ArchiveCalls(patience_.client)
+          .Mark(stream_, {.note = {}, .lasting_note = note}, each);
+    });
+  }
+  MustAll(ranks_, kept);
 }
 
 // Ranks mostly have the same, so the others send only what rank 0 lacks. The attributes are in

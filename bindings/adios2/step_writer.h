@@ -62,6 +62,7 @@ class StepWriter {
   void Send(std::vector<Attribute> attributes);
   // Collective.
   void LeaveAttributes(const std::vector<Attribute>& attributes);
+  void ResumeLateMarks();
   // These four are collective. `elements` are those that all ranks have put, by variable.
   void CheckNoNewHoles(const Catalog& catalog, std::span<const std::uint64_t> elements);
   void CheckNoneIsLeftOut(const Catalog& catalog);

@@ -1,11 +1,21 @@
 # adios2_mark_after_restart_is_rounded
 
-**Open.** **Found by** a model, testing the fix of [the late mark](adios2_late_mark_is_rounded.md).
+**Fixed.** **Found by** a model, testing the fix of [the late mark](adios2_late_mark_is_rounded.md).
 
 **How it showed.** With `KeepBits=3`, a model put -999 and had no `_FillValue`. It was restarted at the next step, and now defined one. The earlier step held -1024, and nothing threw.
 
-**Cause.** Only the process remembers which of its variables were rounded without a mark.
+**Cause.** Only the process remembered which of its variables were rounded without a mark.
 
-**Why it stays.** The earlier steps may be freed by then, so the ledger would have to keep each variable's range. That was not tried. A check could only tell of the rounding, and not undo it.
+**Fix.** The plugin keeps that in a note in the stream's record, which lasts until a rewind to step 0, and goes into exports. Every `Open` reads it, so ranks that take turns share it too.
+It has each variable's range, and the last six steps at which that grew. So a restart from before the stray value is taken, and the refusal names that step.
 
-**Test.** `test_adios2_mark_after_restart_is_rounded`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Read the last step's header | Not built. That step may be freed |
+| The ledger notes which arrays were rounded with no mark | Not built. Without a range it would refuse every model that gains a mark, even one whose values never came near it |
+| Exact ranges | Not built. Among many variables some range grows at every step, and each change is a command that the put waits for |
+| **Ranges rounded outwards to four bits** | Chosen. A late mark within 7% beyond the values is refused too |
+
+**Cost.** One more request in an `Open` past step 0, and a command whenever a range grows by such a notch. A note over 64 KiB, or one that a full ledger has no room for, is not kept, and then only the process knows.
+
+**Tests.** `test_adios2_mark_after_restart_is_rounded` and `test_a_restart_from_before_the_rounded_mark_is_taken`.

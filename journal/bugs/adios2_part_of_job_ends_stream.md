@@ -1,13 +1,25 @@
 # adios2_part_of_job_ends_stream
 
-**Open.** **Found by** a model, reading the plugin.
+**Fixed,** unless a reader may be of the writers' job. **Found by** a model, reading the plugin.
 
 **How it showed.** With `EndOfStream=Exit`, two ranks took turns without having opened the stream together. The first came to `MPI_Finalize`, and the reader
-ended before the second's output, whose `Append` threw. Such a stream also ends cleanly if its program fails after `MPI_Finalize`.
+ended before the second's output, whose `Append` threw. Such a stream also ended cleanly if its program failed after `MPI_Finalize`.
 
-**Cause.** Ranks that have not opened the stream may be its readers, for which `MPI_Finalize` waits. Their calls so far are the same as those of ranks whose turn is to come.
+**Cause.** Ranks that have not opened the stream may be its readers, for which `MPI_Finalize` waits. So the writer ended it there.
 
-**Why it stays.** To end later [would hang such readers](../when-an-adios2-stream-ends.md#a-failure-after-mpi_finalize). A fix needs readers to say which job they are of.
-Until then, use a barrier before `MPI_Finalize`, and fail by `MPI_Abort`.
+**Fix.** A reader or observer that may be of that job says so, and the stream's record keeps one flag. A reader of the plugin is not of it if it has its whole job, or no MPI. Any other is not if its process has no MPI library.
+While a writer is in `MPI_Finalize`, a thread asks for the flag, and ends the stream only once it is set. Otherwise the stream waits for the exit code.
 
-**Test.** `test_adios2_part_of_job_ends_stream`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| A barrier of the whole job in the hook | Not built. Ranks that never loaded the plugin would not join it |
+| End it if `MPI_Finalize` has not returned after some seconds | Not built. A rank may compute for minutes before its turn |
+| The gateway gives the end only to such readers | Not built. It needs no polling, but a new state for every lease, and the later `Append` could not know who had left |
+| Only the plugin's readers say it | Not built. A Fortran reader in the same `mpiexec` would hang |
+
+**Left.** With such a reader the stream ends as before. The reader must end before the exit code exists, and nothing tells a rank that has a turn to come from one that has none.
+A separate MPI job of readers that does not use the plugin counts as such a reader, since the library calls no MPI. So does the record after one has left.
+
+**Cost.** A rank that waits in its job for an outside reader's end now needs `EndOfStream=Close`, as a whole job already did. A reader that has MPI sends one more command.
+
+**Tests.** `test_adios2_part_of_job_ends_stream`, `test_adios2_part_of_job_fails_after_finalize`, and `test_a_stream_ends_for_a_reader_that_*`.

@@ -16,4 +16,4 @@ Nor do those that an earlier folder has had, as before a step that did not fit.
 It goes back 1,000 steps at most, and not past a restart of all nodes, so the old inference stays beside it, but for progress that a rewind or a loss has set.
 
 With `--arrays`, a folder that has run before takes the steps behind the group's progress for its own. So it overlooks what another program released while it was down.
-To tell them apart, it would have to sync its log before each release of a step that leaves no row. That was not built.
+To tell them apart, it would have to sync its log before each release of a step that leaves no row. That was not built. [The ledger now records it](archive_overlooks_released_steps.md).

@@ -1,6 +1,7 @@
 #include "client/archive_calls.h"
 
 #include "client/handles.h"
+#include "client/mpi_presence.h"
 #include "client/run_names.h"
 #include "protocol/declaration.h"
 
@@ -144,7 +145,7 @@ Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank pa
 }
 
 Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consumer,
-                                        const ReaderOptions& options, bool of_script) const {
+                                        const ReaderOptions& options, const Caller& caller) const {
   const Status named = core::CheckName("stream", stream).and_then([&] {
     return core::CheckName("consumer group", consumer.group);
   });
@@ -157,11 +158,13 @@ Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consu
   }
   const std::uint32_t subscribed = driver_->subscribed_ranks().Of(stream, consumer.group);
   return Reader(std::make_shared<ReaderHandle>(
-      driver_,
-      std::make_shared<ReaderState>(ReaderState{.stream = std::move(stream),
-                                                .consumer = std::move(consumer),
-                                                .ranks = options.ranks.value_or(subscribed),
-                                                .of_script = of_script})));
+      driver_, std::make_shared<ReaderState>(
+                   ReaderState{.stream = std::move(stream),
+                               .consumer = std::move(consumer),
+                               .ranks = options.ranks.value_or(subscribed),
+                               .of_script = caller.of_script,
+                               .archive = caller.archive,
+                               .must_tell_of_job = caller.may_share_job && HasMpiLibrary()})));
 }
 
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,

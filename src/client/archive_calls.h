@@ -58,9 +58,13 @@ class ArchiveCalls {
   [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
                                                 const WriterOptions& options,
                                                 Timeout timeout) const;
-  // A script has a new reader for each of its commands.
+  struct Caller {
+    bool of_script = false;     // It has a new reader for each of its commands.
+    std::uint64_t archive = 0;  // Its folder's id.
+    bool may_share_job = true;  // With the stream's writers. See core::Resume.
+  };
   [[nodiscard]] Result<Reader> OpenReader(std::string stream, core::Consumer consumer,
-                                          const ReaderOptions& options, bool of_script) const;
+                                          const ReaderOptions& options, const Caller& caller) const;
   // As Client::Declare, and says the stream's first step.
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;

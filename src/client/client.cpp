@@ -8,6 +8,7 @@
 
 #include "client/archive_calls.h"
 #include "client/handles.h"
+#include "client/mpi_presence.h"
 #include "client/packed_pieces.h"
 #include "client/run_names.h"
 #include "protocol/declaration.h"
@@ -344,7 +345,7 @@ Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participan
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group, Rank rank,
                                   const ReaderOptions& options) const {
   return client::ArchiveCalls(*this).OpenReader(std::string(stream), {std::string(group), rank},
-                                                options, /*of_script=*/false);
+                                                options, {});
 }
 
 Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view group,
@@ -375,8 +376,10 @@ Status Client::Unsubscribe(std::string_view stream, std::string_view group, Time
 Result<Observer> Client::OpenObserver(std::string_view stream) const {
   if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
   return Observer(std::make_shared<client::ReaderHandle>(
-      driver_,
-      std::make_shared<client::ReaderState>(client::ReaderState{std::string(stream), {}})));
+      driver_, std::make_shared<client::ReaderState>(
+                   client::ReaderState{.stream = std::string(stream),
+                                       .consumer = {},
+                                       .must_tell_of_job = client::HasMpiLibrary()})));
 }
 
 Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,

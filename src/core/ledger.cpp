@@ -98,6 +98,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         if constexpr (std::is_same_v<Action, Sync>) {
           return {};
         } else if constexpr (std::is_same_v<Action, Resume>) {
+          context.stream.readers.in_mpi_job |= action.in_mpi_job;
           if (action.script_reads) NoteScriptReads(context.stream, action.consumer);
           return DealToJob(context.state, context.stream, action.consumer.group, action.ranks);
         } else if constexpr (std::is_same_v<Action, Confirm>) {
@@ -365,8 +366,12 @@ Outcome Ledger::Execute(StreamCommand& command) {
                                     : context.stream.epoch();
   if (resume != nullptr) outcome.gaps_told = context.stream.news.gaps_told;
   if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
-  if (resume != nullptr && (resume->is_new || outcome.epoch != command.epoch)) {
-    outcome.first_step = ReadByEarlierReaders(state_, context.stream, resume->consumer);
+  if (resume != nullptr) {
+    outcome.read = resume->is_new || outcome.epoch != command.epoch
+                       ? ReadByEarlierReaders(state_, context.stream, resume->consumer)
+                       : MarksOf(context.stream, resume->consumer);
+  } else if (const auto* release = std::get_if<Release>(&command.action)) {
+    outcome.read = MarksOf(context.stream, release->consumer);
   }
   if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);

@@ -2,6 +2,7 @@
 // until one of their ranks restarted.
 #include "core/budget/dormancy.h"
 #include "core/budget/reckoning.h"
+#include "core/steps/group_ranks.h"
 #include "core/steps/lifecycle.h"
 #include "core/streams/holders.h"
 #include "migration/rules.h"
@@ -40,7 +41,11 @@ void VoidReleasesOfOtherSizes(const old::core::State& was, core::State& state) {
       core::ApplyRetirements(stream, staged);
       core::ReckonStep(state, staged);
     }
-    if (!was.streams.at(name).readers.resized.empty()) core::ReckonStream(state, name, stream);
+    for (auto& [named, group] : stream.news.groups) {
+      const std::uint32_t present = core::PresentRanks(state, stream, named);
+      if (present != group.ranks) group.latest_ranks = present;
+    }
+    core::ReckonStream(state, name, stream);
   }
 }
 

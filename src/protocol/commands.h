@@ -99,12 +99,13 @@ struct Outcome {
   // For a Resume: the attempt that the consumer last read in, if it is behind.
   std::optional<Attempt> read_in{};
   Life life = 0;
-  bool closed = false;          // The stream is, or only tentative opens have reopened it.
-  Tenure tenure = 0;            // For a SetWriter: that of its writer.
-  Step first_step = 0;          // For a Subscribe, and for a Resume: see core/streams/read_marks.h.
-  LogIndex rank_taken_at = 0;   // When an open last fenced a writer that had not ended.
-  std::uint64_t gaps_told = 0;  // For a Resume: the stream's count of them.
+  bool closed = false;                   // The stream is, or only tentative opens have reopened it.
+  Tenure tenure = 0;                     // For a SetWriter: that of its writer.
+  Step first_step = 0;                   // For a Subscribe.
+  LogIndex rank_taken_at = 0;            // When an open last fenced a writer that had not ended.
+  std::uint64_t gaps_told = 0;           // For a Resume: the stream's count of them.
   std::vector<Unaccepted> unaccepted{};  // For a CommitBatch, in order.
+  std::vector<Step> read{};  // For a Resume or a Release: see core/streams/read_marks.h.
 };
 
 }  // namespace sluice::core

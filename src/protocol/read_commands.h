@@ -56,6 +56,7 @@ struct Release {
   LogIndex opened_at = 0;            // As its reader was told, if that has the step open.
   std::uint32_t ranks = 0;           // Of its job, if it says.
   bool of_script = false;
+  std::uint64_t archive = 0;  // See core/streams/releasers.h.
 };
 
 // Its outcome has the epoch that the consumer's reader goes on in, from which it
@@ -65,6 +66,8 @@ struct Resume {
   bool is_new = true;         // Otherwise the reader has been in the command's epoch.
   std::uint32_t ranks = 0;    // Of its job, if it says. See core/steps/group_ranks.h.
   bool script_reads = false;  // See core/streams/read_marks.h.
+  // The reader may be of its writers' job, whose MPI_Finalize would then wait for it.
+  bool in_mpi_job = false;
 };
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {

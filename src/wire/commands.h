@@ -116,12 +116,14 @@ struct Release {
   LogIndex opened_at = 0;
   std::uint32_t ranks = 0;
   bool of_script = false;
+  std::uint64_t archive = 0;
 };
 struct Resume {
   core::Consumer consumer;
   bool is_new = true;
   std::uint32_t ranks = 0;
   bool script_reads = false;
+  bool in_mpi_job = false;
 };
 struct Confirm {
   core::Consumer consumer;
@@ -163,6 +165,7 @@ struct Rewind {
 struct Mark {
   Bytes note;
   std::optional<Bytes> parting_note{};
+  std::optional<Bytes> lasting_note{};
 };
 // The ledger's Subscribe and Unsubscribe.
 struct JoinStream {
@@ -277,6 +280,7 @@ struct Outcome {
   LogIndex rank_taken_at = 0;
   std::uint64_t gaps_told = 0;
   std::vector<core::Unaccepted> unaccepted{};
+  std::vector<Step> read{};
 };
 
 }  // namespace sluice::wire

@@ -83,6 +83,8 @@ struct StreamImage {
   std::optional<Bytes> parting_note{};                      // See core::Mark.
   std::byte record_format = kRecordFormat;
   std::optional<Step> first_consumed{};  // From there on, that was freed by its readers.
+  Bytes lasting_note{};                  // See core::Mark. If `only` was given.
+  bool has_reader_in_mpi_job = false;    // See core::Resume.
 };
 
 }  // namespace sluice::wire

@@ -35,12 +35,12 @@ struct Open {
   std::optional<core::Life> life{};
   ReaderRole role = ReaderRole::kRank;
   bool peeks = false;  // It opens nothing, and an Outcome says that an open would not have to wait.
-  std::uint32_t ranks = 0;         // Of the reader's job, if it has stated that.
-  std::optional<Step> known_to{};  // See core/streams/read_marks.h.
-  bool of_script = false;          // Likewise.
-  std::set<Step> dropped{};        // Those of a worker's `next_after` that it has let go of.
-  Timeout dropped_for{};           // Since it last did so.
-  std::uint64_t gaps_told = 0;     // As in the Outcome that came with `lost_from`.
+  std::uint32_t ranks = 0;                        // Of the reader's job, if it has stated that.
+  std::optional<std::vector<Step>> seen_marks{};  // See core/streams/read_marks.h.
+  bool of_script = false;                         // Likewise.
+  std::set<Step> dropped{};     // Those of a worker's `next_after` that it has let go of.
+  Timeout dropped_for{};        // Since it last did so.
+  std::uint64_t gaps_told = 0;  // As in the Outcome that came with `lost_from`.
 };
 // For so long a client's gets rely on what came with an open. Then one more round trip is nothing.
 inline constexpr Duration kForeseenLasts = 20ms;

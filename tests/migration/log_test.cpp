@@ -364,6 +364,7 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     // One replica followed the log, and the other had a snapshot of its end.
     core::Ledger converted(migration::Open);
     ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
+    const auto streams_before_entry = converted.state().streams;
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
     EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
@@ -391,7 +392,12 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       EXPECT_EQ(is.history.freed.intervals, was.freed.intervals) << name;
       ASSERT_EQ(is.news.groups.size(), was.groups.size()) << name;
       for (const auto& [named, group] : was.groups) {
-        ExpectSameGroup(is.news.groups.at(named), group);
+        core::Group noted = is.news.groups.at(named);
+        // A stream that the entry has made dormant forgets when its groups were declared.
+        if (in_use != nullptr && kept == nullptr) {
+          noted.declared_at = streams_before_entry.at(name).news.groups.at(named).declared_at;
+        }
+        ExpectSameGroup(noted, group);
         (kept != nullptr ? behind : dormant_behind) += group.ranks_behind;
       }
     }

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "client/archive_calls.h"
 #include "core/streams/portable.h"
+#include "core/streams/releasers.h"
 #include "launch/data_folder.h"
 #include "protocol/declaration.h"
 
@@ -92,9 +93,9 @@ Status Feed::Restart() {
   probation_.value().Forget();
   early_coordinates_.Forget();
   ranks_ = 1;  // A rewind ends retirements.
-  return client_.OpenReader(recipe_.stream, group_, 0).map([&](Reader reader) {
-    reader_ = std::move(reader);
-  });
+  return client::ArchiveCalls(client_)
+      .OpenReader(recipe_.stream, {group_, 0}, {}, {.archive = folder_id_})
+      .map([&](Reader reader) { reader_ = std::move(reader); });
 }
 
 Status Feed::Confirm() {
@@ -154,8 +155,8 @@ Result<Timeout> Feed::YieldToModel() {
 
 // Where steps may leave no row, or the model may name the group in only some, a gap in the log
 // shows nothing. There it counts the steps from before the group's present terms, and those that
-// the stream's history shows to have been the group's.
-Status Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
+// the stream's record shows to have been released for the group.
+void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
   const Step from = accounted_to_.value_or(log.steps().empty() ? 0 : log.steps().back().step + 1);
   Step to = end;
   if (!subscribed_from_) {
@@ -163,25 +164,28 @@ Status Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) 
   } else if (!recipe_.arrays.empty()) {
     to = std::min(end, *subscribed_from_);
   }
-  core::StepSet absent;
   // An earlier process has had those that it saved beside the store.
   std::vector shelves = launch::EntriesStartingWith(OwnFolder(folder_), "before-");
   shelves.push_back(LeftOutOf(folder_));
   std::erase_if(shelves, [](const auto& shelf) { return !Exists(shelf); });
+  const auto group = view.record.news.groups.find(group_);
+  const core::Releasers releasers =
+      group != view.record.news.groups.end() ? group->second.releasers : core::Releasers();
   core::StepSet missed;
-  for (auto step = view.FirstOfferedFrom(std::max(from, passed_before_)); step && *step < end;
+  core::StepSet due;
+  for (auto step = view.FirstOfferedFrom(from); step && *step < end;
        step = view.FirstOfferedFrom(*step + 1)) {
     if (!recipe_.Takes(*step) || came_.Has(*step) || log.unsummed().contains(*step)) continue;
+    const bool went_to_another = core::WasReleasedByAnother(releasers, folder_id_, *step);
+    if (*step < passed_before_ && !went_to_another) continue;
     const auto has_it = [&](const auto& shelf) {
       return Exists(FolderOf(shelf, recipe_.stream, *step));
     };
     if (std::ranges::any_of(shelves, has_it)) continue;
-    absent.Add(*step);
+    // The folder may have been put back from an older copy.
+    if (went_to_another || releasers.by_archive.Has(*step)) due.Add(*step);
     if (*step < to) missed.Add(*step);
   }
-  const Result<core::StepSet> due =
-      StepsOnceDue(recipe_.stream, group_, absent, view, client_, options_.patience);
-  if (!due) return Fail(due.error());
   accounted_to_ = std::max(from, end);
   came_.TakeBefore(end);
   // A model that names the group has left the other steps out, unless the group has had them.
@@ -193,8 +197,8 @@ Status Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) 
   const bool group_had_them = (reached_ > kMaxStep || (reached_ > 0 && missed.Has(reached_ - 1))) &&
                               !(is_vague && log.source().is_named_by_model);
   if (is_named && !group_had_them) missed = {};
-  missed.AddAll(*due);
-  if (missed.empty()) return {};
+  missed.AddAll(due);
+  if (missed.empty()) return;
   missed_.AddAll(missed);
   options_.tell(
       fmt::format("Missed {} step{} of stream {}, from step {} to step {}: group {} had yet to "
@@ -202,7 +206,6 @@ Status Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) 
                   "was released by another program",
                   missed.Count(), missed.Count() == 1 ? "" : "s", Quoted(recipe_.stream),
                   missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
-  return {};
 }
 
 void Feed::AccountFrom(Step first, const StepLog& log) {
@@ -316,7 +319,18 @@ Status Feed::RetireOtherRanks(const Declaration& declaration) {
         "stream {0} declares {1} ranks of group {2}: run {1} parts, or give another --group",
         Quoted(recipe_.stream), group->ranks, Quoted(group_));
   }
-  for (; ranks_ < group->ranks; ++ranks_) {
+  if (group->ranks != ranks_) ranks_ = 1;  // A new size ends retirements too.
+  return RetireRanksBelow(group->ranks);
+}
+
+// The step that had the other size may have been aborted, and never come.
+Status Feed::RetireAgain(const StreamView& view) {
+  if (view.record.readers.retired.contains({group_, 1})) return {};
+  return RetireRanksBelow(std::exchange(ranks_, 1));
+}
+
+Status Feed::RetireRanksBelow(Rank end) {
+  for (; ranks_ < end; ++ranks_) {
     Status retired = client_.Retire(recipe_.stream, group_, ranks_, options_.patience);
     if (!retired) return retired;
   }

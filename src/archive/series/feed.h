@@ -23,9 +23,10 @@ class Feed {
   };
   using News = std::variant<Steps, Rewound, Ended>;
 
-  Feed(const std::filesystem::path& folder, const Recipe& recipe, const FollowChoices& choices,
-       const Client& client, const Options& options, Crew& crew)
+  Feed(const std::filesystem::path& folder, std::uint64_t folder_id, const Recipe& recipe,
+       const FollowChoices& choices, const Client& client, const Options& options, Crew& crew)
       : folder_(folder),
+        folder_id_(folder_id),
         recipe_(recipe),
         choices_(choices),
         group_(choices.group),
@@ -47,8 +48,11 @@ class Feed {
   // For steps that the archive is done with. They stay held while the recipe is on probation.
   [[nodiscard]] Status Release(const Steps& steps);
 
+  // If a change of the group's size has ended the retirements of its other ranks.
+  [[nodiscard]] Status RetireAgain(const StreamView& view);
+
   // Names the steps between the log's last and `end` that never came, though the recipe takes them.
-  [[nodiscard]] Status TellOfMissed(const StreamView& view, const StepLog& log, Step end);
+  void TellOfMissed(const StreamView& view, const StepLog& log, Step end);
   // The steps from there on are due again, if the log has had them or they were missed.
   void AccountFrom(Step first, const StepLog& log);
   // Adds those that have been missed, but for the ones that the user accepts.
@@ -63,11 +67,13 @@ class Feed {
   [[nodiscard]] Result<News> Interpret(const Error& error);
   [[nodiscard]] Result<News> MeetUnfinished(const Error& error);
   [[nodiscard]] Status RetireOtherRanks(const Declaration& declaration);
+  [[nodiscard]] Status RetireRanksBelow(Rank end);
   [[nodiscard]] Status CheckForBacklog(const OpenStep& step, bool is_taken);
   [[nodiscard]] std::uint64_t WeightOf(const OpenStep& step) const;
   void TellOnce(const std::string& line);
 
   const std::filesystem::path& folder_;
+  std::uint64_t folder_id_;
   const Recipe& recipe_;
   const FollowChoices& choices_;
   const std::string& group_;

@@ -113,32 +113,6 @@ Result<core::StepSet> StepsDueToOthers(const std::string& stream, const std::str
   });
 }
 
-Result<core::StepSet> StepsOnceDue(const std::string& stream, const std::string& group,
-                                   const core::StepSet& steps, const StreamView& view,
-                                   const Client& client, Timeout patience) {
-  if (steps.empty()) return steps;
-  // The model may have gone on since the view.
-  constexpr Step kSlack = 64;
-  const Step span = view.image.end - std::min(view.image.end, steps.FirstFrom(0).value());
-  const auto most =
-      static_cast<std::uint32_t>(std::min<Step>(span + kSlack, wire::kMostRecordedSteps));
-  return client::ArchiveCalls(client)
-      .History({stream, most}, patience)
-      .map([&](const wire::StreamHistory& history) {
-        std::map<Step, bool> was_due;  // A number's last record is of the step that stands.
-        for (const wire::StepRecord& record : history.steps) {
-          was_due[record.step] =
-              record.stage != wire::StepRecord::Stage::kDiscarded &&
-              std::ranges::count(record.groups, group, &wire::StepRecord::Group::name) > 0;
-        }
-        core::StepSet due;
-        for (const auto& [step, is_due] : was_due) {
-          if (is_due && steps.Has(step)) due.Add(step);
-        }
-        return due;
-      });
-}
-
 Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step) {
   return {Code::kConflict,
           fmt::format(

@@ -22,10 +22,4 @@ namespace sluice::archive {
                                                      Timeout patience);
 [[nodiscard]] Error FreesBacklog(const Recipe& recipe, const std::string& group, Step step);
 
-// Those of `steps` that were due to the group, as far back as the nodes' history goes.
-[[nodiscard]] Result<core::StepSet> StepsOnceDue(const std::string& stream,
-                                                 const std::string& group,
-                                                 const core::StepSet& steps, const StreamView& view,
-                                                 const Client& client, Timeout patience);
-
 }  // namespace sluice::archive

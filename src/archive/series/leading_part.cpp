@@ -36,7 +36,7 @@ class LeadingPart {
         crew_(options),
         store_({folder, folder_id, options, orders_, crew_, choices.restart_points,
                 choices.exact_integers}),
-        feed_(folder, recipe, choices, connected.client, options, crew_) {}
+        feed_(folder, folder_id, recipe, choices, connected.client, options, crew_) {}
 
   Status Run() {
     const Result<StreamView> view = tenure_.AwaitVacancy(choices_.take_over);
@@ -100,12 +100,9 @@ class LeadingPart {
       const Step cut =
           std::min(ruling.replaced_from.value_or(kNoStep), ruling.rewound_from.value_or(kNoStep));
       feed_.AccountFrom(cut, store_.log());
-      const Status told =
-          due_to && ruling.in_order ? feed_.TellOfMissed(view, store_.log(), *due_to) : Status();
+      if (due_to && ruling.in_order) feed_.TellOfMissed(view, store_.log(), *due_to);
       feed_.NoteMissed(ruling.source);
-      return told.and_then([&] { return store_.Obey(ruling); }).map([&] {
-        return std::move(ruling);
-      });
+      return store_.Obey(ruling).map([&] { return std::move(ruling); });
     });
   }
 
@@ -173,6 +170,7 @@ class LeadingPart {
       const wire::StepImage* const live = view.FindLive(step.step);
       if (live == nullptr || live->fingerprint != step.fingerprint) return feed_.Restart();
     }
+    if (Status retired = feed_.RetireAgain(view); !retired) return retired;
     const Result<Ruling> ruling =
         Settle(view, steps, steps.empty() ? std::nullopt : std::optional(steps.back().step));
     if (!ruling) return Fail(ruling.error());

@@ -65,7 +65,8 @@ class Round {
   // `error` is null if the reader has something.
   void Note(std::size_t place, const Error* error, Instant now) {
     if (verdict_) return;
-    if (error == nullptr) {
+    // Only its Next can find out whether it is fenced.
+    if (error == nullptr || error->code == Code::kFenced) {
       verdict_ = place;
     } else if (error->code == Code::kEndOfStream) {
       Note(place, Answer::kEnded,
@@ -124,9 +125,10 @@ Steps<std::size_t> Reading::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>
   std::vector<std::optional<Peek>> peeks(readers.size());
   const io::Lifetime listening;
   for (;;) {
-    const auto rewound =
-        std::ranges::find_if(readers, [](const ReaderPtr& one) { return one->rewind->offered(); });
-    if (rewound != readers.end()) co_return rewound - readers.begin();
+    const auto has_news = std::ranges::find_if(readers, [](const ReaderPtr& one) {
+      return one->rewind->offered() || one->reads.lacked();
+    });
+    if (has_news != readers.end()) co_return has_news - readers.begin();
     const bool has_a_step = std::ranges::any_of(
         readers, [](const ReaderPtr& one) { return one->is_worker() && one->HoldsAStep(); });
     const Instant now = loop_.Now();

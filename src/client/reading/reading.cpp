@@ -5,6 +5,7 @@
 #include <limits>
 #include <ranges>
 
+#include "base/text.h"
 #include "client/pieces/plan_pages.h"
 #include "protocol/declaration.h"
 
@@ -27,9 +28,24 @@ wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Li
   return {news.stream, news.heard.epoch, confirm, life};
 }
 
-Step KnownTo(const ReaderState& reader) {
-  const Step opened_to = reader.opened.empty() ? 0 : reader.opened.rbegin()->first + 1;
-  return std::max(reader.known_to, opened_to);
+bool WatchesMarks(const ReaderState& reader) { return !reader.is_worker() && !reader.of_script; }
+
+// The marks of another attempt or era may have the numbers of other steps.
+void SeeMarks(ReaderState& reader, const wire::Outcome& outcome) {
+  if (WatchesMarks(reader) && outcome.epoch == reader.heard.value().epoch) {
+    reader.reads.See(outcome.read, outcome.index);
+  }
+}
+
+Status CheckSoleReader(const ReaderState& reader) {
+  const std::optional<Step> lacked = reader.reads.lacked();
+  if (!lacked) return {};
+  return Fail(Code::kFenced,
+              "another reader has read and released {} as consumer {} of group {}, so each of the "
+              "two may lack steps. If both are meant to run, give each a group of its own. To go "
+              "on with what is left, open a new reader",
+              core::NameOf(reader.stream, *lacked), reader.consumer.rank,
+              Quoted(reader.consumer.group));
 }
 
 TakenNews NewsTakenBy(const ReaderState& reader) {
@@ -42,7 +58,7 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   // One rewind at a time, so that the caller hears of each.
   reader.heard.value().epoch = asked_in + 1;
   const Step first = error.step.value_or(0);
-  reader.known_to = std::min(reader.known_to, first);
+  reader.reads.ForgetFrom(first);
   reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
   reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
 }
@@ -201,7 +217,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
     }
     if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
   }
-  if (next && !is_worker() && !of_script) open.known_to = KnownTo(*this);
+  if (next && WatchesMarks(*this)) open.seen_marks = reads.seen();
   open.ranks = ranks;
   open.of_script = of_script;
   open.known_incomplete = incomplete;
@@ -232,21 +248,30 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
     const Status confirmed = co_await ConfirmForOthers(tries, reader);
     if (!confirmed) co_return Fail(confirmed.error());
   }
+  const bool is_new = !reader.heard;
   const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : liaison_.met().LastEpochOf(reader.stream),
-      wire::Resume{reader.consumer, !reader.heard, reader.ranks,
-                   reader.of_script && !reader.blind}};
+      wire::Resume{reader.consumer, is_new, reader.ranks, reader.of_script && !reader.blind,
+                   reader.must_tell_of_job}};
   auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) liaison_.met().Note(reader.stream, outcome->epoch);
   if (outcome) reader.gaps_told = outcome->gaps_told;
-  if (outcome) reader.known_to = std::max(reader.known_to, outcome->first_step);
+  if (outcome && (is_new || outcome->epoch != resume.epoch)) reader.reads.Inherit(outcome->read);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
   }
   co_return outcome;
+}
+
+Steps<void> Reading::TellOfJob(Tries& tries, ReaderState& reader) {
+  const wire::StreamCommand resume{reader.stream, liaison_.met().LastEpochOf(reader.stream),
+                                   wire::Resume{.consumer = {}, .in_mpi_job = true}};
+  auto submitted = liaison_.Submit(tries, resume);
+  const Result<wire::Outcome> outcome = co_await submitted;
+  co_return outcome.map([&](const auto&) { reader.must_tell_of_job = !reader.schema; });
 }
 
 Steps<void> Reading::Confirm(Tries& tries, ReaderState& reader) {
@@ -342,6 +367,10 @@ Steps<void> Reading::PrepareToOpen(Tries& tries, ReaderState& reader) {
     const Result<wire::Outcome> resumed = co_await Resume(tries, reader);
     if (!resumed) co_return Fail(resumed.error());
   }
+  if (reader.must_tell_of_job && reader.schema) {
+    const Status told = co_await TellOfJob(tries, reader);
+    if (!told) co_return told;
+  }
   co_return co_await Confirm(tries, reader);
 }
 
@@ -355,6 +384,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
   // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
   Withdrawal withdrawal(liaison_);
   for (bool unanswered = false;; ++open.pin.serial) {
+    if (Status sole = CheckSoleReader(*reader); !sole && !step) co_return Fail(sole.error());
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
     pins_.Add(opened);
@@ -370,10 +400,13 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
       // The gateway may die before it has ended a worker's, which would keep the step from all.
       if (!unanswered && !reader->is_worker()) withdrawal.command.reset();
-      // Another of this reader's calls may have had that step meanwhile.
-      if (answer.error().code == Code::kFenced && open.known_to &&
-          *open.known_to < KnownTo(*reader))
+      // The step may be this reader's own, or the gateway may be behind. The ledger decides.
+      if (answer.error().code == Code::kFenced && open.seen_marks) {
+        const Result<wire::Outcome> now = co_await Resume(tries, *reader);
+        if (!now) co_return Fail(now.error());
+        SeeMarks(*reader, *now);
         continue;
+      }
       const bool again = co_await tries.Retry(answer.error());
       if (again && reader->is_worker()) {
         // The next try may be given another step.
@@ -417,10 +450,8 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
       co_await noted;
     }
     reader->incomplete.erase(answer->step);
-    for (const Step ended : answer->ended) {
-      reader->known_to = std::max(reader->known_to, ended + 1);
-      ForgetOpened(*reader, ended, epoch);
-    }
+    for (const Step ended : answer->ended) ForgetOpened(*reader, ended, epoch);
+    reader->reads.Add(answer->step);
     reader->resumed = reader->resumed || !step;
     const auto [own, is_new] = reader->opened.try_emplace(answer->step);
     const std::uint64_t identity =
@@ -445,6 +476,11 @@ io::Signal<bool> Reading::NoteDelivered(const Tries& tries, const wire::Open& op
 Steps<StepPtr> Reading::Observe(Tries& tries, ReaderPtr observer, std::optional<Step> step,
                                 bool unseen) {
   tries.Concern(observer->stream, step);
+  // One that has had no step may wait for the end too.
+  if (observer->must_tell_of_job && !step) {
+    const Status told = co_await TellOfJob(tries, *observer);
+    if (!told) co_return Fail(told.error());
+  }
   auto opened = std::make_shared<StepState>(
       StepState{.reader = observer, .schema = observer->schema, .pinned = false});
   const wire::Observe observe{observer->stream, step,
@@ -585,9 +621,11 @@ Steps<void> Reading::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch ep
   release.blind = reader.blind;
   release.ranks = reader.ranks;
   release.of_script = reader.of_script;
+  release.archive = reader.archive;
+  // A handle may be older than the steps that the reader remembers, or than a rewind.
   if (release.opened_at != 0 &&
       (epoch == reader.heard.value().epoch || reader.opened.contains(step))) {
-    reader.known_to = std::max(reader.known_to, step + 1);
+    reader.reads.Add(step);
   }
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
@@ -600,7 +638,8 @@ Steps<void> Reading::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch ep
   if (!outcome && outcome.error().code == Code::kConflict) {
     NoteRefused(reader, step, release.opened_at);
   }
-  co_return outcome.map([&](const auto&) {
+  co_return outcome.map([&](const wire::Outcome& released) {
+    SeeMarks(reader, released);
     ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);
   });
@@ -634,9 +673,6 @@ void Reading::NoteTaken(ReaderState& reader, const Error& error) {
 void Reading::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   if (unseen) {
     StepState& step = **unseen;
-    if (reader.heard && step.epoch == reader.heard->epoch) {
-      reader.known_to = std::max(reader.known_to, step.pin.step + 1);
-    }
     if (step.first_open) ForgetOpened(reader, step.pin.step, step.epoch);
     Abandon(step);
   } else if (const Error& error = unseen.error(); error.code == Code::kIncomplete && error.step) {

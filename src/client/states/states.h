@@ -12,6 +12,7 @@
 #include "client/pieces/pieces.h"
 #include "client/states/cut_short_put.h"
 #include "client/states/fixed_pieces.h"
+#include "client/states/known_reads.h"
 #include "client/states/past_plans.h"
 #include "client/states/past_put.h"
 #include "client/states/unsaved_puts.h"
@@ -135,10 +136,12 @@ struct ReaderState {
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
   std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
-  Instant last_turn{};     // When a wait for any of many readers last chose it.
-  Instant dropped_at{};    // When it last dropped a step.
-  Step known_to = 0;       // See core/streams/read_marks.h.
-  bool of_script = false;  // Its rank has a new reader for each call.
+  Instant last_turn{};   // When a wait for any of many readers last chose it.
+  Instant dropped_at{};  // When it last dropped a step.
+  KnownReads reads{};
+  bool of_script = false;         // Its rank has a new reader for each call.
+  std::uint64_t archive = 0;      // See core/streams/releasers.h.
+  bool must_tell_of_job = false;  // See core::Resume. Until a stream that has steps has heard.
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }

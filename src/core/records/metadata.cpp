@@ -57,6 +57,8 @@ constexpr std::uint64_t kStep = Cost(1776, 96);
 constexpr std::uint64_t kFragmentTable = 1120;
 constexpr std::uint64_t kStream = Cost(1824, 80);
 constexpr std::uint64_t kGroup = Cost(224, 32);
+constexpr std::uint64_t kReleasers = Cost(sizeof(Releasers) + 8, 20);
+constexpr std::uint64_t kReadMarks = Cost(16 + 48, 8 * kMostReadMarks);
 constexpr std::uint64_t kRunOfRanks = Cost(80, 24);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
@@ -235,15 +237,19 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
              stream.loss->earlier_for.size() * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
+  if (const Bytes& note = stream.lasting_note; !note.empty())
+    bytes += Cost(Block(note.size()), note.size());
   if (const auto& note = stream.parting_note) bytes += Cost(Block(note->size()), note->size());
   for (const auto* groups : {&stream.news.groups, &stream.news.leavers}) {
     for (const auto& [named, group] : *groups) {
       bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
+      const auto& [archive, by_archive, by_others] = group.releasers;
+      bytes += kReleasers + (by_archive.notes() + by_others.notes()) * kNote;
       if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
     }
   }
-  for (const auto& [named, marks] : stream.readers.read_to) {
-    bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
+  for (const auto& [named, marks] : stream.readers.marks) {
+    bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * (kRunOfRanks + kReadMarks);
   }
   for (const auto& [named, marks] : stream.readers.scripts) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;

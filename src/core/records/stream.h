@@ -65,6 +65,13 @@ struct Newcomers {
   std::map<Rank, Attempt> heard{};  // Those that have confirmed more, before a step named them.
 };
 
+// The steps that were released for a group's rank 0. streams/releasers.h has its rules.
+struct Releasers {
+  std::uint64_t archive = 0;  // The folder of the last archive that released one, if that is known.
+  StepSet by_archive{};
+  StepSet by_others{};
+};
+
 // A consumer group that some step has named, or that has subscribed. See streams/news.h.
 struct Group {
   std::uint32_t ranks = 0;   // The most that any step gave it.
@@ -73,7 +80,13 @@ struct Group {
   RankRuns<Behind> behind{};
   std::optional<Newcomers> newcomers{};
   std::uint32_t size = GroupSizes::kNone;  // The one that it has had, as in GroupSizes.
+  std::uint32_t latest_ranks = 0;          // That it was last given. 0 stands for `ranks`.
+  std::uint32_t read_with = 0;             // The ranks of the job that last read, or 0.
+  Releasers releasers{};
 
+  [[nodiscard]] std::uint32_t LatestRanks() const {
+    return latest_ranks != 0 ? latest_ranks : ranks;
+  }
   [[nodiscard]] bool IsOwedNews() const { return !behind.empty() || newcomers; }
 };
 
@@ -189,12 +202,17 @@ struct StreamNews {
   std::uint64_t gaps_told = 0;  // How often it has gone past lost steps. That begins no epoch.
 };
 
+// The last few steps that a consumer has opened and released, oldest first.
+using ReadMarks = std::vector<Step>;
+constexpr std::size_t kMostReadMarks = 4;
+
 // rules/read_rules.cpp has its rules.
 struct Readers {
   WithdrawnOpens withdrawn{};
   std::set<Retiree> retired{};
-  std::map<std::string, RankRuns<Step>> read_to{};  // By group. See streams/read_marks.h.
-  std::map<std::string, RankRuns<bool>> scripts{};  // Likewise. True if one has been displaced.
+  bool in_mpi_job = false;                             // See Resume.
+  std::map<std::string, RankRuns<ReadMarks>> marks{};  // By group. See streams/read_marks.h.
+  std::map<std::string, RankRuns<bool>> scripts{};     // Likewise. True if one has been displaced.
 };
 
 // streams/news.h begins each attempt, and streams/doubt.h each era.
@@ -284,8 +302,9 @@ struct Stream {
   Gaps gaps;
   std::optional<StreamOrigin> origin;
   std::vector<Ancestor> ancestors;  // The last few, oldest first.
-  Bytes mark;                       // See Mark, for both.
+  Bytes mark;                       // See Mark, for all three.
   std::optional<Bytes> parting_note;
+  Bytes lasting_note;
   std::optional<FixedArrays> fixed;
 
   Writers writers;

@@ -180,7 +180,6 @@ struct Tags<core::Stream> {
     field(621, stream.beginning.written_from);
     field(640, stream.subscriptions.waiting.intervals);
     field(641, stream.news.leavers);
-    field(642, stream.readers.read_to);
     field(643, stream.subscriptions.waiting.strides);
     field(690, stream.news.learnt_from);
     field(691, stream.beginning.is_resumed);
@@ -199,6 +198,9 @@ struct Tags<core::Stream> {
     field(1080, stream.ancestors);
     field(1081, stream.roll_call);
     field(1235, stream.fixed);
+    field(1270, stream.readers.marks);  // Version 5 had only the highest, under 642.
+    field(1271, stream.lasting_note);
+    field(1272, stream.readers.in_mpi_job);
   }
 };
 

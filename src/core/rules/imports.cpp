@@ -23,6 +23,7 @@
 #include "core/streams/news.h"
 #include "core/streams/origin.h"
 #include "core/streams/portable.h"
+#include "core/streams/releasers.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -218,6 +219,7 @@ void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& i
     const GroupReleases exported = ReleasesOf(context.stream, import, staged, group);
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
+    if (!released.Lacks(0)) NoteUnknownReleaser(context.stream, name, staged.step);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
       // A record has the true progress, in which a retired rank's releases do not count.
       if (!context.stream.origin) NoteProgress(context.stream, name, staged.step + 1);

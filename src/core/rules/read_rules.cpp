@@ -18,6 +18,7 @@
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
 #include "core/streams/read_marks.h"
+#include "core/streams/releasers.h"
 #include "core/windows/window.h"
 #include "protocol/declaration.h"
 
@@ -227,6 +228,9 @@ Status Apply(StreamContext& context, const Release& release) {
   EndPinsOf(*staged, consumer.group, gives_up ? 0 : consumer.rank,
             gives_up ? kMaxRanks : consumer.rank + 1);
   group.gave_up = gives_up;
+  if ((consumer.rank == 0 || gives_up) && group.released.Lacks(0)) {
+    NoteReleaser(context.stream, consumer.group, release.step, release.archive);
+  }
   group.released.Add(consumer.rank);
   if (gives_up) {
     NoteGiveUp(context.stream, release.step, consumer.group, group.released);

@@ -94,6 +94,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   if (!restores) stream.readers.retired.clear();
   if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.parting_note.reset();
+  if (rewind.first == 0 && !restores) stream.lasting_note = Bytes();
   stream.ending.Open();
   if (std::optional<Loss>& loss = stream.loss) {
     stream.beginning.is_resumed = AwaitsWriter(stream);
@@ -129,6 +130,11 @@ Status Apply(StreamContext& context, const Mark& mark) {
   if (context.stream.mark.empty()) context.stream.mark = mark.note;
   if (const std::optional<Bytes>& note = mark.parting_note; note && context.stream.End() == 0) {
     context.stream.parting_note = HasRoomForNote(context.state, note->size()) ? *note : Bytes();
+  }
+  if (const std::optional<Bytes>& note = mark.lasting_note) {
+    Bytes& kept = context.stream.lasting_note;
+    if (note->size() <= kept.size() || HasRoomForNote(context.state, note->size()))
+      kept = Bytes(*note);
   }
   return {};
 }

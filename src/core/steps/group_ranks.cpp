@@ -29,6 +29,14 @@ std::uint32_t OnlySizeOf(const Stream& stream, const std::string& group) {
   return noted != stream.news.groups.end() ? noted->second.size : GroupSizes::kNone;
 }
 
+Status FailAsReplaced(const std::string& name, const std::string& group, std::uint32_t present,
+                      std::uint32_t stated) {
+  return Fail(Code::kConflict,
+              "group {} of stream {} has gone on with ranks={}, so a job of {} has not had all of "
+              "its steps",
+              Quoted(group), Quoted(name), present, stated);
+}
+
 }  // namespace
 
 const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
@@ -55,6 +63,17 @@ std::uint32_t PresentRanks(const State& state, const Stream& stream, const std::
   const std::uint32_t ranks = subscribers.contains(group) ? subscribers.at(group).terms.ranks : 0;
   const ConsumerGroup* const declared = FindDeclared(state, stream, group);
   return std::max(ranks, declared != nullptr ? declared->ranks : 0);
+}
+
+void NoteLatestRanks(Stream& stream, const std::string& group, std::uint32_t ranks) {
+  const auto noted = stream.news.groups.find(group);
+  const bool is_noted = noted != stream.news.groups.end();
+  if (is_noted ? noted->second.LatestRanks() != ranks
+               : stream.subscriptions.sizes.MayHaveHadOther(group, ranks)) {
+    std::set<Retiree>& retired = stream.readers.retired;
+    retired.erase(retired.lower_bound({group, 0}), retired.upper_bound({group, kMaxRanks}));
+  }
+  if (is_noted) noted->second.latest_ranks = ranks;
 }
 
 void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks) {
@@ -86,8 +105,10 @@ Status DealToJob(State& state, Stream& stream, const std::string& group, std::ui
                 "steps, or raise the nodes' --memory",
                 Quoted(group), ranks);
   }
+  if (owed.empty()) return {};
   // A reboot must not hand the backlog back to the job that had it before.
-  if (!owed.empty()) MakeEntryDue(state, stream);
+  MakeEntryDue(state, stream);
+  NoteLatestRanks(stream, group, ranks);
   for (const Generation generation : owed) {
     StagedStep& staged = state.steps.at(generation);
     SetRanks(state, staged, FindGroup(staged, group).value(), ranks);
@@ -139,18 +160,28 @@ Status CheckDealtTo(const State& state, const Stream& stream, const std::string&
   return {};
 }
 
+Status CheckMayTakeNews(const std::string& name, const Stream& stream, const std::string& group,
+                        std::uint32_t stated) {
+  if (stated == 0 || stated == kReadsWholeSteps ||
+      OnlySizeOf(stream, group) != GroupSizes::kSeveral) {
+    return {};
+  }
+  const Group& noted = stream.news.groups.at(group);
+  if (noted.read_with == 0 || stated == noted.read_with || stated == noted.LatestRanks()) return {};
+  return FailAsReplaced(name, group, noted.read_with, stated);
+}
+
 Status CheckNotReplaced(const State& state, const std::string& name, const Stream& stream,
                         const std::string& group, std::uint32_t stated) {
   if (stated == kReadsWholeSteps || OnlySizeOf(stream, group) != GroupSizes::kSeveral ||
       stream.subscriptions.groups.contains(group)) {
     return {};
   }
-  const std::uint32_t present = PresentRanks(state, stream, group);
-  if (present == 0 || present == stated) return {};
-  return Fail(Code::kConflict,
-              "group {} of stream {} has gone on with ranks={}, so a job of {} has not had all of "
-              "its steps",
-              Quoted(group), Quoted(name), present, stated);
+  std::uint32_t present = PresentRanks(state, stream, group);
+  // No step that names the group is remembered.
+  if (present == 0) present = stream.news.groups.at(group).read_with;
+  return present == 0 || present == stated ? Status()
+                                           : FailAsReplaced(name, group, present, stated);
 }
 
 }  // namespace sluice::core

@@ -16,6 +16,9 @@ namespace sluice::core {
 // That of the group's subscription, or the declared one if that is more.
 [[nodiscard]] std::uint32_t PresentRanks(const State& state, const Stream& stream,
                                          const std::string& group);
+// Before steps are dealt to the group in this size. A rank was retired from a job of one size, and
+// has another part in any other, so a new size ends the retirements of single ranks.
+void NoteLatestRanks(Stream& stream, const std::string& group, std::uint32_t ranks);
 // `place` is in StepHolders::groups.
 void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks);
 // For a reader that begins, and says that its job has `ranks`.
@@ -30,6 +33,9 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
 [[nodiscard]] Status CheckDealtTo(const State& state, const Stream& stream,
                                   const std::string& group, std::uint32_t stated, Step first,
                                   Step last);
+// Refuses a reader that would take the news that is due to its successor.
+[[nodiscard]] Status CheckMayTakeNews(const std::string& name, const Stream& stream,
+                                      const std::string& group, std::uint32_t stated);
 // For a reader at the end of the stream, whose successor may have freed every step that it lacks.
 [[nodiscard]] Status CheckNotReplaced(const State& state, const std::string& name,
                                       const Stream& stream, const std::string& group,

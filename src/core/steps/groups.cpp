@@ -11,6 +11,7 @@
 #include "core/steps/waiting.h"
 #include "core/streams/array_names.h"
 #include "core/streams/holders.h"
+#include "core/streams/origin.h"
 
 namespace sluice::core {
 namespace {
@@ -90,6 +91,8 @@ void FixGroups(State& state, Stream& stream, StagedStep& staged) {
     const bool subscribes = subscriber != subscriptions.groups.end();
     const std::uint32_t ranks =
         std::max(group.ranks, subscribes ? subscriber->second.terms.ranks : 0);
+    // An export's record has the retirements and the size that came after its steps.
+    if (!ComesByImport(stream, staged.step)) NoteLatestRanks(stream, group.name, ranks);
     staged.holders.groups.emplace_back().released.members.resize(ranks);
     if (const auto left = subscriptions.left.extract(group.name)) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
@@ -116,6 +119,7 @@ void KeepForSubscriber(State& state, Stream& stream, StagedStep& staged, const s
 void DealAgain(State& state, Stream& stream, const std::string& name, bool ends_waits) {
   const auto found = stream.subscriptions.groups.find(name);
   const std::uint32_t ranks = PresentRanks(state, stream, name);
+  if (ranks != 0) NoteLatestRanks(stream, name, ranks);
   for (const auto& [step, generation] : std::map(stream.steps.live)) {
     StagedStep& staged = state.steps.at(generation);
     const std::optional<std::size_t> had = FindGroup(staged, name);

@@ -22,6 +22,7 @@
 #include "core/streams/history.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
+#include "core/streams/releasers.h"
 #include "core/streams/roster.h"
 #include "core/windows/quotas.h"
 #include "core/windows/window.h"
@@ -201,11 +202,14 @@ void EndPinsOf(StagedStep& staged, const std::string& group, Rank first, Rank en
   pins.erase(pins.lower_bound({{group, first}, {}}), pins.lower_bound({{group, end}, {}}));
 }
 
-void ApplyRetirements(const Stream& stream, StagedStep& staged) {
+void ApplyRetirements(Stream& stream, StagedStep& staged) {
   for (const Retiree& retired : stream.readers.retired) {
     const std::optional<std::size_t> group = FindGroup(staged, retired.group);
     if (!group) continue;
     RankSet& released = staged.holders.groups[*group].released;
+    if (retired.rank.value_or(0) == 0 && released.Lacks(0)) {
+      NoteReleaser(stream, retired.group, staged.step, /*archive=*/0);
+    }
     if (!retired.rank) {
       released.AddAll();
     } else if (released.Lacks(*retired.rank)) {

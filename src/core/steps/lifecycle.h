@@ -16,7 +16,7 @@ void RecordPut(State& state, StagedStep& staged, const Put& put, std::uint64_t b
 // Of the group's ranks from `first`, up to `end`.
 void EndPinsOf(StagedStep& staged, const std::string& group, Rank first, Rank end);
 // Counts the retired consumers as having released the step.
-void ApplyRetirements(const Stream& stream, StagedStep& staged);
+void ApplyRetirements(Stream& stream, StagedStep& staged);
 
 // Restarts the fill timeout.
 void Wake(State& state, StagedStep& staged);

@@ -97,7 +97,7 @@ void MakeRoomForGroup(Stream& stream) {
   stream.news.dropped_groups_reached =
       std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
-  stream.readers.read_to.erase(oldest->first);
+  stream.readers.marks.erase(oldest->first);
   stream.readers.scripts.erase(oldest->first);
   stream.news.groups.erase(oldest);
 }
@@ -187,7 +187,7 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
     return;
   }
   KeepAsLeaver(stream.news, name, std::move(group->second));
-  stream.readers.read_to.erase(name);
+  stream.readers.marks.erase(name);
   stream.readers.scripts.erase(name);
   stream.news.groups.erase(group);
 }
@@ -200,6 +200,9 @@ void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& sta
     return;
   }
   found->second.reached = std::max(found->second.reached, staged.step + 1);
+  if (const std::optional<std::size_t> place = FindGroup(staged, consumer.group)) {
+    found->second.read_with = staged.holders.groups[*place].released.members.size();
+  }
 }
 
 bool ReadsOn(const Stream& stream, const Consumer& consumer, const StagedStep& staged) {
@@ -225,6 +228,8 @@ void NoteRead(Stream& stream, const Consumer& consumer, const StagedStep& staged
 
 void NoteRewind(Stream& stream, const Rewind& rewind) {
   ForEachNoted(stream.news, [&](Group& group) {
+    group.releasers.by_archive.EraseFrom(rewind.first);
+    group.releasers.by_others.EraseFrom(rewind.first);
     if (group.reached <= rewind.first) return;
     group.reached = rewind.first;
     LeaveBehind(group, stream.epochs.attempt);

@@ -19,7 +19,8 @@ bool IsSound(const Group& group, Attempt present) {
   const auto is_past = [&](Attempt attempt) { return attempt <= present; };
   const std::optional<Newcomers>& newcomers = group.newcomers;
   return group.ranks <= kMaxRanks && group.behind.Sound() && group.behind.End() <= group.ranks &&
-         !group.behind.AnyValue(is_ahead) &&
+         !group.behind.AnyValue(is_ahead) && group.latest_ranks <= kMaxRanks &&
+         group.releasers.by_archive.Sound() && group.releasers.by_others.Sound() &&
          (!newcomers || (is_past(newcomers->group_read) &&
                          std::ranges::all_of(std::views::values(newcomers->heard), is_past)));
 }
@@ -53,6 +54,7 @@ bool IsSound(const Stream& stream) {
          std::ranges::all_of(stream.news.groups, sound_group) &&
          std::ranges::all_of(stream.news.leavers, sound_leaver) && CheckDeclaration(settings) &&
          core::IsSound(stream.subscriptions) &&
+         stream.lasting_note.size() <= Mark::kMaxPartingBytes &&
          (!stream.parting_note || stream.parting_note->size() <= Mark::kMaxPartingBytes);
 }
 
@@ -88,6 +90,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.gaps = from.gaps;
   to.ancestors = from.ancestors;
   to.parting_note = from.parting_note;
+  to.lasting_note = from.lasting_note;
   to.beginning.is_resumed = from.beginning.is_resumed;
   if (to.beginning.is_resumed) {
     to.beginning.restored_to = from.beginning.restored_to;

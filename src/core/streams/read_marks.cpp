@@ -9,11 +9,6 @@
 namespace sluice::core {
 namespace {
 
-Step ReadTo(const Stream& stream, const Consumer& consumer) {
-  const auto marks = stream.readers.read_to.find(consumer.group);
-  return marks != stream.readers.read_to.end() ? marks->second.Find(consumer.rank).value_or(0) : 0;
-}
-
 // None if no script has read as the consumer.
 std::optional<bool> IsDisplaced(const Stream& stream, const Consumer& consumer) {
   const auto marks = stream.readers.scripts.find(consumer.group);
@@ -25,12 +20,8 @@ void SetDisplaced(Stream& stream, const Consumer& consumer, bool displaced) {
 }
 
 bool MayHaveOpened(const StagedStep& staged, const Consumer& consumer) {
-  const std::optional<std::size_t> place = FindGroup(staged, consumer.group);
-  if (!place || !staged.complete()) return false;
-  const RankSet& released = staged.holders.groups[*place].released;
   const auto pin = staged.opens.pins.lower_bound({consumer, {}});
-  return (consumer.rank < released.members.size() && released.Has(consumer.rank)) ||
-         (pin != staged.opens.pins.end() && pin->first.first == consumer) ||
+  return (pin != staged.opens.pins.end() && pin->first.first == consumer) ||
          staged.opens.unpinned_at.contains(consumer) || staged.opens.dropped.contains(consumer);
 }
 
@@ -44,39 +35,49 @@ void NoteDropped(StagedStep& staged, const Unpin& unpin) {
 }
 
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step) {
-  if (step < ReadTo(stream, consumer) || !stream.news.groups.contains(consumer.group)) return;
-  stream.readers.read_to[consumer.group].Set(consumer.rank, consumer.rank + 1, step + 1);
+  if (!stream.news.groups.contains(consumer.group)) return;
+  ReadMarks marks = MarksOf(stream, consumer);
+  if (marks.size() == kMostReadMarks) marks.erase(marks.begin());
+  marks.push_back(step);
+  stream.readers.marks[consumer.group].Set(consumer.rank, consumer.rank + 1, marks);
 }
 
 void ForgetReadFrom(Stream& stream, Step first) {
-  for (RankRuns<Step>& marks : std::views::values(stream.readers.read_to)) {
-    marks.Change(0, marks.End(), [first](const std::optional<Step>& read_to) {
-      return std::min(read_to, std::optional(first));
+  for (RankRuns<ReadMarks>& ranks : std::views::values(stream.readers.marks)) {
+    ranks.Change(0, ranks.End(), [first](std::optional<ReadMarks> marks) {
+      if (marks) std::erase_if(*marks, [first](Step step) { return step >= first; });
+      return marks;
     });
   }
 }
 
-Step ReadByEarlierReaders(const State& state, const Stream& stream, const Consumer& consumer) {
-  const auto group = stream.news.groups.find(consumer.group);
-  if (group == stream.news.groups.end()) return 0;
-  const Step read_to = ReadTo(stream, consumer);
-  const auto& live = stream.steps.live;
-  for (auto step = std::reverse_iterator(live.lower_bound(group->second.reached));
-       step != live.rend() && step->first >= read_to; ++step) {
-    if (MayHaveOpened(state.steps.at(step->second), consumer)) return step->first + 1;
-  }
-  return read_to;
+ReadMarks MarksOf(const Stream& stream, const Consumer& consumer) {
+  const auto ranks = stream.readers.marks.find(consumer.group);
+  if (ranks == stream.readers.marks.end()) return {};
+  return ranks->second.Find(consumer.rank).value_or(ReadMarks());
 }
 
-Status CheckSoleReader(const std::string& name, const Stream& stream, const Consumer& consumer,
-                       Step known_to) {
-  const Step read_to = ReadTo(stream, consumer);
-  if (read_to <= known_to) return {};
-  return Fail(Code::kFenced,
-              "another reader has read and released {} as consumer {} of group {}, so each of the "
-              "two may lack steps. If both are meant to run, give each a group of its own. To go "
-              "on with what is left, open a new reader",
-              NameOf(name, read_to - 1), consumer.rank, Quoted(consumer.group));
+std::vector<Step> ReadByEarlierReaders(const State& state, const Stream& stream,
+                                       const Consumer& consumer) {
+  std::vector<Step> read = MarksOf(stream, consumer);
+  const auto group = stream.news.groups.find(consumer.group);
+  if (group == stream.news.groups.end()) return read;
+  for (const auto& [step, generation] : stream.steps.live) {
+    if (step >= group->second.reached) break;
+    const StagedStep& staged = state.steps.at(generation);
+    if (staged.complete() && MayHaveOpened(staged, consumer)) read.push_back(step);
+  }
+  return read;
+}
+
+Status CheckMarksSeen(const Stream& stream, const Consumer& consumer, const std::vector<Step>& seen,
+                      const std::set<Step>& opened) {
+  for (const Step step : MarksOf(stream, consumer)) {
+    if (opened.contains(step) || std::ranges::count(seen, step) > 0) continue;
+    return Fail(Code::kFenced, "consumer {} of group {} has released step {} meanwhile",
+                consumer.rank, Quoted(consumer.group), step);
+  }
+  return {};
 }
 
 void NoteScriptReads(Stream& stream, const Consumer& consumer) {

@@ -1,9 +1,11 @@
 // Two programs that read as one consumer would each get some of its steps, and both end cleanly.
 //
-// So the stream notes how far each consumer has read, which is one past the highest step that it
-// has opened and released. A reader knows how much of that is its own doing, or was done before it
-// began. If there is more, another reader has had its share. A script opens and releases
-// in different processes. A release with no open at all, as an operator's is, counts for nothing.
+// So the stream notes the last few steps that each consumer has opened and released, in any order.
+// A reader is shown them when it asks for the next step, and whenever its own release pushes one
+// out. If it has not had one, and no earlier reader had that before it began, another reader has
+// had its share. The marks name no reader, so ranks that keep in step share one record. A script
+// opens and releases in different processes. A release with no open, as an operator's is, leaves no
+// mark.
 //
 // A script remembers nothing, so the stream notes for it that a program has read since it began.
 // A step that the script had opened first does not count: it may have run the program on that one.
@@ -18,12 +20,13 @@ void NoteDropped(StagedStep& staged, const Unpin& unpin);
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step);
 void ForgetReadFrom(Stream& stream, Step first);
 
+[[nodiscard]] ReadMarks MarksOf(const Stream& stream, const Consumer& consumer);
 // For a new reader. It counts what earlier ones have opened, since their releases may come late.
-[[nodiscard]] Step ReadByEarlierReaders(const State& state, const Stream& stream,
-                                        const Consumer& consumer);
-// Refuses a reader that can account only for the steps before `known_to`.
-[[nodiscard]] Status CheckSoleReader(const std::string& name, const Stream& stream,
-                                     const Consumer& consumer, Step known_to);
+[[nodiscard]] std::vector<Step> ReadByEarlierReaders(const State& state, const Stream& stream,
+                                                     const Consumer& consumer);
+// Refuses a reader that has yet to see one of the marks. It says which it has `seen`, and `opened`.
+[[nodiscard]] Status CheckMarksSeen(const Stream& stream, const Consumer& consumer,
+                                    const std::vector<Step>& seen, const std::set<Step>& opened);
 
 void NoteScriptReads(Stream& stream, const Consumer& consumer);
 void NoteScriptDisplaced(Stream& stream, const Consumer& consumer);

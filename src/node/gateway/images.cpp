@@ -52,6 +52,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   if (request.consumed_from)
     image.first_consumed = FirstConsumed(stream.history, *request.consumed_from);
   image.mark = stream.mark;
+  image.has_reader_in_mpi_job = stream.readers.in_mpi_job;
   image.parting_note = stream.parting_note;
   image.index = state.index;
   image.attempt_at_salvage = stream.epochs.attempt_at_era;
@@ -70,6 +71,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   image.written_from = stream.beginning.written_from;
   if (!stream.epochs.rewinds.empty()) image.rewound_by = stream.epochs.rewinds.back().token;
   if (request.only) {
+    image.lasting_note = stream.lasting_note;
     const core::StagedStep* staged = state.FindLive(stream, *request.only);
     if (staged != nullptr) image.steps.push_back(ImageOf(state, stream, *staged));
     if (staged == nullptr) staged = state.FindRemembered(stream, *request.only);

@@ -137,6 +137,11 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
     // An old job must not take the news that is due to the new one.
+    if (!told && told.error().step) {
+      told = core::CheckMayTakeNews(open.stream, stream, consumer.group, open.ranks).and_then([&] {
+        return told;
+      });
+    }
     told = core::CheckStatedRanks(open.stream, stream, consumer.group, open.ranks).and_then([&] {
       return told;
     });
@@ -144,8 +149,8 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
         core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
     const bool is_worker = open.role != wire::ReaderRole::kRank && open.next_after;
     if (told) told = core::CheckRole(open.stream, stream, consumer.group, is_worker);
-    if (told && open.known_to) {
-      told = core::CheckSoleReader(open.stream, stream, consumer, *open.known_to);
+    if (told && open.seen_marks && open.next_after) {
+      told = core::CheckMarksSeen(stream, consumer, *open.seen_marks, *open.next_after);
     }
     if (told && open.of_script && open.next_after && !is_worker) {
       told = core::CheckScriptNotDisplaced(open.stream, stream, consumer);

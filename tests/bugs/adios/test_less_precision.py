@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import adios, throws
 
 
@@ -51,7 +51,6 @@ def test_a_late_mark_that_was_not_rounded_is_taken(lab: Lab, earlier: int, mark:
     assert adios("read s; all a") == [f"{earlier} 2", "2", "end"]
 
 
-@open_bug("adios2_mark_after_restart_is_rounded")
 def test_adios2_mark_after_restart_is_rounded(lab: Lab, trigger: bool) -> None:
     """The model defines its mark only once it has been restarted."""
     lab.up()
@@ -60,3 +59,19 @@ def test_adios2_mark_after_restart_is_rounded(lab: Lab, trigger: bool) -> None:
     wrote = adios(f"{mark} {output}", KeepBits=3, FirstStep=1)
     said = adios("read s; all a")
     expect(throws(wrote, "only now") or said == ["-999", "-999", "end"], said)
+
+
+@pytest.mark.parametrize("parameters", [{"KeepBits": 3}, {}], ids=str)
+def test_a_restart_from_before_the_rounded_mark_is_taken(
+    lab: Lab, parameters: dict[str, Any]
+) -> None:
+    """The stream remembers the steps that have been read, and each rank hears of them."""
+    lab.up()
+    steps = "begin; @0 put a 1 0 2; end; begin; @1 put a 1 0 -999; end"
+    assert adios(f"write s; {steps}; close", 2, KeepBits=3) == []
+    assert adios("read s; all a") == ["2", "-1024", "end"]
+    marked = "mark a/_FillValue -999; append s; begin; @0 put a 1 0 -999; try end; close"
+    said = adios(marked, 2, FirstStep=2, **parameters)
+    expect(["steps from 1 on" in line for line in said] == [True, True], said)
+    for first in 1, 2:
+        expect(adios(marked, 2, FirstStep=first, **parameters) == [], f"refused at {first}")

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 import numpy as np
 from following import SHAPES, Archiver, Model, opened, reducing, values
 
+import sluice
 from lab import Lab, LocalCluster, run, wait_until
 
 SEED = int(os.environ.get("SLUICE_ARCHIVE_SEED", "0"))
@@ -77,6 +78,26 @@ def test_shared_steps_survive_kills_and_rewinds(lab: Lab) -> None:
     cluster = lab.up("--nodes", 4, "--memory", "128MiB")
     model = Model(cluster, SHAPES, queue_limit=4, consumers={"archive": 3})
     run_through_faults(cluster, model, Archiver(lab, parts=3))
+    model.check()
+
+
+def test_parts_release_for_a_group_whose_size_changes(lab: Lab) -> None:
+    """Each change ends the retirements of the ranks that part 0 releases for."""
+    model = Model(lab.up("--nodes", 3), consumers={"archive": 2})
+    model.put(0)
+    archiver = Archiver(lab, parts=3)
+    for step, ranks in enumerate([3, 1, 2, 2, 3, 2], 1):
+        model.await_release()
+        model.declared["consumers"] = {"archive": ranks}
+        model.put(step)
+    model.await_release()
+    unseen = sluice.Declaration([sluice.Array("a", "uint8", 1)], consumers={"archive": 3})
+    model.client.declare("s", 7, unseen)
+    model.client.abort("s", 7)
+    model.put(8)
+    model.await_release()
+    model.writer.close()
+    archiver.finish()
     model.check()
 
 

@@ -1,7 +1,7 @@
 """A stream whose ranks take turns does not end with the rank that wrote last."""
 
-from lab import Lab, eventually, expect, open_bug, wait_until
-from lab.adios import Paused, throws
+from lab import Lab, eventually, expect, wait_until
+from lab.adios import Paused
 
 
 def turn(rank: int, value: int) -> str:
@@ -27,10 +27,7 @@ def test_adios2_finished_rank_ends_stream(lab: Lab, trigger: bool) -> None:
     expect(wrote == [] and said == ["7", "8", "end"], f"the reader said {said}, after {wrote}")
 
 
-@open_bug("adios2_part_of_job_ends_stream", by_chance=True)
 def test_adios2_part_of_job_ends_stream(lab: Lab, trigger: bool) -> None:
-    """The ranks have never opened it together. At least the next `Append` says so."""
+    """The ranks have never opened it together."""
     wrote, said = follow(lab, "", not trigger, FirstStep=0, Run="job")
-    assert wrote == [] or throws(wrote, "barrier")
-    assert wrote or said == ["7", "8", "end"]
-    expect(said == ["7", "8", "end"], f"the reader said {said}")
+    expect(wrote == [] and said == ["7", "8", "end"], f"the reader said {said}, after {wrote}")

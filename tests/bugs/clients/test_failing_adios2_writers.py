@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, expect, wait_until
+from lab import Lab, eventually, expect, wait_until
 from lab.adios import Paused, adios, throws
 
 OUTPUT = "write s; begin; put t 1 0 7; end; close"
@@ -54,6 +54,22 @@ def test_a_stream_ends_for_a_reader_that_shares_its_writers_finalize(lab: Lab) -
     lab.up()
     said = adios(f"split 1; {on(1, OUTPUT)} {on(0, 'read s; all t; close')}", 2)
     assert said == ["7", "end"]
+
+
+def test_adios2_part_of_job_fails_after_finalize(lab: Lab) -> None:
+    lab.up()
+    adios(f"split 1; {on(1, OUTPUT)} finalize; fail", 2)
+    said = adios("read s; all t")
+    assert said[0] == "7"
+    expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
+def test_a_stream_ends_for_a_reader_that_begins_in_its_writers_finalize(lab: Lab) -> None:
+    cluster = lab.up()
+    job = Paused(f"split 1; {on(1, OUTPUT)} pause; {on(0, 'read s; all t; close')}", 2)
+    assert eventually(lambda: cluster.steps() == [0])
+    expect(not eventually(lambda: cluster.status()["streams"][0]["closed"], 1), "it has ended")
+    assert job.finish() == ["7", "end"]
 
 
 def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:

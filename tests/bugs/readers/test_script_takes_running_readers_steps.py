@@ -2,7 +2,9 @@
 
 import sys
 
-from lab import SLUICE, Lab, error_of, expect, open_bug, run
+import pytest
+
+from lab import SLUICE, Lab, error_of, expect, run
 
 
 def test_script_takes_running_readers_steps(lab: Lab, trigger: bool) -> None:
@@ -72,7 +74,6 @@ def test_a_script_may_run_a_program_on_each_step(lab: Lab) -> None:
     expect(got.code != 0 and "sluice confirm" in str(got), got)
 
 
-@open_bug("second_reader_takes_lower_steps")
 def test_second_reader_takes_lower_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     for number in range(5):
@@ -91,3 +92,40 @@ def test_second_reader_takes_lower_steps(lab: Lab, trigger: bool) -> None:
             step.release()
 
     expect(error_of(read) or len(seen) == 5, f"the first ended cleanly with the steps {seen}")
+
+
+@pytest.mark.parametrize("releases_first", [False, True])
+def test_second_reader_takes_step_below_many_open_ones(lab: Lab, releases_first: bool) -> None:
+    """The first reader's own releases then push the other's out of the stream's record."""
+    cluster = lab.up("--nodes", 3)
+    for number in range(12):
+        cluster.put(number, b"x")
+    cluster.sluice("close", "s").must()
+    first = cluster.connect().reader("s", "consumers")
+    held = [first.open(number) for number in range(11, 0, -1)]
+    cluster.connect().reader("s", "consumers").open(0).release()
+    for step in held if releases_first else ():
+        step.release()
+    error = error_of(first.next)
+    expect("another reader" in str(error) and "step 0" in str(error), error)
+
+
+def test_other_readers_may_release_the_steps_that_a_reader_has_had(lab: Lab) -> None:
+    """As a pool does, in any order. So may a predecessor whose release comes late."""
+    cluster = lab.up("--nodes", 3)
+    for number in range(20):
+        cluster.put(number, b"x")
+    cluster.sluice("close", "s").must()
+    client = cluster.connect()
+    predecessor = client.reader("s", "consumers")
+    late = predecessor.open(1)
+    predecessor.open(19).release()
+    main, seen = client.reader("s", "consumers"), []
+    for step in main:
+        seen.append(step.number)
+        if step.number == 0:
+            late.release()
+        step.unpin()
+        for number in reversed(seen[-6:] if len(seen) % 6 == 0 else []):
+            client.reader("s", "consumers").open(number).release()
+    expect(seen == [0, *range(2, 19)], seen)

@@ -130,5 +130,28 @@ TEST_F(GroupRanks, InAnyOrderAStepIsFreedOnlyByAllRanksOfOneSize) {
   EXPECT_GT(end, 500);
 }
 
+TEST_F(GroupRanks, InAnyOrderARankIsRetiredOnlyUntilTheSizeChanges) {
+  std::mt19937 random(1);  // NOLINT(cert-*,bugprone-*): the history must replay.
+  const auto below = [&](std::size_t end) { return static_cast<std::uint32_t>(random() % end); };
+  std::set<Rank> retired;
+  std::uint32_t ranks = 2;
+  for (Step step = 0; step < 1000; ++step) {
+    const std::uint32_t before = std::exchange(ranks, below(3) == 0 ? 1 + below(3) : ranks);
+    if (ranks != before) retired.clear();
+    Put(step, step + 1, ranks);
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      if (retired.contains(rank)) continue;
+      ASSERT_THAT(ocean_.Live(), ElementsAre(step)) << "rank " << rank;
+      if (below(4) == 0) {
+        ocean_.Must(core::Retire{{"g", rank}});
+        retired.insert(rank);
+      } else {
+        ASSERT_THAT(ReadAll(rank, ranks), ElementsAre(step));
+      }
+    }
+    ASSERT_THAT(ocean_.Live(), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace sluice::test

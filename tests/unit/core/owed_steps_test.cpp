@@ -16,11 +16,11 @@ class OwedSteps : public testing::Test {
     ocean_.Open(consumer, step);
     ocean_.Must(core::Release{.step = step, .consumer = consumer, .opened_at = ocean_.now()});
   }
-  Step BeginReading(const core::Consumer& consumer) {
-    return rig_.Apply(ocean_.name, core::Resume{consumer}).first_step;
+  std::vector<Step> BeginReading(const core::Consumer& consumer) {
+    return rig_.Apply(ocean_.name, core::Resume{consumer}).read;
   }
-  bool IsSoleReader(const core::Consumer& consumer, Step known_to) {
-    return core::CheckSoleReader(ocean_.name, ocean_.stream(), consumer, known_to).has_value();
+  bool IsSoleReader(const core::Consumer& consumer, const std::vector<Step>& known) {
+    return core::CheckMarksSeen(ocean_.stream(), consumer, known, {}).has_value();
   }
   bool IsOwedNews(const core::Consumer& consumer) {
     return rig_.Apply(ocean_.name, core::Resume{consumer}).epoch < ocean_.stream().epoch();
@@ -98,13 +98,13 @@ TEST_F(OwedSteps, AReaderIsFencedOnlyByAStepThatAnotherOpenedAfterItBegan) {
   ASSERT_TRUE(ocean_.Puts(0, 4));
   ocean_.Open({"g"}, 0);
   const core::Release late{.step = 0, .consumer = {"g"}, .opened_at = ocean_.now()};
-  const Step known_to = BeginReading({"g"});
+  const std::vector<Step> known = BeginReading({"g"});
   ocean_.Must(late);
   ocean_.Must(core::Release{.step = 1, .consumer = {"g"}, .blind = true});
   Read({"g", 1}, 3);
-  EXPECT_TRUE(IsSoleReader({"g"}, known_to));
+  EXPECT_TRUE(IsSoleReader({"g"}, known));
   Read({"g"}, 2);
-  EXPECT_FALSE(IsSoleReader({"g"}, known_to));
+  EXPECT_FALSE(IsSoleReader({"g"}, known));
 }
 
 }  // namespace

@@ -1,0 +1,53 @@
+#include "client/states/known_reads.h"
+
+#include <algorithm>
+
+namespace sluice::client {
+namespace {
+
+constexpr std::size_t kMostRunsOfSteps = 1024;
+constexpr auto kLastOfRun = &std::pair<Step, Step>::second;
+
+}  // namespace
+
+bool KnownReads::Has(Step step) const {
+  const auto run = std::ranges::lower_bound(had_, step, {}, kLastOfRun);
+  return run != had_.end() && run->first <= step;
+}
+
+void KnownReads::Add(Step step) {
+  if (Has(step)) return;
+  const auto join_next = [this](auto run) {
+    run->second = std::next(run)->second;
+    had_.erase(std::next(run));
+  };
+  const auto run = had_.emplace(std::ranges::lower_bound(had_, step, {}, kLastOfRun), step, step);
+  if (std::next(run) != had_.end() && std::next(run)->first == step + 1) join_next(run);
+  if (run != had_.begin() && std::prev(run)->second + 1 == step) join_next(std::prev(run));
+  if (had_.size() > kMostRunsOfSteps) join_next(had_.begin());
+}
+
+void KnownReads::See(std::vector<Step> marks, LogIndex at) {
+  for (const Step step : marks) {
+    if (!Has(step)) lacked_ = std::min(step, lacked_.value_or(step));
+  }
+  if (at < seen_at_) return;
+  seen_ = std::move(marks);
+  seen_at_ = at;
+}
+
+void KnownReads::Inherit(const std::vector<Step>& read) {
+  constexpr std::size_t kMostSeen = 16;  // The marks come first.
+  for (const Step step : read) Add(step);
+  seen_.assign(read.begin(), read.begin() + std::min<std::ptrdiff_t>(std::ssize(read), kMostSeen));
+  seen_at_ = 0;
+}
+
+void KnownReads::ForgetFrom(Step first) {
+  std::erase_if(had_, [first](const auto& run) { return run.first >= first; });
+  if (!had_.empty()) had_.back().second = std::min(had_.back().second, first - 1);
+  std::erase_if(seen_, [first](Step step) { return step >= first; });
+  if (lacked_ >= first) lacked_.reset();
+}
+
+}  // namespace sluice::client

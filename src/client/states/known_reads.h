@@ -1,0 +1,37 @@
+// What a reader can account for of its consumer's reads. See core/streams/read_marks.h.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/basics.h"
+#include "sluice/model.h"
+
+namespace sluice::client {
+
+class KnownReads {
+ public:
+  // For a step that the reader has had, or that an earlier one had before it began.
+  void Add(Step step);
+  // The consumer's marks, as of that entry.
+  void See(std::vector<Step> marks, LogIndex at);
+  // The ledger's entries are numbered anew.
+  void Inherit(const std::vector<Step>& read);
+  void ForgetFrom(Step first);
+
+  [[nodiscard]] const std::vector<Step>& seen() const { return seen_; }
+  // A step that another reader has had instead.
+  [[nodiscard]] std::optional<Step> lacked() const { return lacked_; }
+
+ private:
+  [[nodiscard]] bool Has(Step step) const;
+
+  // First and last, sorted. Beyond many of them, it takes the lowest gaps for its own.
+  std::vector<std::pair<Step, Step>> had_;
+  std::vector<Step> seen_;
+  LogIndex seen_at_ = 0;
+  std::optional<Step> lacked_;
+};
+
+}  // namespace sluice::client
