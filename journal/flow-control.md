@@ -5,6 +5,7 @@ long as the same bytes need.
 **Choice.** A host's ranks queue for one budget of bytes in flight, through a file in `/dev/shm`. The budget follows queueing
 delay. Nodes take no part. It replaced three controllers: [the window](bytes-in-flight.md), the turns and
 [the reply pacer](pacing-replies.md).
+Since then, [puts go first](puts-first.md), and the budget [heeds loss](heeding-loss.md).
 
 All figures are from `tidewater.json` on 64 two-core machines as nodes and 32 four-core machines with 128 producers and 16
 readers each, unless they say otherwise. The network is a tunnel that runs on the same cores, with a round trip of 2 ms. Each

@@ -22,6 +22,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [packing/core-waits.patch](packing/core-waits.patch) | `a4a1d6c` | [two-slowdowns](../two-slowdowns.md) |
 | [packing/missed-goals-switches.patch](packing/missed-goals-switches.patch) | `bee9dd3` | [missed-goals](../missed-goals.md) |
 | [flow/backlogs-give-way.patch](flow/backlogs-give-way.patch) | `092da56` | [ensembles](../ensembles.md) |
+| [flow/puts-first-switches.patch](flow/puts-first-switches.patch) | `f6fff2d` | [puts-first](../puts-first.md), [heeding-loss](../heeding-loss.md) |
 | [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
 | [flow/noisy-host.patch](flow/noisy-host.patch) | `2f0282e` | [noisy-hosts](../noisy-hosts.md) |
 | [flow/first-step-switches.patch](flow/first-step-switches.patch) | `768703e` | [first-step](../first-step.md) |

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include <boost/container/small_vector.hpp>
@@ -60,6 +61,11 @@ class Channel {
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
   // Those, and the sent ones that the peer's machine has yet to acknowledge. It asks the kernel.
   [[nodiscard]] virtual std::size_t UndeliveredBytes() const { return UnsentBytes(); }
+  // Those that are ready to leave, and queue for this host's network card. None once the kernel has
+  // nothing left to send or to send again.
+  [[nodiscard]] virtual std::optional<std::size_t> BytesAtCard() const { return std::nullopt; }
+  // Grows whenever the kernel finds that a packet was lost, in either direction.
+  [[nodiscard]] virtual std::uint64_t Losses() const { return 0; }
   // When the bytes last received reached this machine, which may be well before they were read.
   // A channel that was accepted does not know, and gives the present time.
   [[nodiscard]] virtual Instant LastArrival() const = 0;
@@ -67,6 +73,8 @@ class Channel {
   [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
   // Its numeric address, once connected.
   [[nodiscard]] virtual Address Peer() const = 0;
+  // Likewise, the address of the card that it leaves by.
+  [[nodiscard]] virtual std::string OwnHost() const { return {}; }
   // Once connected: whether its bytes cross no link.
   [[nodiscard]] virtual bool PeerIsOnThisHost() const { return false; }
 };

@@ -37,9 +37,14 @@ class RacingChannel final : public Channel {
   [[nodiscard]] std::size_t UndeliveredBytes() const override {
     return leader().UndeliveredBytes();
   }
+  [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
+    return leader().BytesAtCard();
+  }
+  [[nodiscard]] std::uint64_t Losses() const override { return leader().Losses(); }
   [[nodiscard]] Instant LastArrival() const override { return leader().LastArrival(); }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return leader().ReceivedBytes(); }
   [[nodiscard]] Address Peer() const override { return leader().Peer(); }
+  [[nodiscard]] std::string OwnHost() const override { return leader().OwnHost(); }
   [[nodiscard]] bool PeerIsOnThisHost() const override { return leader().PeerIsOnThisHost(); }
 
  private:

@@ -76,6 +76,18 @@ Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname
 
 Address PeerAddress(const Descriptor& socket) { return AddressFrom(&getpeername, socket); }
 
+std::uint64_t LossesOf(const Descriptor& socket) {
+  // The C library's tcp_info ends before the count of packets that arrived out of order.
+  struct {
+    tcp_info known;
+    std::array<std::byte, 224 - sizeof(tcp_info)> skipped;
+    std::uint32_t out_of_order;
+  } info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::uint64_t{info.known.tcpi_total_retrans} + info.out_of_order;
+}
+
 Descriptor OpenSocket(const Endpoint& endpoint) {
   Descriptor opened(
       socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

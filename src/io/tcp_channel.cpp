@@ -1,5 +1,6 @@
 #include "io/tcp_channel.h"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -77,6 +78,15 @@ std::size_t TcpChannel::UndeliveredBytes() const {
   int queued = 0;
   if (socket_) ioctl(socket_.get(), SIOCOUTQ, &queued);
   return unsent_.bytes() + queued;
+}
+
+std::optional<std::size_t> TcpChannel::BytesAtCard() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  if (memory[SK_MEMINFO_WMEM_QUEUED] == 0) return std::nullopt;
+  // A bare acknowledgement is charged a few bytes.
+  return memory[SK_MEMINFO_WMEM_ALLOC] / kKiB * kKiB;
 }
 
 Instant TcpChannel::LastArrival() const {

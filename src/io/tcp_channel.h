@@ -22,12 +22,15 @@ class TcpChannel : public Channel, private Watcher {
   void Resume() override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] std::size_t UndeliveredBytes() const override;
+  [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override;
+  [[nodiscard]] std::uint64_t Losses() const override { return LossesOf(socket_); }
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
   [[nodiscard]] Address Peer() const override { return PeerAddress(socket_); }
+  [[nodiscard]] std::string OwnHost() const override { return LocalAddress(socket_).host; }
   [[nodiscard]] bool PeerIsOnThisHost() const override {
     const std::string peer = Peer().host;
-    return peer.starts_with("127.") || peer == LocalAddress(socket_).host;
+    return peer.starts_with("127.") || peer == OwnHost();
   }
 
  protected:

@@ -97,9 +97,12 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
 
 void DataConnection::OnBody() {
   const std::unique_ptr<Arrival> arrival = std::move(arrival_);
-  const Duration body_time = server_.loop.Now() - arrival->began;
+  const Instant now = server_.loop.Now();
+  server_.served.precedence.NoteFragment(arrival->what.length, now);
+  for (auto& [card, outlet] : server_.outlets) outlet.NoteStored(arrival->what.length);
   server_.served.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
-  Reply(arrival->request, FinishStore(*arrival), {}, {}, body_time);
+  Reply(arrival->request, FinishStore(*arrival), {},
+        {.body = now - arrival->began, .large = arrival->what.length >= Outlet::kLeastBytes});
 }
 
 io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreFragment& what) {
@@ -107,6 +110,7 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
       request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
   server_.on_transfer();
   server_.served.NoteRank();
+  server_.served.precedence.NoteFragment(what.length, arrival_->began);
   const std::optional<store::RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
   // The kernel reads the memory that it receives into, and the arena's is cold.
@@ -146,23 +150,50 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     return server_.served.rebuild(what->fragment, AnswerLater(request.id));
   }
   const auto* blocks = std::get_if<wire::ReadBlocks>(&request.what);
-  if (blocks == nullptr || !blocks->for_repair) server_.served.NoteRank();
+  const bool for_repair = blocks != nullptr && blocks->for_repair;
+  if (!for_repair) server_.served.NoteRank();
   if (request.routing.holder != kNoNode) return StandIn(request);
   if (const std::optional<std::uint8_t> stand_in = StandInFor(request)) {
     EndRead(0, 0);
     return Send({request.id, DataOutcome::kCrowded, server_.self, 0, 0, *stand_in}, {});
   }
+  if (wire::BytesRead(request.what) >= Outlet::kLeastBytes && outlet().MustWait()) {
+    return WaitInLine(request, head, for_repair);
+  }
+  ReadFromStore(request, head, {});
+}
+
+// It stays encoded, which is far smaller.
+void DataConnection::WaitInLine(const wire::DataRequest& request, ByteView head, bool for_repair) {
+  auto serve = [this, head = Bytes(head.begin(), head.end()), since = server_.loop.Now()] {
+    ReadFromStore(Decode<wire::DataRequest>(head).value(), head, server_.loop.Now() - since);
+  };
+  outlet().Add({weak_from_this(), std::move(serve), wire::BytesRead(request.what), head.size()},
+               for_repair);
+}
+
+Outlet& DataConnection::outlet() {
+  if (outlet_ == nullptr) {
+    const std::string card = channel_->PeerIsOnThisHost() ? "" : channel_->OwnHost();
+    outlet_ =
+        &server_.outlets.try_emplace(card, server_.loop, server_.served.precedence).first->second;
+  }
+  return *outlet_;
+}
+
+void DataConnection::ReadFromStore(const wire::DataRequest& request, ByteView head,
+                                   Duration in_line) {
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
   auto begun =
       server_.served.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
   if (auto* answer = std::get_if<store::ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;
-    Answer(request.id, std::move(*answer), share);
+    Answer(request.id, std::move(*answer), share, {.in_line = in_line});
     return;
   }
-  waiting_.push_back(
-      {request.id, std::get<store::ReadService::Deferred>(std::move(begun)), server_.loop.Now()});
+  waiting_.push_back({request.id, std::get<store::ReadService::Deferred>(std::move(begun)),
+                      server_.loop.Now(), in_line});
   ResumeReads();
 }
 
@@ -194,7 +225,7 @@ store::Served::OnBody DataConnection::AnswerLater(std::uint64_t request) {
     const std::uint32_t share = ShareFor(body->size());
     self->scratch_share_ += share;
     self->Answer(id, {.body = {*body}, .scratch = body}, share,
-                 self->server_.loop.Now() - asked_at);
+                 {.held = self->server_.loop.Now() - asked_at});
   };
   return [&loop, answer](io::ScratchPool::Lease body) {
     loop.Post([answer, body = std::move(body)] { answer(body); });
@@ -206,22 +237,24 @@ void DataConnection::ResumeReads() {
     WaitingRead& next = waiting_.front();
     const std::uint32_t share = ShareFor(next.read->plan().reply_bytes());
     scratch_share_ += share;
-    server_.served.reads.Resume(
-        std::move(next.read),
-        {&server_.loop, weak_from_this(),
-         [this, request = next.request, share, asked_at = next.asked_at](store::ReadAnswer answer) {
-           Answer(request, std::move(answer), share, server_.loop.Now() - asked_at);
-         }});
+    server_.served.reads.Resume(std::move(next.read),
+                                {&server_.loop, weak_from_this(),
+                                 [this, request = next.request, share, asked_at = next.asked_at,
+                                  in_line = next.in_line](store::ReadAnswer answer) {
+                                   Answer(
+                                       request, std::move(answer), share,
+                                       {.held = server_.loop.Now() - asked_at, .in_line = in_line});
+                                 }});
   }
 }
 
 void DataConnection::Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share,
-                            Duration held) {
+                            ReplyTimes times) {
   std::uint32_t body_bytes = 0;
   for (const ByteSpan span : answer.body) body_bytes += static_cast<std::uint32_t>(span.size());
   if (body_bytes == 0) {
     EndRead(share, 0);
-    return Reply(request, answer.outcome, {}, held);
+    return Reply(request, answer.outcome, {}, times);
   }
   auto read =
       std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
@@ -231,7 +264,9 @@ void DataConnection::Answer(std::uint64_t request, store::ReadAnswer answer, std
   io::Frame frame;
   frame.body.assign(read->body().begin(), read->body().end());
   frame.owner = std::move(read);
-  Reply(request, DataOutcome::kDone, std::move(frame), held);
+  times.large = body_bytes >= Outlet::kLeastBytes;
+  Reply(request, DataOutcome::kDone, std::move(frame), times);
+  if (times.large) outlet().NoteSent({shared_from_this(), channel_.get()}, body_bytes);
 }
 
 // May be called from inside the channel, which ResumeReads never calls.
@@ -244,11 +279,17 @@ void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
 }
 
 void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame,
-                           Duration held, Duration body_time) {
+                           ReplyTimes times) {
   const auto micros = [](Duration time) {
     return static_cast<std::uint32_t>(std::min<Duration>(time, 1h) / 1us);
   };
-  Send({request, outcome, server_.self, micros(held), micros(body_time)}, std::move(frame));
+  wire::DataReply reply{request, outcome, server_.self, micros(times.held), micros(times.body)};
+  const bool waited = times.in_line > 0s;
+  if (times.large || waited) {
+    reply.stamp = {wire::ClockMicros(server_.loop.Now()), micros(times.in_line),
+                   waited && outlet().BesidePuts()};
+  }
+  Send(reply, std::move(frame));
 }
 
 void DataConnection::Send(const wire::DataReply& reply, io::Frame frame) {

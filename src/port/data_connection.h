@@ -3,12 +3,22 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "port/crowd_meter.h"
+#include "port/outlet.h"
 #include "store/served.h"
 
 namespace sluice::port {
+
+// As in wire::DataReply.
+struct ReplyTimes {
+  Duration held{};
+  Duration body{};
+  Duration in_line{};
+  bool large = false;
+};
 
 class DataConnection final : public io::Receiver,
                              public std::enable_shared_from_this<DataConnection> {
@@ -24,6 +34,7 @@ class DataConnection final : public io::Receiver,
     std::unique_ptr<io::ScratchPool> for_arrivals = served.TakeThreadScratch();
     std::shared_ptr<const Bytes> notice{};
     mutable CrowdMeter crowd{};
+    mutable std::map<std::string, Outlet> outlets{};  // By card. Peers on this host have their own.
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
@@ -51,6 +62,7 @@ class DataConnection final : public io::Receiver,
     std::uint64_t request = 0;
     store::ReadService::Deferred read;
     Instant asked_at;
+    Duration in_line;
   };
   class UnsentRead;
 
@@ -61,6 +73,9 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
   [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
   void BeginRead(const wire::DataRequest& request, ByteView head);
+  void WaitInLine(const wire::DataRequest& request, ByteView head, bool for_repair);
+  void ReadFromStore(const wire::DataRequest& request, ByteView head, Duration in_line);
+  [[nodiscard]] Outlet& outlet();
   [[nodiscard]] std::optional<std::uint8_t> StandInFor(const wire::DataRequest& request) const;
   void StandIn(const wire::DataRequest& request);
   void AskDirectory(std::uint64_t request, const wire::AskDirectory& what);
@@ -68,10 +83,10 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] store::Served::OnBody AnswerLater(std::uint64_t request);
   void ResumeReads();
   void Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share,
-              Duration held = {});
+              ReplyTimes times = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
-             Duration held = {}, Duration body_time = {});
+             ReplyTimes times = {});
   void Send(const wire::DataReply& reply, io::Frame frame);
   void NoteSendProgress();
   [[nodiscard]] bool Flooding() const;
@@ -80,6 +95,7 @@ class DataConnection final : public io::Receiver,
 
   const Server& server_;
   const std::uint64_t key_;
+  Outlet* outlet_ = nullptr;
   std::unique_ptr<Arrival> arrival_;
   std::list<WaitingRead> waiting_;  // For this connection's share of scratch.
   std::uint32_t reads_ = 0;         // Asked for, and not yet sent.

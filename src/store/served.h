@@ -12,6 +12,7 @@
 
 #include "io/scratch_pool.h"
 #include "store/fragment_index.h"
+#include "store/precedence.h"
 #include "store/read_service.h"
 
 namespace sluice::store {
@@ -91,6 +92,7 @@ struct Served {
   std::atomic<bool> served_ranks = false;  // Since the last StoreNews.
   Arrivals arrivals{};
   Trickles trickles{};
+  Precedence precedence{};
 };
 
 }  // namespace sluice::store

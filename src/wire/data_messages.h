@@ -1,6 +1,7 @@
 // Messages on a node's data port. A frame's head is one encoded DataRequest or DataReply.
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -140,6 +141,12 @@ enum class DataOutcome : std::uint8_t {
   kCrowded,  // Too many make this same read: ask a stand-in, or insist.
 };
 
+struct ReplyStamp {
+  std::uint32_t clock_us = 0;    // ClockMicros, as the node replied.
+  std::uint32_t in_line_us = 0;  // How long a read waited for the node's link or core,
+  bool beside_puts = false;      // and whether puts were arriving then.
+};
+
 // Replies may come in any order.
 struct DataReply {
   using Growable = void;
@@ -147,9 +154,15 @@ struct DataReply {
   DataOutcome outcome = DataOutcome::kDone;
   // Addresses get reused, so the caller checks that this is the node it meant.
   Receipt from;
-  std::uint32_t held_us = 0;  // How long it waited for the node's flash or scratch memory.
-  std::uint32_t body_us = 0;  // How long the request's body took to follow its head.
-  std::uint8_t stand_in = 0;  // With kCrowded: which of the read's stand-ins to ask.
+  std::uint32_t held_us = 0;          // How long it waited for the node's flash or scratch memory.
+  std::uint32_t body_us = 0;          // How long the request's body took to follow its head.
+  std::uint8_t stand_in = 0;          // With kCrowded: which of the read's stand-ins to ask.
+  std::optional<ReplyStamp> stamp{};  // Small requests have none.
 };
+
+// It wraps around, and each host counts from a time of its own.
+[[nodiscard]] constexpr std::uint32_t ClockMicros(Instant now) {
+  return static_cast<std::uint32_t>(now.time_since_epoch() / 1us);
+}
 
 }  // namespace sluice::wire

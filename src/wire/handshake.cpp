@@ -141,8 +141,13 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
     return pending_ ? pending_->held_bytes : inner_->UndeliveredBytes();
   }
 
+  [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
+    return inner_->BytesAtCard();
+  }
+  [[nodiscard]] std::uint64_t Losses() const override { return inner_->Losses(); }
   [[nodiscard]] Instant LastArrival() const override { return inner_->LastArrival(); }
   [[nodiscard]] Address Peer() const override { return inner_->Peer(); }
+  [[nodiscard]] std::string OwnHost() const override { return inner_->OwnHost(); }
   [[nodiscard]] bool PeerIsOnThisHost() const override { return inner_->PeerIsOnThisHost(); }
 
   [[nodiscard]] std::uint64_t ReceivedBytes() const override {

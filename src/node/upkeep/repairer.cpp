@@ -2,12 +2,15 @@
 
 #include "core/membership/membership.h"
 #include "node/memory_shares.h"
+#include "store/served.h"
 
 namespace sluice::node {
 namespace {
 
 // With no put or get for this long, the links count as idle.
 constexpr Duration kIdleAfter = 150ms;
+constexpr Duration kRepairEndsAfter = 2s;
+constexpr Duration kLeastPatience = 1s;
 // A smaller fragment counts as this much, which bounds their number.
 constexpr std::uint64_t kLeastHelpBytes = 32 * kKiB;
 // So many fragments are freed in the time that an audit takes for one.
@@ -44,7 +47,7 @@ Repairer::Repairer(const Self& self, const core::Overview& state,
 void Repairer::Follow(bool served_ranks) {
   FollowMap();
   if (served_ranks) served_ranks_at_ = self_.loop.Now();
-  gives_way_ = served_ranks_at_ > self_.loop.Now() - kIdleAfter;
+  ranks_are_about_ = served_ranks_at_ > self_.loop.Now() - kIdleAfter;
 }
 
 void Repairer::FollowMap() {
@@ -95,7 +98,7 @@ void Repairer::Help(const StripedFragment& fragment,
 }
 
 void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done) {
-  job.gives_way = gives_way_;
+  job.deference = [this, &worker] { return DeferenceAt(worker.loop.Now()); };
   const auto own = worker.recoveries.insert(worker.recoveries.end(),
                                             {job.fragment.id.generation, std::move(done)});
   own->transfer = worker.path->Recover(std::move(job), [&worker, own](auto body) {
@@ -103,6 +106,18 @@ void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done)
     worker.recoveries.erase(own);
     tell(std::move(body));
   });
+}
+
+// What a rebuild reads comes in by the link that puts use. A repair waits for no more than half of
+// its time, so that a model that never pauses costs a short one little.
+transfer::Deference Repairer::DeferenceAt(Instant now) {
+  using enum transfer::Deference;
+  if (worked_at_.exchange(now) < now - kRepairEndsAfter) began_at_ = now;
+  const std::optional<Duration> owed = store_.served().precedence.Owed(now);
+  if (!owed) return ranks_are_about_ ? kKeepsQueuesShort : kNone;
+  const Duration patience = std::clamp<Duration>((now - std::max(began_at_.load(), now - 1h)) / 2,
+                                                 kLeastPatience, store::Precedence::kMostPatience);
+  return *owed < patience ? kWaits : kSharesWithPuts;
 }
 
 void Repairer::Drop(Generation generation) {

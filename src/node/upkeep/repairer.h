@@ -56,6 +56,7 @@ class Repairer {
   void RebuildOn(Worker& worker, const transfer::RecoverJob& job,
                  const std::function<void(Status)>& done);
   void Recover(Worker& worker, transfer::RecoverJob job, Recovered done);
+  [[nodiscard]] transfer::Deference DeferenceAt(Instant now);
   Status Keep(const StripedFragment& fragment, const transfer::SharedBody& body);
 
   const Self& self_;
@@ -65,7 +66,9 @@ class Repairer {
   std::uint64_t map_version_ = 0;
   std::optional<Instant> served_ranks_at_;
 
-  std::atomic<bool> gives_way_ = true;
+  std::atomic<bool> ranks_are_about_ = true;
+  std::atomic<Instant> began_at_ = Instant::min();   // The present repair,
+  std::atomic<Instant> worked_at_ = Instant::min();  // and when a rebuild last had its turn.
   std::atomic<std::size_t> turns_ = 0;
   // Shared with replies, which may outlive this.
   std::shared_ptr<std::atomic<std::uint64_t>> helping_bytes_ =

@@ -15,6 +15,8 @@ struct Reply {
   std::uint8_t stand_in = 0;              // As in wire::DataReply.
   bool from_this_host = false;
   std::uint8_t card = 0;  // As in io::Way.
+  // In place of `round_trip`, with the wait for the connection in it.
+  std::optional<RoundTrip> first_trip{};
 };
 using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 

@@ -5,13 +5,14 @@
 #include <bit>
 #include <numeric>
 
+#include "transfer/flow/node_path.h"
 #include "transfer/flow/waiting_room.h"
 
 namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 6;
+constexpr int kLayoutVersion = 7;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -34,8 +35,6 @@ constexpr Duration kLongestUsualWait = 10s;
 constexpr Duration kSilenceMemory = 1s;
 // A queue that was seen at a node is taken to drain this many times slower than it could.
 constexpr int kDrainSlowness = 4;
-// The quickest round trip to a node follows a longer path after about this many answers.
-constexpr int kPathMemory = 2048;
 // By how long before the host's last answer a card had its own last: an empty one still adds to the
 // budget,
 constexpr Duration kCardInUse = 100ms;
@@ -63,6 +62,7 @@ struct alignas(kCacheLineBytes) SharedSeat {
 struct SharedCard {
   Word budget;  // 0 at first.
   SharedDuration least_queued;
+  std::atomic<LossShare> loss_share;
   SharedInstant answered_at;
 };
 
@@ -87,7 +87,7 @@ struct SharedQueue {
 };
 
 struct SharedNode {
-  SharedDuration path;         // 0: unknown.
+  NodePath path;
   SharedInstant silent_since;  // The first request since its last answer. The epoch: none.
   SharedInstant drained_at;
 };
@@ -108,6 +108,13 @@ bool Within(Duration span, Instant then, Instant now) {
 
 bool IsOfRanksAndMemory(Traffic traffic) {
   return traffic == Traffic::kPuts || traffic == Traffic::kGets;
+}
+
+// Puts make no queue on the way back, and reads none on the way there. But a read's wait for the
+// node's core looks like the way there, unless the read stood in line.
+Duration AsideOf(Traffic traffic, const RoundTrip& trip, Legs legs) {
+  if (traffic == Traffic::kPuts) return legs.back;
+  return trip.beside_puts ? legs.there : 0s;
 }
 
 std::uint32_t PowerOfTwo(std::uint64_t bytes) { return std::bit_width(bytes); }
@@ -338,15 +345,9 @@ std::uint64_t Board::Budget(Traffic traffic) const {
   return sum;
 }
 
-// Where puts and gets share a queue, the kind that feels it more would otherwise yield it all.
 std::uint64_t Board::CardBudget(Traffic traffic, std::size_t card) const {
   const std::uint64_t own = OwnBudget(traffic, card);
-  if (!IsOfRanksAndMemory(traffic)) return own;
-  if (linkless_) return std::max(own, kLinklessBudgetBytes);
-  const Traffic other = traffic == Traffic::kPuts ? Traffic::kGets : Traffic::kPuts;
-  const bool active = std::ranges::any_of(
-      memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
-  return active ? std::max(own, OwnBudget(other, card) / 4 * 3) : own;
+  return linkless_ && IsOfRanksAndMemory(traffic) ? std::max(own, kLinklessBudgetBytes) : own;
 }
 
 std::uint64_t Board::OwnBudget(Traffic traffic, std::size_t card) const {
@@ -359,7 +360,7 @@ Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool sc
                       std::uint8_t card) {
   const Duration usual = UsualWait(traffic);
   memory_[traffic].usual_wait.store(
-      std::max(delay.path + delay.queued, usual - usual / kWaitMemory), kRelaxed);
+      std::max(delay.path + delay.queued + delay.aside, usual - usual / kWaitMemory), kRelaxed);
   const std::uint64_t before = OwnBudget(traffic, card);
   SharedCard& shared = memory_[traffic].cards[card];
   shared.answered_at.store(loop_.Now(), kRelaxed);
@@ -371,7 +372,9 @@ Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool sc
     return {};
   }
   delay = WithoutNoise(delay, least, before);
-  const std::uint64_t after = NextBudget(before, bytes, delay);
+  const LossShare loss_share = NextLossShare(shared.loss_share.load(kRelaxed), delay);
+  shared.loss_share.store(loss_share, kRelaxed);
+  const std::uint64_t after = NextBudget(before, bytes, delay, loss_share);
   if (after < before || scarce) shared.budget.store(after, kRelaxed);
   const Duration rest = RestAfter(Budget(traffic), bytes, delay);
   if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
@@ -391,19 +394,19 @@ void Board::NoteAsked(NodeId node) {
   if (!Within(kSilenceMemory, since.load(kRelaxed), now)) since.store(now, kRelaxed);
 }
 
-std::optional<Delay> Board::NoteAnswered(NodeId node, std::optional<RoundTrip> trip) {
+std::optional<Delay> Board::NoteAnswered(Traffic traffic, NodeId node, const Reply& reply) {
   SharedNode& shared = memory_.nodes[node % kMaxNodes];
   shared.silent_since.store({}, kRelaxed);
+  if (reply.first_trip) shared.path.NoteAtMost(*reply.first_trip);
+  const std::optional<RoundTrip>& trip = reply.round_trip;
   if (!trip) return std::nullopt;
-  const Duration prompt =
-      trip->streaming < trip->whole ? trip->whole - trip->streaming : trip->whole;
-  Duration path = shared.path.load(kRelaxed);
-  if (path <= 0s || path > prompt) path = prompt;
-  shared.path.store(path + (prompt - path) / kPathMemory, kRelaxed);
-  const Duration queued = QueuedIn(*trip, path);
+  const Legs legs = shared.path.Note(*trip, loop_.Now());
+  const Duration aside = AsideOf(traffic, *trip, legs);
+  const Duration queued = QueuedIn(*trip, legs.path, aside);
   shared.drained_at.store(loop_.Now() + std::min<Duration>(queued * kDrainSlowness, kSilenceMemory),
                           kRelaxed);
-  return Delay{path, queued};
+  return Delay{legs.path, queued + trip->in_line, aside,
+               trip->met_loss && ShowsOverflow(*trip, legs)};
 }
 
 Duration Board::ExpectedWait(NodeId node) const {
@@ -414,7 +417,7 @@ Duration Board::ExpectedWait(NodeId node) const {
     wait = std::max<Duration>(wait, (at - now) / kDrainSlowness);
   }
   if (const Instant at = shared.silent_since.load(kRelaxed); Within(kSilenceMemory, at, now)) {
-    const Duration path = std::clamp<Duration>(shared.path.load(kRelaxed), 0s, kSilenceMemory);
+    const Duration path = std::clamp<Duration>(shared.path.quickest(), 0s, kSilenceMemory);
     wait = std::max(wait, now - at - path);
   }
   return wait;

@@ -15,6 +15,7 @@
 #include "base/striping.h"
 #include "io/loop.h"
 #include "transfer/flow/address_book.h"
+#include "transfer/flow/answer.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/card_loads.h"
 
@@ -87,7 +88,7 @@ class Board {
   void NoteAsked(NodeId node);
   void NoteOnThisHost(NodeId node);
   // Splits the round trip, if that is known.
-  std::optional<Delay> NoteAnswered(NodeId node, std::optional<RoundTrip> trip);
+  std::optional<Delay> NoteAnswered(Traffic traffic, NodeId node, const Reply& reply);
   // How long a request to it would stand in queues, by all that this host has seen lately.
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
 

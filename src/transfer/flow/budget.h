@@ -14,15 +14,31 @@ inline constexpr std::uint64_t kFirstBudgetBytes = 2 * kMiB;
 inline constexpr std::uint64_t kLeastBudgetBytes = 32 * kKiB;
 inline constexpr std::uint64_t kMostBudgetBytes = 4 * kGiB;
 
-// A request's round trip, in two parts.
-struct Delay {
-  Duration path{};    // What the quickest request to that node takes.
-  Duration queued{};  // The rest.
+struct Legs {
+  Duration path{};   // What the quickest request to that node takes.
+  Duration there{};  // How long the request's first byte stood in queues,
+  Duration back{};   // and the reply's.
 };
 
-// `path` is what the quickest request takes. A new or idle connection needs several round trips to
-// open its window, which is no queue, so that much of a body's time is left out.
-[[nodiscard]] Duration QueuedIn(RoundTrip trip, Duration path);
+// A request's round trip, in parts.
+struct Delay {
+  Duration path{};
+  Duration queued{};  // In queues that a smaller budget would shorten.
+  Duration aside{};   // In others: see journal/puts-first.md.
+  bool overflowed = false;
+};
+
+// A new or idle connection needs several round trips to open its window, which is no queue, so that
+// much of a body's time is left out.
+[[nodiscard]] Duration QueuedIn(const RoundTrip& trip, Duration path, Duration aside);
+
+// A packet that is lost where nothing queues is lost by chance, and a smaller budget is no cure.
+[[nodiscard]] bool ShowsOverflow(const RoundTrip& trip, Legs legs);
+
+// A switch may hold less than the queue that a host aims for. So the budget also keeps down the
+// share of the latest answers that met an overflow. See journal/heeding-loss.md.
+enum class LossShare : std::uint16_t {};
+[[nodiscard]] LossShare NextLossShare(LossShare share, Delay delay);
 
 // A queue delays every request, and pauses on the way delay only some. So a delay shrinks the
 // budget only as far as the least of the latest bears it out. See journal/noisy-hosts.md.
@@ -35,7 +51,8 @@ struct Delay {
 [[nodiscard]] Duration TargetFor(std::uint64_t budget, Duration path);
 
 // The budget after a request of `bytes` has been answered. In a round trip it moves by up to half.
-[[nodiscard]] std::uint64_t NextBudget(std::uint64_t budget, std::uint64_t bytes, Delay delay);
+[[nodiscard]] std::uint64_t NextBudget(std::uint64_t budget, std::uint64_t bytes, Delay delay,
+                                       LossShare loss_share);
 
 // A budget of less than one request is a pause between requests.
 [[nodiscard]] Duration RestAfter(std::uint64_t budget, std::uint64_t bytes, Delay delay);

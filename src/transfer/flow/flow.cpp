@@ -24,9 +24,6 @@ constexpr std::uint64_t kNearBytes = 8 * kMostReservedBytes;
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
 // After this much work the loop gets to see to replies and control messages.
 constexpr std::uint64_t kSpellBytes = 2 * kMiB;
-// Repair aims for a queue this many times shorter than ranks do, so it gives way while they put or
-// get, and fills the time in between. See journal/repair-under-load.md.
-constexpr int kRepairDeference = 6;
 
 // A job lets those of older steps pass for this long. Ever new ones would otherwise shut it out.
 constexpr Duration kLongestDeference = 1s;
@@ -51,6 +48,12 @@ std::string BoardName(const wire::Credentials& credentials) {
   Bytes secret = Encode(credentials.cluster_id);
   secret.insert(secret.end(), credentials.key.begin(), credentials.key.end());
   return fmt::format("{:016x}", DigestOf(secret).low);
+}
+
+// Repair aims for a queue so many times shorter than ranks do. See journal/repair-under-load.md.
+int TimesShorter(Deference deference) {
+  if (deference == Deference::kNone) return 1;
+  return deference == Deference::kSharesWithPuts ? 2 : 6;
 }
 
 }  // namespace
@@ -317,10 +320,11 @@ std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Ans
   if (Succeeded(answer)) NoteMoved();
   if (!seat_ || !answer) return std::nullopt;
   if (answer->from_this_host) flow_.board_->NoteOnThisHost(node);
-  std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
+  std::optional<Delay> delay = flow_.board_->NoteAnswered(traffic_, node, *answer);
   if (!delay) return delay;
   group_.path = delay->path;
-  if (gives_way_) delay->queued *= kRepairDeference;
+  // A node's line holds up no rank, since repair waits there for turns of its own.
+  delay->queued += (delay->queued - answer->round_trip->in_line) * (TimesShorter(deference_) - 1);
   const Duration rest = flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes),
                                             *delay, group_.scarce, answer->card);
   if (rest == 0s) return delay;

@@ -144,7 +144,7 @@ class Job : public Transfer {
   // that many of the host's ranks work at once.
   void ShareWithAll(bool shares) { shares_ = shares; }
 
-  void GiveWayToRanks() { gives_way_ = true; }
+  void GiveWayToRanks(Deference deference) { deference_ = deference; }
   void Wake();
   void Sleep() { awake_ = false; }
 
@@ -196,7 +196,7 @@ class Job : public Transfer {
   io::Span queueing_{"queue"};
   Instant began_at_;
   Instant moved_at_;
-  bool gives_way_ = false;
+  Deference deference_ = Deference::kNone;
   bool awake_ = false;
   bool prepared_ = false;
   bool shares_ = false;

@@ -145,12 +145,15 @@ struct ConsultJob {
   std::uint32_t passed = 0;  // So many nodes from there on are left out.
 };
 
+// How far a rebuild gives way to ranks.
+enum class Deference : std::uint8_t { kNone, kSharesWithPuts, kKeepsQueuesShort, kWaits };
+
 struct RecoverJob {
   StripedFragment fragment;
   // Is asked to rebuild it, if it is in good standing. Its failure proves nothing.
   NodeId helper = kNoNode;
-  bool holder_lacks_it = false;  // So it is not asked, and no loss is proven.
-  bool gives_way = true;         // Ranks are using the links.
+  bool holder_lacks_it = false;            // So it is not asked, and no loss is proven.
+  std::function<Deference()> deference{};  // Asked when its turn comes. Empty: none.
 };
 using SharedBody = std::shared_ptr<const ByteSpan>;
 

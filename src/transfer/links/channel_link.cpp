@@ -10,6 +10,8 @@ namespace {
 
 // Leaves room under the node's limit for what is only told.
 constexpr std::size_t kMaxSent = wire::kMaxReadsInFlight / 2;
+// To ask about losses costs a system call, which a quicker request is spared.
+constexpr Duration kLeastLossyTrip = 1ms;
 
 }  // namespace
 
@@ -168,27 +170,44 @@ void ChannelLink::SendWaiting() {
     for (const ByteView span : frame.body) pushed_bytes_ += span.size();
     entry.ends_at = pushed_bytes_;
     entry.follows = sent_.size() > 1;
-    entry.sent_at.reset();
-    if (Connection().ReceivedBytes() > 0) entry.sent_at = loop_.Now();
+    entry.awaited_connection = Connection().ReceivedBytes() == 0;
+    entry.sent_at = loop_.Now();
     channel_->Send(std::move(frame));
   }
 }
 
 std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
-                                                  const wire::DataReply& reply) const {
+                                                  const wire::DataReply& reply) {
   if (!entry.sent_at) return std::nullopt;
   const Instant ended = channel_->LastArrival();
-  const Duration whole = ended - *entry.sent_at - reply.held_us * 1us;
+  const wire::ReplyStamp stamp = reply.stamp.value_or(wire::ReplyStamp());
+  const Duration in_line = stamp.in_line_us * 1us;
+  const Duration whole = ended - *entry.sent_at - reply.held_us * 1us - in_line;
   if (whole <= 0s) return std::nullopt;  // The clock was set meanwhile.
-  const Duration bodies = reply.body_us * 1us + (ended - entry.reply_began.value_or(ended));
-  return RoundTrip{whole, entry.follows ? whole : std::clamp<Duration>(bodies, 0s, whole)};
+  const Instant began = entry.reply_began.value_or(ended);
+  const Duration bodies = reply.body_us * 1us + (ended - began);
+  RoundTrip trip{.whole = whole,
+                 .streaming = entry.follows ? whole : std::clamp<Duration>(bodies, 0s, whole),
+                 .in_line = in_line,
+                 .beside_puts = stamp.beside_puts};
+  if (reply.stamp) {
+    const std::uint32_t asked_us =
+        stamp.clock_us - reply.held_us - stamp.in_line_us - reply.body_us;
+    trip.crossings = {asked_us - wire::ClockMicros(*entry.sent_at),
+                      wire::ClockMicros(began) - stamp.clock_us};
+  }
+  if (whole >= kLeastLossyTrip) {
+    const std::uint64_t losses = channel_->Losses();
+    trip.met_loss = std::exchange(losses_, losses) < losses;
+  }
+  return trip;
 }
 
 void ChannelLink::Deliver(const wire::DataReply& reply) {
   const Entry entry = std::move(sent_.extract(reply.id).mapped());
   if (!on_this_host_) on_this_host_ = channel_->PeerIsOnThisHost();
-  const Reply answer{reply.outcome,  reply.from,     RoundTripOf(entry, reply),
-                     reply.stand_in, *on_this_host_, way_.card};
+  Reply answer{reply.outcome, reply.from, {}, reply.stand_in, *on_this_host_, way_.card};
+  (entry.awaited_connection ? answer.first_trip : answer.round_trip) = RoundTripOf(entry, reply);
   if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, way_.to, channel_->Peer());
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
@@ -213,6 +232,7 @@ void ChannelLink::DropConnection() {
   channel_.reset();
   landing_.reset();
   on_this_host_.reset();
+  losses_ = 0;
   silence_.ForgetChannel();
   delivered_bytes_ = pushed_bytes_;
   had_backlog_ = false;

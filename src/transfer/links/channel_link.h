@@ -41,8 +41,9 @@ class ChannelLink final : public Link, io::Receiver {
     Call* call = nullptr;  // Null: nobody wants the answer.
     CardLoads::Load load{};
     std::weak_ptr<const void> unsent_body{};
-    std::optional<Instant> sent_at{};  // If the connection was ready by then.
-    bool follows = false;              // Others were unanswered when it was sent.
+    std::optional<Instant> sent_at{};
+    bool awaited_connection = false;
+    bool follows = false;  // Others were unanswered when it was sent.
     std::optional<Instant> reply_began{};
     bool saw_close = false;
     std::uint64_t ends_at = 0;  // In `pushed_bytes_`.
@@ -57,7 +58,7 @@ class ChannelLink final : public Link, io::Receiver {
   io::Channel& Connection();
   void SendWaiting();
   [[nodiscard]] std::optional<RoundTrip> RoundTripOf(const Entry& entry,
-                                                     const wire::DataReply& reply) const;
+                                                     const wire::DataReply& reply);
   void Deliver(const wire::DataReply& reply);
   void DropConnection();
   // The first request whose bytes, or whose answer's, have come further since the last look.
@@ -82,6 +83,7 @@ class ChannelLink final : public Link, io::Receiver {
   std::uint64_t delivered_bytes_ = 0;  // and those known to have arrived, or given up.
   bool had_backlog_ = false;           // At the last look,
   std::uint64_t received_bytes_ = 0;   // as is this.
+  std::uint64_t losses_ = 0;           // Of the channel, at its last large answer.
   std::optional<bool> on_this_host_;   // Known from the connection's first reply on.
   io::Lifetime lifetime_;
 };

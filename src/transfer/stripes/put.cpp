@@ -364,7 +364,8 @@ class PutTransfer final : public Job, public DivisiblePut {
 
   // A connection's first requests are not timed, but the host's other ranks may know of a queue.
   void NoteTimeOnLink(NodeId node, const Reply& reply, std::optional<Delay> delay) {
-    if (delay) return context_.packing.NoteQueued(reply.round_trip->whole - delay->path);
+    if (delay)
+      return context_.packing.NoteQueued(reply.round_trip->whole - delay->path - delay->aside);
     const Duration seen_by_others = context_.flow.ExpectedWait(node);
     if (seen_by_others > 0s) context_.packing.NoteQueued(seen_by_others);
   }

@@ -5,6 +5,8 @@
 namespace sluice::transfer {
 namespace {
 
+constexpr Duration kDeferencePeriod = 10ms;
+
 // Not from the pool, whose rounding and idle buffers would double what repair costs a node.
 SharedBody NewBody(std::uint32_t length) {
   struct Owned {
@@ -26,9 +28,7 @@ class RecoverTransfer final : public Job {
             job.helper == kNoNode ? job.fragment.DataBytes() : 0),
         context_(context),
         job_(std::move(job)),
-        done_(std::move(done)) {
-    if (job_.gives_way) GiveWayToRanks();
-  }
+        done_(std::move(done)) {}
 
  private:
   void Step() override {
@@ -37,6 +37,11 @@ class RecoverTransfer final : public Job {
       return Finish(
           Fail(Code::kInvalidArgument, "the put has no fragment {}", job_.fragment.id.index));
     }
+    const Deference deference = job_.deference ? job_.deference() : Deference::kNone;
+    if (deference == Deference::kWaits) {
+      return context_.loop.After(kDeferencePeriod, lifetime_.Guard([this] { Wake(); }));
+    }
+    GiveWayToRanks(deference);
     body_ = NewBody(job_.fragment.length());
     const ByteSpan out = body_->first(job_.fragment.length());
     job_.helper == kNoNode ? ReadStripe(out) : AskHelper(out);
@@ -78,6 +83,7 @@ class RecoverTransfer final : public Job {
   InFlight in_flight_;
   std::optional<Rebuild> rebuild_;
   std::optional<CheckedRead> help_;
+  io::Lifetime lifetime_;
 };
 
 }  // namespace

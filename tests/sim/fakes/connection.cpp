@@ -9,6 +9,7 @@ constexpr std::size_t kFramingBytes = 8;
 constexpr std::size_t kMaxPacketBytes = 96 * kKiB;
 // A narrower window bounds the packets too, so that bytes trickle in as on a real slow link.
 constexpr std::size_t kNarrowWindowBytes = 4 * kKiB;
+constexpr Duration kLeastRetransmitDelay = 20ms;
 constexpr Duration kMaxRetransmitDelay = 200ms;
 
 template <class Spans>
@@ -46,7 +47,19 @@ class Connection::Handle final : public io::Channel {
     const std::size_t heads = std::ranges::count(peer.inbound, Packet::Kind::kHead, &Packet::kind);
     return end_.unsent_bytes + peer.inbound_bytes + heads * kFramingBytes;
   }
-  [[nodiscard]] Instant LastArrival() const override { return end_.last_arrival; }
+  [[nodiscard]] Instant LastArrival() const override {
+    return end_.site.host->machine().ClockAt(end_.last_arrival);
+  }
+  [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
+    if (UndeliveredBytes() == 0) return std::nullopt;
+    std::size_t bytes = 0;
+    for (const Packet& packet : connection_->PeerOf(end_).inbound) {
+      if (packet.leaves > connection_->scheduler_.Now()) bytes += packet.bytes.size();
+    }
+    return bytes;
+  }
+  [[nodiscard]] std::uint64_t Losses() const override { return connection_->losses_; }
+  [[nodiscard]] std::string OwnHost() const override { return end_.site.host->number; }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return end_.received_bytes; }
   [[nodiscard]] Address Peer() const override {
     return {connection_->PeerOf(end_).site.host->number, connection_->address_.port};
@@ -138,24 +151,50 @@ Connection::Packet Connection::NextPacket(End& from) {
 void Connection::Launch(End& from, Packet packet) {
   const Link path = link();
   Host& host = *from.site.host;
-  host.sending_until = std::max(host.sending_until, scheduler_.Now()) +
-                       Duration(1s) * packet.bytes.size() / path.bytes_per_s;
+  const bool switched = host.link.port_bytes > 0;
+  packet.leaves = host.sending_until =
+      std::max(host.sending_until, scheduler_.Now()) +
+      Duration(1s) * packet.bytes.size() / (switched ? host.link : path).bytes_per_s;
   packet.arrives = host.sending_until + path.latency + scheduler_.rng().Between(0s, path.jitter);
   while (path.loss_percent > 0 && scheduler_.rng().Percent(path.loss_percent)) {
     packet.arrives += kMaxRetransmitDelay;
+    ++losses_;
   }
   network_.sent_bytes_[host.name] += packet.bytes.size();
   scheduler_.Trace(packet.kind == Packet::Kind::kHead ? ChecksumOf(packet.bytes)
                                                       : packet.bytes.size());
   End& to = PeerOf(from);
   if (packet.kind == Packet::Kind::kHead) ++host.messages_to[to.site.host->name][address_.port];
+  packet.number = to.launched_to++;
+  if (switched) PassSwitchAt(std::exchange(packet.arrives, Instant::max()), to, packet.number);
   to.inbound_bytes += packet.bytes.size();
   to.inbound.push_back(std::move(packet));
   ScheduleDelivery(to);
 }
 
+void Connection::PassSwitchAt(Instant when, End& to, std::uint64_t number) {
+  scheduler_.After(when - scheduler_.Now(), [this, self = shared_from_this(), &to, number] {
+    const auto packet = std::ranges::find(to.inbound, number, &Packet::number);
+    if (packet == to.inbound.end()) return;
+    Host& host = *to.site.host;
+    const auto time_for = [&](std::uint64_t bytes) {
+      return Duration(1s) * bytes / host.link.bytes_per_s;
+    };
+    const Instant now = scheduler_.Now();
+    const Instant through = std::max(host.receiving_until, now) + time_for(packet->bytes.size());
+    if (through > now + time_for(host.link.port_bytes)) {
+      ++host.overflows;
+      ++losses_;
+      return PassSwitchAt(now + kLeastRetransmitDelay, to, number);
+    }
+    packet->arrives = host.receiving_until = through;
+    ScheduleDelivery(to);
+  });
+}
+
 void Connection::ScheduleDelivery(End& to, Duration delay) {
-  if (to.delivery_scheduled || !to.open || (to.inbound.empty() && !broken_)) return;
+  const bool coming = !to.inbound.empty() && to.inbound.front().arrives != Instant::max();
+  if (to.delivery_scheduled || !to.open || (!coming && !broken_)) return;
   to.delivery_scheduled = true;
   const Instant soonest = scheduler_.Now() + delay;
   scheduler_.At(broken_ ? soonest : std::max(soonest, to.inbound.front().arrives), to.site.strand,

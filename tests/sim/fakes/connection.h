@@ -32,7 +32,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Kind kind = Kind::kClose;
     Bytes bytes{};
     std::size_t body_bytes = 0;
-    Instant arrives{};
+    std::uint64_t number = 0;
+    Instant leaves{};
+    Instant arrives{};  // The end of time, until it has passed the switch.
   };
 
   struct End {
@@ -55,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::size_t body_left = 0;
     std::uint64_t received_bytes = 0;
     Instant last_arrival{};
+    std::uint64_t launched_to = 0;
   };
 
   End& PeerOf(const End& end) { return ends_[&end == ends_.data() ? 1 : 0]; }
@@ -65,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Transmit(End& from);
   Packet NextPacket(End& from);
   void Launch(End& from, Packet packet);
+  void PassSwitchAt(Instant when, End& to, std::uint64_t number);
 
   void ScheduleDelivery(End& to, Duration delay = {});
   void Deliver(End& to);
@@ -80,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Scheduler& scheduler_;
   Address address_;
   std::array<End, 2> ends_;  // The caller's, then the listener's.
+  std::uint64_t losses_ = 0;
   bool broken_ = false;
   std::string why_broken_;
 };

@@ -19,6 +19,9 @@ struct Link {
   std::size_t window_bytes = 512 * kKiB;
   // Of packets. Each is sent again after a timeout, and holds up those behind it until then.
   std::uint64_t loss_percent = 0;
+  // If set, a switch joins the hosts. Each link then has its own rate, and packets queue again at
+  // the receiver's port, which holds so many bytes and loses the rest.
+  std::uint64_t port_bytes = 0;
 };
 
 // How long a connection is held up by a partition or a lost machine before it fails.
@@ -41,6 +44,14 @@ struct Host {
   std::size_t card = 0;
   bool unplugged = false;
 
+  Instant receiving_until{};  // With Link::port_bytes.
+  std::uint64_t overflows = 0;
+  Duration clock_ahead{};
+  std::int64_t clock_gain_ppm = 0;
+
+  [[nodiscard]] Instant ClockAt(Instant now) const {
+    return now + clock_ahead + now.time_since_epoch() / 1'000'000 * clock_gain_ppm;
+  }
   [[nodiscard]] const Host& machine() const { return card_of != nullptr ? *card_of : *this; }
 };
 
@@ -76,6 +87,11 @@ class Network {
   void SwapNumbers(const std::string& card, const std::string& other);
 
   void SetLink(const std::string& host, const Link& link) { HostNamed(host).link = link; }
+  // Before anything runs there. Timers keep the world's time.
+  void SetClock(const std::string& host, Duration ahead, std::int64_t gain_ppm) {
+    HostNamed(host).clock_ahead = ahead;
+    HostNamed(host).clock_gain_ppm = gain_ppm;
+  }
   // Holds up what `from` sends to `to`, and new connections either way. Call it twice for both
   // ways.
   void Cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
@@ -95,6 +111,10 @@ class Network {
     return HostNamed(from).messages_to[to][port];
   }
   [[nodiscard]] std::uint64_t Lookups(const std::string& host) { return HostNamed(host).lookups; }
+  // Packets that the switch's port to the host had no room for.
+  [[nodiscard]] std::uint64_t Overflows(const std::string& host) {
+    return HostNamed(host).overflows;
+  }
   // The host's old address leads nowhere from now on.
   void Renumber(const std::string& host) { Number(HostNamed(host)); }
   // Connections whose end on this host is open.

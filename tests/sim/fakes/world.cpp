@@ -4,19 +4,20 @@
 
 namespace sluice::sim {
 
-Instant FakeLoop::Now() const { return world_.Now(); }
+Instant FakeLoop::Now() const { return host_.ClockAt(world_.Now()); }
 
 std::uint64_t FakeLoop::Random() { return std::max<std::uint64_t>(world_.rng().Next(), 1); }
 
 void FakeLoop::Post(io::Task task) {
-  last_post_ = std::max(last_post_, Now() + 1us + world_.rng().Between(0s, world_.post_jitter_));
+  last_post_ =
+      std::max(last_post_, world_.Now() + 1us + world_.rng().Between(0s, world_.post_jitter_));
   world_.At(last_post_, &strand_, std::move(task));
 }
 
 void FakeLoop::After(Duration delay, io::Task task) {
   // Time passes even in a chain of timers that never wait, and the longest wait cannot overflow.
   constexpr Duration kLongest = 24h * 365;
-  world_.At(Now() + std::clamp<Duration>(delay, 1us, kLongest), &strand_, std::move(task));
+  world_.At(world_.Now() + std::clamp<Duration>(delay, 1us, kLongest), &strand_, std::move(task));
 }
 
 std::unique_ptr<io::Channel> FakeLoop::ConnectFrom(const std::string& /*own*/,

@@ -1,0 +1,51 @@
+#include "transfer/flow/node_path.h"
+
+#include <algorithm>
+
+namespace sluice::transfer {
+namespace {
+
+// The quickest round trip follows a longer path after about this many answers.
+constexpr int kQuickestMemory = 2048;
+// Two clocks are taken to drift apart by up to one part in so many: twice what crystals do.
+constexpr int kDriftParts = 5000;
+constexpr Duration kClockMemory = 5min;
+// It bounds the harm that a wilder clock can do.
+constexpr Duration kLongestOneWayQueue = 25ms;
+
+}  // namespace
+
+Duration NodePath::NoteAtMost(const RoundTrip& trip) {
+  const Duration before = quickest();
+  if (before > 0s && before <= trip.Prompt()) return before;
+  quickest_.store(trip.Prompt(), std::memory_order_relaxed);
+  return trip.Prompt();
+}
+
+// A request that followed others on its connection says nothing of a longer path. To believe it
+// would forgive more of the queue, which lengthens the next one, and so the budget would run away.
+Legs NodePath::Note(const RoundTrip& trip, Instant now) {
+  const Duration path = NoteAtMost(trip);
+  const Duration excess = trip.Prompt() - path;
+  if (!trip.followed()) quickest_.store(path + excess / kQuickestMemory, std::memory_order_relaxed);
+  if (!trip.crossings) return {path};
+  const auto [there_us, back_us] = *trip.crossings;
+  return {path, there_.Note(there_us, excess, now), back_.Note(back_us, excess, now)};
+}
+
+Duration NodePath::OneWay::Note(std::uint32_t crossing_us, Duration possible, Instant now) {
+  const Instant then = least_at_.load(std::memory_order_relaxed);
+  const bool known = then != Instant() && then <= now && then > now - kClockMemory;
+  const auto excess_us =
+      static_cast<std::int32_t>(crossing_us - least_us_.load(std::memory_order_relaxed));
+  const Duration seen = known ? excess_us * 1us - (now - then) / kDriftParts : 0s;
+  const Duration queued = std::clamp<Duration>(seen, 0s, possible);
+  if (!known || queued != seen) {
+    least_us_.store(crossing_us - static_cast<std::uint32_t>(queued / 1us),
+                    std::memory_order_relaxed);
+    least_at_.store(now, std::memory_order_relaxed);
+  }
+  return std::min(queued, kLongestOneWayQueue);
+}
+
+}  // namespace sluice::transfer

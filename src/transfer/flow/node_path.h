@@ -1,0 +1,38 @@
+// What a host has learned of the way to one node, and back. It lies in the board's shared memory.
+#pragma once
+
+#include <atomic>
+
+#include "transfer/flow/budget.h"
+
+namespace sluice::transfer {
+
+// All zeros at first. Of two answers that race, one may go uncounted.
+class NodePath {
+ public:
+  // What the quickest request takes. 0: unknown.
+  [[nodiscard]] Duration quickest() const { return quickest_.load(std::memory_order_relaxed); }
+
+  Legs Note(const RoundTrip& trip, Instant now);
+  // For a request that waited for its connection too. The first ones of a burst find the queues
+  // empty, and no later one may. Returns the new quickest().
+  Duration NoteAtMost(const RoundTrip& trip);
+
+ private:
+  // The quickest crossing has the difference of the two clocks in it, so any excess is queue.
+  class OneWay {
+   public:
+    // Returns the queue, which is at most `possible`, and errs on the short side.
+    Duration Note(std::uint32_t crossing_us, Duration possible, Instant now);
+
+   private:
+    std::atomic<std::uint32_t> least_us_;
+    std::atomic<Instant> least_at_;
+  };
+
+  std::atomic<Duration> quickest_;
+  OneWay there_;
+  OneWay back_;
+};
+
+}  // namespace sluice::transfer
