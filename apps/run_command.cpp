@@ -1,10 +1,6 @@
 // run: gives one launch a name, and becomes its command.
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
-#include <cerrno>
-#include <csignal>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -12,14 +8,11 @@
 #include "base/text.h"
 #include "client/run_variables.h"
 #include "connection.h"
-#include "wire/settings_file.h"
+#include "run_netcdf.h"
+#include "run_process.h"
 
 namespace sluice::cli {
 namespace {
-
-// As in a shell.
-constexpr int kCannotBeRun = 126;
-constexpr int kNotFound = 127;
 
 // Every launch of the job would inherit the name, and so would its start after a requeue.
 bool SubmitsAJob(const std::filesystem::path& program) {
@@ -35,6 +28,7 @@ class Launch {
                    "that continues another [default: a new one, whatever $SLUICE_RUN says]")
         ->type_name("NAME")
         ->check(NotEmpty());
+    netcdf_.Define(app);
     TakeWordsAsTheyAre(
         app.add_option("COMMAND", command_,
                        "After --, one launch, such as `srun ./model`, or one script of puts. "
@@ -48,7 +42,7 @@ class Launch {
     if (name_.size() > kMaxNameBytes) {
       RequireUsage(Fail(Code::kTooLarge, "--name is over {} bytes long", kMaxNameBytes));
     }
-    if (name_.empty() && SubmitsAJob(command_.front())) {
+    if ((name_.empty() || netcdf_.IsAsked()) && SubmitsAJob(command_.front())) {
       RequireUsage(Fail(Code::kInvalidArgument,
                         "that would give one name to all of a job's launches. Put `sluice run --` "
                         "before each launch in the job's script instead"));
@@ -60,17 +54,13 @@ class Launch {
                     replaces ? ", not the inherited " + Quoted(inherited) : ""));
     for (const char* const variable : client::kRunVariables) ::setenv(variable, name.c_str(), 1);
 
-    std::vector<char*> words(command_.size() + 1, nullptr);
-    std::ranges::transform(command_, words.begin(), [](std::string& word) { return word.data(); });
-    std::signal(SIGXFSZ, SIG_DFL);
-    ::execvp(words.front(), words.data());
-    const int error = errno;
-    std::ignore = Report(Fail(wire::FileError("run", command_.front(), error)));
-    throw CLI::RuntimeError(error == ENOENT ? kNotFound : kCannotBeRun);
+    if (netcdf_.IsAsked()) throw CLI::RuntimeError(netcdf_.Run(name, command_));
+    throw CLI::RuntimeError(Become(command_));
   }
 
  private:
   std::string name_;
+  NetcdfLaunch netcdf_;
   std::vector<std::string> command_;
 };
 

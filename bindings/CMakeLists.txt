@@ -1,3 +1,6 @@
 add_subdirectory(c)
 add_subdirectory(fortran)
 add_subdirectory(python)
+if(NOT SLUICE_CLIENT_ONLY)
+  add_subdirectory(netcdf)
+endif()

@@ -20,6 +20,12 @@ target_link_options(sluice_shared PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS sluice RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS sluice_shared EXPORT Sluice RUNTIME_DEPENDENCY_SET needed
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${vendor_dir})
+if(TARGET sluice_netcdf)
+  set_target_properties(sluice_netcdf_layer PROPERTIES INSTALL_RPATH $ORIGIN)
+  target_link_options(sluice_netcdf_layer PRIVATE LINKER:--disable-new-dtags)
+  install(TARGETS sluice_netcdf)
+  install(TARGETS sluice_netcdf_layer RUNTIME_DEPENDENCY_SET needed LIBRARY DESTINATION ${bundled_dir})
+endif()
 install(DIRECTORY include/sluice TYPE INCLUDE)
 install(FILES ${PROJECT_BINARY_DIR}/fortran/sluice.f90 bindings/fortran/sluice_mpi.f90
         DESTINATION ${fortran_dir})

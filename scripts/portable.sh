@@ -23,11 +23,14 @@ PATH=$tools/bin:$PATH
 # conda-forge's compiler would record its own folder in every binary, as a place to look for libraries.
 mkdir -p "$build"
 x86_64-conda-linux-gnu-gcc -dumpspecs >"$build/specs"
+# The netCDF layer needs only these two, and none of the host's other headers may come in.
+install -Dm644 -t "$build/netcdf" /usr/include/netcdf{,_dispatch}.h
 
 cmake -S . -B "$build" -G Ninja --log-level=WARNING -Wno-author -DSLUICE_PORTABLE=ON -DBUILD_TESTING=OFF \
   -DCMAKE_PREFIX_PATH="$tools" -DCMAKE_INSTALL_LIBDIR=lib -DCMAKE_Fortran_COMPILER=NOTFOUND \
   -DCMAKE_LIBRARY_PATH="$PWD/build/deps/usr/lib/x86_64-linux-gnu" -DCMAKE_BUILD_RPATH="$tools/lib" \
   -DCMAKE_C_COMPILER=x86_64-conda-linux-gnu-gcc -DCMAKE_CXX_COMPILER=x86_64-conda-linux-gnu-g++ \
+  -DSLUICE_NETCDF_INCLUDE_DIR="$PWD/$build/netcdf" \
   -DCMAKE_{EXE,SHARED,MODULE}_LINKER_FLAGS="-specs=$PWD/$build/specs"
 cmake --build "$build"
 rm -rf "$dist" "$build/installed"

@@ -58,6 +58,12 @@ install_adios2_python() {
     'adios2=2.12.*=mpi_openmpi*' mpi4py openmpi
 }
 
+# Debian 12 has netCDF 4.9. Without this, the layer is tested only on that.
+install_netcdf() {
+  if [[ -x build/deps/netcdf/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/netcdf" -c conda-forge 'libnetcdf=4.10.*=nompi*' netcdf4 xarray
+}
+
 # Debian 12 has Zarr 2. Without this, archives are read only by that.
 install_zarr3() {
   if [[ -x build/deps/zarr3/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
@@ -82,6 +88,7 @@ has_libraft || scripts/fetch-libraft.sh build/deps
 if [[ $1 == test || $1 == lint ]]; then
   install_adios2
   install_adios2_python
+  install_netcdf
   install_zarr3
   install_gfortran
   install_torch

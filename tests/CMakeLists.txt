@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-foreach(folder support scenarios room_search bench cli sim cluster migration history fuzz bindings adios2 install slurm bugs order)
+foreach(folder support scenarios room_search bench cli sim cluster migration history fuzz bindings adios2 netcdf install slurm bugs order)
   add_subdirectory(${folder})
 endforeach()
 

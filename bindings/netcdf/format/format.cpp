@@ -1,0 +1,410 @@
+#include "format/format.h"
+
+#include "format/real_file.h"
+#include "layer/types.h"
+
+namespace sluice::netcdf {
+namespace {
+
+struct Diverted {
+  Diverted(const RealFile& skeleton, Place place) : real(skeleton), file(std::move(place), real) {}
+
+  // Whether the real file gets every value too.
+  [[nodiscard]] bool IsKept() const { return file.place().stub().is_beside_file; }
+  [[nodiscard]] int Answer(const Status& status) const {
+    return status ? NC_NOERR : Failed(file.place().stub().path, status.error());
+  }
+  [[nodiscard]] int Refuse(std::string_view what) const {
+    return Answer(Fail(Code::kInvalidArgument,
+                       "Sluice cannot carry {}. Give a pattern that leaves this file out", what));
+  }
+
+  RealFile real;
+  File file;
+};
+
+struct Format {
+  std::optional<Library> library;
+  NC_Dispatch table{};
+  std::map<int, std::unique_ptr<Diverted>> files;  // By the program's id.
+  std::unique_ptr<Diverted> arriving;              // Until netCDF has given it one.
+};
+
+// A program may close its files as it exits, so this is never destroyed.
+Format& TheFormat() {
+  static auto& format = *new Format;
+  return format;
+}
+
+template <class Body>
+int With(int id, Body body) {
+  const std::scoped_lock lock(Turn());
+  const auto found = TheFormat().files.find(id);
+  if (found == TheFormat().files.end()) return NC_EBADID;
+  Diverted& open = *found->second;
+  try {
+    if (open.file.place().process().IsThis()) return body(open);
+    return open.Answer(
+        Fail(Code::kInvalidArgument, "it was opened before this process was forked"));
+  } catch (const std::bad_alloc&) {
+    open.file.place().Tell("memory", Remark::Weight::kFailure, "ran out of memory");
+    return NC_ENOMEM;
+  }
+}
+
+// ---- Definitions, which are the real library's business
+
+enum class Effect { kNone, kDefines };
+
+template <auto kEntry, Effect kEffect, class = decltype(kEntry)>
+struct Forward;
+template <auto kEntry, Effect kEffect, class... Rest>
+struct Forward<kEntry, kEffect, int (*NC_Dispatch::*)(int, Rest...)> {
+  static int Call(int id, Rest... rest) {
+    return With(id, [&](Diverted& open) {
+      if constexpr (kEffect == Effect::kDefines) {
+        open.real.NoteDefinition();
+        open.file.NoteDefinition();
+      }
+      return (open.real.calls().*kEntry)(open.real.id(), rest...);
+    });
+  }
+};
+
+template <Effect kEffect, auto... kEntries>
+void ForwardAll(NC_Dispatch& table) {
+  ((table.*kEntries = Forward<kEntries, kEffect>::Call), ...);
+}
+
+template <class... Rest>
+void RefuseTypes(int (*&entry)(int, Rest...)) {
+  entry = [](int id, Rest...) {
+    return With(id, [](Diverted& open) { return open.Refuse("the types that users define"); });
+  };
+}
+
+std::optional<std::size_t> RecordDimensionOf(const RealFile& real) {
+  int id = -1;
+  real.calls().inq_unlimdim(real.id(), &id);
+  return id >= 0 ? std::optional<std::size_t>(id) : std::nullopt;
+}
+
+int DefineDimension(int id, const char* name, std::size_t length, int* dimension) {
+  return With(id, [&](Diverted& open) {
+    if (length == NC_UNLIMITED && RecordDimensionOf(open.real)) {
+      return open.Refuse("a second unlimited dimension");
+    }
+    return Forward<&NC_Dispatch::def_dim, Effect::kDefines>::Call(id, name, length, dimension);
+  });
+}
+
+int DefineVariable(int id, const char* name, nc_type type, int axes, const int* dimensions,
+                   int* variable) {
+  return With(id, [&](Diverted& open) {
+    if (name != nullptr && axes >= 0 && (axes == 0 || dimensions != nullptr)) {
+      const Status fits = CheckVariable(name, type, {dimensions, static_cast<std::size_t>(axes)},
+                                        RecordDimensionOf(open.real));
+      if (!fits) return open.Answer(fits);
+    }
+    return Forward<&NC_Dispatch::def_var, Effect::kDefines>::Call(id, name, type, axes, dimensions,
+                                                                  variable);
+  });
+}
+
+int InquireDimension(int id, int dimension, char* name, std::size_t* length) {
+  return With(id, [&](Diverted& open) {
+    const int status = open.real.calls().inq_dim(open.real.id(), dimension, name, length);
+    if (status == NC_NOERR && length != nullptr && !open.IsKept() &&
+        RecordDimensionOf(open.real) == static_cast<std::size_t>(dimension)) {
+      *length = open.file.records();
+    }
+    return status;
+  });
+}
+
+// The only group is the root.
+template <auto kEntry>
+int InquireGroup(int id, const char* name, int* group) {
+  const int status = Forward<kEntry, Effect::kNone>::Call(id, name, group);
+  if (status == NC_NOERR && group != nullptr) *group = id;
+  return status;
+}
+
+// ---- Values
+
+struct Access {
+  int variable;
+  const std::size_t* start;
+  const std::size_t* count;
+  const std::ptrdiff_t* stride;
+  nc_type type;
+};
+
+int EnterDataMode(Diverted& open) {
+  if (!open.real.is_defining()) return NC_NOERR;
+  if (open.real.format() != NC_FORMAT_NETCDF4) return NC_EINDEFINE;
+  const int status = open.real.EndDefinitions(open.IsKept());
+  return status == NC_ENOTINDEFINE ? NC_NOERR : status;
+}
+
+// Checks the call as netCDF would, and gives `move` its slab and the type of its memory.
+template <class Move>
+int Transfer(Diverted& open, const Access& access, std::size_t records, Move move) {
+  if (const int status = EnterDataMode(open); status != NC_NOERR) return status;
+  if (const Status fresh = open.file.Refresh(); !fresh) return open.Answer(fresh);
+  const std::vector<Variable>& variables = open.file.header().variables;
+  const auto id = static_cast<std::size_t>(access.variable);
+  if (id >= variables.size()) return access.variable == NC_GLOBAL ? NC_EGLOBAL : NC_ENOTVAR;
+  const Variable& variable = variables[id];
+
+  std::optional<DType> dtype = access.type == NC_NAT ? variable.dtype : DTypeFor(access.type);
+  if (!dtype) return NC_EBADTYPE;
+  if ((*dtype == DType::kText) != (variable.dtype == DType::kText)) return NC_ECHAR;
+  const int format = open.real.format();
+  if (*dtype == DType::kUint8 && variable.dtype == DType::kInt8 && format != NC_FORMAT_NETCDF4 &&
+      format != NC_FORMAT_CDF5) {
+    dtype = DType::kInt8;  // The classic model's bytes have no sign.
+  }
+
+  const std::size_t first = variable.has_records ? 1 : 0;
+  const std::size_t axes = first + variable.shape.size();
+  const Slab slab{
+      {access.start, axes}, {access.count, axes}, {access.stride, access.stride ? axes : 0}};
+  for (std::size_t axis = 0; axis < axes; ++axis) {
+    const std::size_t length = axis < first ? records : variable.shape[axis - first];
+    const std::size_t start = slab.start[axis];
+    const std::size_t count = slab.count[axis];
+    if (!slab.stride.empty() && slab.stride[axis] < 1) return NC_ESTRIDE;
+    if (start > length || (start == length && count > 0)) return NC_EINVALCOORDS;
+    if (count > 0 && count - 1 > (length - 1 - start) / slab.Stride(axis)) return NC_EEDGE;
+  }
+  if (slab.elements() == 0) return NC_NOERR;
+  const Result<bool> fit = move(id, slab, *dtype);
+  if (!fit) return open.Answer(Fail(fit.error()));
+  return *fit ? NC_NOERR : NC_ERANGE;
+}
+
+int PutSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
+            const std::ptrdiff_t* stride, const void* data, nc_type type) {
+  return With(id, [&](Diverted& open) {
+    if (open.file.place().access() == Place::Access::kRead) return NC_EPERM;
+    const int status = Transfer(
+        open, {variable, start, count, stride, type}, UINT32_MAX,
+        [&](std::size_t place, Slab slab, DType dtype) {
+          return open.file.Write(place, slab, {static_cast<const std::byte*>(data), dtype});
+        });
+    if (!open.IsKept()) return status;
+    const NC_Dispatch& calls = open.real.calls();
+    const int kept =
+        stride != nullptr
+            ? calls.put_vars(open.real.id(), variable, start, count, stride, data, type)
+            : calls.put_vara(open.real.id(), variable, start, count, data, type);
+    return status != NC_NOERR ? status : kept;
+  });
+}
+
+int GetSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
+            const std::ptrdiff_t* stride, void* data, nc_type type) {
+  return With(id, [&](Diverted& open) {
+    if (const NC_Dispatch& calls = open.real.calls(); open.IsKept()) {
+      return stride != nullptr
+                 ? calls.get_vars(open.real.id(), variable, start, count, stride, data, type)
+                 : calls.get_vara(open.real.id(), variable, start, count, data, type);
+    }
+    return Transfer(open, {variable, start, count, stride, type}, open.file.records(),
+                    [&](std::size_t place, Slab slab, DType dtype) {
+                      return open.file.Read(place, slab, {static_cast<std::byte*>(data), dtype});
+                    });
+  });
+}
+
+// ---- Beginning and ending
+
+int Arrive(int id) {
+  const std::scoped_lock lock(Turn());
+  Format& format = TheFormat();
+  if (!format.arriving) return NC_ENOTNC;
+  format.files[id] = std::move(format.arriving);
+  return NC_NOERR;
+}
+
+int Sync(int id) {
+  return With(id, [&](Diverted& open) {
+    if (const int status = EnterDataMode(open); status != NC_NOERR) return status;
+    const int status = open.Answer(open.file.Sync());
+    return status == NC_NOERR && open.IsKept() ? open.real.calls().sync(open.real.id()) : status;
+  });
+}
+
+int Close(int id, void* /*memory*/) {
+  return With(id, [&](Diverted& open) {
+    int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
+    if (status == NC_NOERR || status == NC_ENOTINDEFINE) status = open.Answer(open.file.Close());
+    const int closed = TheFormat().library->close(open.real.id());
+    TheFormat().files.erase(id);
+    return status != NC_NOERR ? status : closed;
+  });
+}
+
+int Abort(int id) {
+  return With(id, [&](Diverted& open) {
+    open.file.Abandon();
+    const int status = TheFormat().library->abort(open.real.id());
+    // That deletes a new file which is still being defined.
+    if (std::error_code error; !fs::exists(open.file.place().SkeletonPath(), error)) {
+      fs::remove(open.file.place().StubPath(), error);
+    }
+    TheFormat().files.erase(id);
+    return status;
+  });
+}
+
+void FillTable(NC_Dispatch& table, const Library& library) {
+  using T = NC_Dispatch;
+  using Size = std::size_t;
+  table.model = NC_FORMATX_UDF0;
+  table.dispatch_version = NC_DISPATCH_VERSION;
+  table.create = [](const char*, int, Size, int, Size*, void*, const T*, int id) {
+    return Arrive(id);
+  };
+  table.open = [](const char*, int, int, Size*, void*, const T*, int id) { return Arrive(id); };
+  table.sync = Sync;
+  table.close = Close;
+  table.abort = Abort;
+  table.redef = [](int id) {
+    return With(id, [](Diverted& open) { return open.real.Redefine(); });
+  };
+  table._enddef = [](int id, Size a, Size b, Size c, Size d) {
+    return With(id, [&](Diverted& open) {
+      return open.real.EndDefinitions(open.IsKept(), {a, b, c, d});
+    });
+  };
+  table.def_dim = DefineDimension;
+  table.def_var = DefineVariable;
+  table.inq_dim = InquireDimension;
+  table.inq_ncid = InquireGroup<&T::inq_ncid>;
+  table.inq_grp_full_ncid = InquireGroup<&T::inq_grp_full_ncid>;
+
+  table.put_vars = PutSlab;
+  table.get_vars = GetSlab;
+  table.put_vara = [](int id, int variable, const Size* start, const Size* count, const void* data,
+                      nc_type type) {
+    return PutSlab(id, variable, start, count, nullptr, data, type);
+  };
+  table.get_vara = [](int id, int variable, const Size* start, const Size* count, void* data,
+                      nc_type type) {
+    return GetSlab(id, variable, start, count, nullptr, data, type);
+  };
+  table.put_varm = library.put_varm;
+  table.get_varm = library.get_varm;
+
+  ForwardAll<Effect::kDefines, &T::rename_dim, &T::rename_att, &T::del_att, &T::put_att,
+             &T::rename_var, &T::def_var_fill>(table);
+  ForwardAll<Effect::kNone, &T::set_fill, &T::inq_format, &T::inq_format_extended, &T::inq,
+             &T::inq_type, &T::inq_dimid, &T::inq_unlimdim, &T::inq_att, &T::inq_attid,
+             &T::inq_attname, &T::get_att, &T::inq_varid, &T::inq_var_all, &T::var_par_access,
+             &T::show_metadata, &T::inq_unlimdims, &T::inq_grps, &T::inq_grpname,
+             &T::inq_grpname_full, &T::inq_grp_parent, &T::inq_varids, &T::inq_dimids,
+             &T::inq_typeids, &T::rename_grp, &T::inq_user_type, &T::inq_typeid,
+             &T::inq_compound_field, &T::inq_compound_fieldindex, &T::put_vlen_element,
+             &T::get_vlen_element, &T::inq_enum_member, &T::inq_enum_ident, &T::def_var_deflate,
+             &T::def_var_fletcher32, &T::def_var_chunking, &T::def_var_endian, &T::def_var_filter,
+             &T::set_var_chunk_cache, &T::get_var_chunk_cache, &T::inq_var_filter_ids,
+             &T::inq_var_filter_info, &T::inq_var_quantize, &T::inq_filter_avail>(table);
+  table.inq_type_equal = [](int, nc_type one, int, nc_type other, int* equal) {
+    if (equal != nullptr) *equal = one == other ? 1 : 0;
+    return NC_NOERR;
+  };
+
+  table.def_grp = [](int id, const char*, int*) {
+    return With(id, [](Diverted& open) { return open.Refuse("groups"); });
+  };
+  table.def_var_quantize = [](int id, int, int mode, int) {
+    return With(id, [&](Diverted& open) {
+      return mode == NC_NOQUANTIZE ? NC_NOERR : open.Refuse("quantized variables");
+    });
+  };
+  RefuseTypes(table.def_compound);
+  RefuseTypes(table.insert_compound);
+  RefuseTypes(table.insert_array_compound);
+  RefuseTypes(table.def_vlen);
+  RefuseTypes(table.def_enum);
+  RefuseTypes(table.insert_enum);
+  RefuseTypes(table.def_opaque);
+}
+
+Result<const Library*> Registered(void* handle) {
+  Format& format = TheFormat();
+  if (format.library) {
+    if (format.library->handle == handle) return &*format.library;
+    return Fail(Code::kSystem, "the program has two netCDF libraries, and Sluice serves only one");
+  }
+  const Result<Library> library = Library::Of(handle);
+  if (!library) return Fail(library.error());
+  library->initialize();
+  FillTable(format.table, *library);
+  NC_Dispatch* other = nullptr;
+  if (library->inq_user_format(NC_UDF0, &other, nullptr) == NC_NOERR && other != nullptr) {
+    return Fail(Code::kSystem, "the program has a user-defined format of its own");
+  }
+  std::string magic(kStubMagic);
+  if (library->def_user_format(NC_UDF0, &format.table, magic.data()) != NC_NOERR) {
+    return Fail(Code::kSystem, "the program's netCDF is not 4.9 or 4.10");
+  }
+  return &format.library.emplace(*library);
+}
+
+}  // namespace
+
+std::recursive_mutex& Turn() {
+  static auto& mutex = *new std::recursive_mutex;
+  return mutex;
+}
+
+int Divert(void* library, Place place, int mode, int* id) {
+  const std::string path = place.stub().path;
+  const bool creates = place.access() == Place::Access::kCreate;
+  std::error_code error;
+  if (creates && (mode & NC_NOCLOBBER) != 0 && fs::exists(path, error)) return NC_EEXIST;
+  if (creates && !fs::exists(fs::path(path).parent_path(), error)) return ENOENT;
+
+  const Result<const Library*> registered = Registered(library).and_then([&](const Library* found) {
+    return (creates ? place.Prepare() : Status()).map([&] { return found; });
+  });
+  if (!registered) {
+    place.Tell("start", Remark::Weight::kFailure, "failed: " + registered.error().message);
+    return Failed(path, registered.error());
+  }
+  const Library& real = **registered;
+  const fs::path skeleton = place.SkeletonPath();
+  int real_id = -1;
+  if (const int status = (creates ? real.create : real.open)(skeleton.c_str(), mode, &real_id);
+      status != NC_NOERR) {
+    Say(fmt::format("{}: {}: {}", Quoted(path), Quoted(skeleton.native()), real.strerror(status)));
+    return status;
+  }
+  std::unique_ptr<Diverted>& arriving = TheFormat().arriving;
+  const Status begun = RealFile::Of(real, real_id, creates).and_then([&](const RealFile& file) {
+    arriving = std::make_unique<Diverted>(file, std::move(place));
+    return arriving->file.Begin();
+  });
+  // Given the mode of a user-defined format, nc_create touches no file, and calls Arrive.
+  const int status =
+      begun ? real.create(path.c_str(), NC_UDF0 | NC_NETCDF4, id) : Failed(path, begun.error());
+  arriving.reset();
+  if (status != NC_NOERR) real.close(real_id);
+  return status;
+}
+
+void AbandonOpenFiles() {
+  for (const auto& [id, open] : TheFormat().files) {
+    if (open->file.place().process().IsThis()) open->file.Abandon();
+  }
+}
+
+int Failed(const std::string& path, const Error& error) {
+  Say(fmt::format("{}: {}", Quoted(path), error.message));
+  return NC_EIO;
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,94 @@
+#include "layer/layout.h"
+
+#include <ranges>
+
+namespace sluice::netcdf {
+namespace {
+
+// Tiles may be written one after another, by a rank that has many.
+constexpr Timeout kFillTimeout = 10min;
+
+std::vector<Attribute> Without(std::vector<Attribute> all, const std::set<std::string>& left_out) {
+  std::erase_if(all, [&](const Attribute& each) { return left_out.contains(each.name); });
+  return all;
+}
+
+ArraySpec ArrayOf(const Variable& variable, const Header& header, const Tile& tile) {
+  ArraySpec array{variable.name, variable.dtype, variable.shape};
+  array.attributes = Without(variable.attributes, tile.left_out);
+  // As in netCDF's own tools, every byte is data unless an attribute says otherwise.
+  const bool has_own_fill = FindAttribute(array.attributes, "_FillValue") != nullptr;
+  if (variable.dtype != DType::kText && (SizeOf(variable.dtype) > 1 || has_own_fill)) {
+    array.fill = variable.fill;
+  }
+  if (const std::string units = TextOf(array.attributes, "units");
+      !units.empty() && units.size() <= kMaxNameBytes) {
+    array.units = units;
+    array.attributes = Without(std::move(array.attributes), {"units"});
+  }
+  for (const std::size_t dimension : variable.dimensions) {
+    if (const auto split = tile.splits.find(dimension); split != tile.splits.end()) {
+      array.shape[array.dims.size()] = split->second.length;
+    }
+    array.dims.push_back(header.dimensions[dimension].name);
+  }
+  return array;
+}
+
+Layout::Part PartOf(const Variable& variable, const Tile& tile) {
+  const std::size_t axes = variable.shape.size();
+  Layout::Part part{{variable.name, {Dims(axes), variable.shape}, variable.dtype}, 0};
+  part.piece.strides.resize(axes);
+  std::uint64_t stride = SizeOf(variable.dtype);
+  for (std::size_t axis = axes; axis-- > 0; stride *= variable.shape[axis]) {
+    part.piece.strides[axis] = static_cast<std::int64_t>(stride);
+    const auto split = tile.splits.find(variable.dimensions[axis]);
+    if (split == tile.splits.end()) continue;
+    part.piece.box.start[axis] = split->second.start;
+    part.piece.box.count[axis] = split->second.owned;
+    part.offset_bytes += split->second.skipped * stride;
+  }
+  return part;
+}
+
+std::set<std::string> DirectionsOf(const Variable& variable, const Tile& tile) {
+  std::set<std::string> directions;
+  for (const std::size_t dimension : variable.dimensions) {
+    if (tile.splits.contains(dimension)) directions.insert(tile.splits.at(dimension).direction);
+  }
+  return directions;
+}
+
+}  // namespace
+
+Layout Layout::Of(const Header& header, const Tile& tile) {
+  Layout layout{{.participants = tile.count,
+                 .fill_timeout = kFillTimeout,
+                 .attributes = Without(header.attributes, tile.left_out)}};
+  if (header.record_dimension) {
+    std::vector<Attribute>& attributes = layout.declaration.attributes;
+    attributes = Without(std::move(attributes), {std::string(kRecordDimension)});
+    attributes.push_back(Attribute::Of(std::string(kRecordDimension),
+                                       header.dimensions[*header.record_dimension].name));
+  }
+  const bool has_records = header.RecordVariables() > 0;
+  std::uint64_t shared_bytes = 0;
+  for (const Variable& variable : header.variables) {
+    ArraySpec& array = layout.declaration.arrays.emplace_back(ArrayOf(variable, header, tile));
+    array.fixed = has_records && !variable.has_records;
+    const std::set<std::string> directions = DirectionsOf(variable, tile);
+    // So the ledger checks that the tiles agree, above all on the time.
+    array.shared =
+        tile.count > 1 && directions.empty() && shared_bytes + variable.bytes() <= kMaxSharedBytes;
+    if (array.shared) shared_bytes += variable.bytes();
+    // Along a direction that the variable lacks, the first tile speaks for all.
+    const bool is_first = std::ranges::all_of(std::views::values(tile.splits), [&](const Split& s) {
+      return s.start == 0 || directions.contains(s.direction);
+    });
+    const bool gives = directions.empty() ? array.shared || tile.number == 0 : is_first;
+    layout.parts.push_back(gives ? std::optional(PartOf(variable, tile)) : std::nullopt);
+  }
+  return layout;
+}
+
+}  // namespace sluice::netcdf

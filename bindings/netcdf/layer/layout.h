@@ -1,0 +1,26 @@
+// How a file's variables appear in a step.
+#pragma once
+
+#include "layer/tiles.h"
+
+namespace sluice::netcdf {
+
+// The step's attribute that names the file's unlimited dimension.
+inline constexpr std::string_view kRecordDimension = "sluice_record_dim";
+
+struct Layout {
+  // What this file gives of one array.
+  struct Part {
+    Source piece;                // Without its data,
+    std::uint64_t offset_bytes;  // which is so far into the variable's.
+  };
+
+  // It has an array for each variable, in their order. In a file that has no record variable, the
+  // others are not fixed, since that file is one step.
+  static Layout Of(const Header& header, const Tile& tile);
+
+  Declaration declaration;
+  std::vector<std::optional<Part>> parts;  // None if another tile gives the same.
+};
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,214 @@
+#include "layer/outlet.h"
+
+#include <algorithm>
+#include <ranges>
+#include <thread>
+
+#include "client/archive_calls.h"
+
+namespace sluice::netcdf {
+namespace {
+
+fs::path NotesPath(const fs::path& folder, const std::string& stream, Rank tile) {
+  return folder / fmt::format("{}.{}", FileNameFor(stream), tile);
+}
+
+Result<Notes> StandingNotes(const fs::path& path, const wire::StreamImage& image) {
+  return Notes::Read(path).and_then(
+      [&](Notes notes) { return notes.Reconcile(image).map([&] { return std::move(notes); }); });
+}
+
+// One past the last step that is or was complete. No reader can have had a later one.
+Step CompleteEnd(const wire::StreamImage& image) {
+  Step end = image.end;
+  for (const wire::StepImage& live : image.steps | std::views::reverse) {
+    if (!live.complete && live.step + 1 == end) --end;
+  }
+  return end;
+}
+
+}  // namespace
+
+Outlet::Outlet(Process& process, const Client& client, std::string stream, fs::path notes_folder,
+               Rank tile, std::uint32_t tiles, Notes notes)
+    : process_(process),
+      client_(client),
+      stream_(std::move(stream)),
+      notes_folder_(std::move(notes_folder)),
+      tile_(tile),
+      tiles_(tiles),
+      patience_(process.settings().patience),
+      notes_(std::move(notes)) {}
+
+Result<std::unique_ptr<Outlet>> Outlet::Of(Process& process, std::string stream,
+                                           fs::path notes_folder, Rank tile, std::uint32_t tiles) {
+  const Result<const Client*> client = process.Connected();
+  if (!client) return Fail(client.error());
+  const fs::path path = NotesPath(notes_folder, stream, tile);
+  return client::ArchiveCalls(**client)
+      .Read({stream}, process.settings().patience)
+      .and_then([&](const wire::StreamImage& image) { return StandingNotes(path, image); })
+      .map([&](Notes notes) {
+        return std::unique_ptr<Outlet>(new Outlet(process, **client, std::move(stream),
+                                                  std::move(notes_folder), tile, tiles,
+                                                  std::move(notes)));
+      });
+}
+
+bool Outlet::IsUnderWay() const {
+  return !notes_.all().empty() && notes_.all().back().launch == process_.settings().launch;
+}
+
+bool Outlet::HasFixed(Digest values) const {
+  return notes_.all().empty() || notes_.all().back().fixed_values == values;
+}
+
+Result<Step> Outlet::Begin(const Start& start) {
+  if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
+  // Other tiles may still be putting earlier steps, which a rewind would cut off.
+  if (writer_ && (HasFixed(start.note.fixed_values) || tiles_ > 1)) return Choose(start, notes_, 0);
+  return (tiles_ > 1 ? DecideOnce(start) : Decide(start, notes_)).and_then([&](Step step) {
+    return Open(step, start.archive).map([&] { return step; });
+  });
+}
+
+Result<Step> Outlet::Decide(const Start& start, const Notes& notes) {
+  const Result<wire::StreamImage> image = Image();
+  if (!image) return Fail(image.error());
+  Result<Step> step = Choose(start, notes, CompleteEnd(*image));
+  if (!step) return step;
+  Status rewound;
+  if (start.overwrites || *step < image->end) {
+    Say(fmt::format("{} goes on from step {}, so it is rewound to that", Quoted(stream_), *step));
+    rewound = client_.Rewind(stream_, *step, patience_);
+  } else if (image->end > 0 && !HasFixed(start.note.fixed_values)) {
+    // It discards nothing, but only a new attempt may have other fixed arrays.
+    rewound = client_.Rewind(stream_, *step, patience_);
+  }
+  return rewound.map([&] { return *step; });
+}
+
+// Tiles share no communicator, and one must rewind before any opens its writer. So the first to
+// come decides for all.
+Result<Step> Outlet::DecideOnce(const Start& start) {
+  const auto put_by_launch =
+      std::ranges::count(notes_.all(), process_.settings().launch, &Note::launch);
+  const fs::path folder =
+      process_.folder().path() / fmt::format("start-{}-{}", FileNameFor(stream_), put_by_launch);
+  const fs::path path = folder / "decision";
+  if (std::error_code error; fs::create_directory(folder, error)) {
+    // An earlier leg may have had fewer tiles, but it had the first.
+    Result<Step> step = Image()
+                            .and_then([&](const wire::StreamImage& image) {
+                              return StandingNotes(NotesPath(notes_folder_, stream_, 0), image);
+                            })
+                            .and_then([&](const Notes& notes) { return Decide(start, notes); });
+    const Decision decision{step.value_or(0), step ? "" : step.error().message};
+    return WriteItems(path, std::vector{decision}, Writing::kReplace).and_then([&] {
+      return step;
+    });
+  }
+  for (Timeout waited{}, pause = 1ms; waited < patience_; pause = std::min(2 * pause, 100ms)) {
+    const auto read = ReadItems<Decision>(path);
+    if (!read) return Fail(read.error());
+    if (read->empty()) {
+      std::this_thread::sleep_for(pause);
+      waited += pause;
+      continue;
+    }
+    const auto& [step, refusal] = read->front();
+    if (!refusal.empty()) return Fail(Code::kConflict, "{}", refusal);
+    if (start.step.value_or(step) == step) return step;
+    return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
+                start.step.value_or(step), step);
+  }
+  return Fail(Code::kUnavailable, "the first tile to come has not written {}",
+              Quoted(path.native()));
+}
+
+Result<Step> Outlet::Choose(const Start& start, const Notes& notes, Step cluster_end) const {
+  const Step end = std::max(notes.End(), cluster_end);
+  if (start.step) {
+    if (start.overwrites || *start.step >= end) return *start.step;
+    return Fail(Refusal("later steps have come from another file", *start.step));
+  }
+  if (cluster_end > notes.End()) {
+    return Fail(Refusal("it has steps whose times are not known here", notes.End()));
+  }
+  if (notes.all().empty()) return 0;
+
+  const Note& last = notes.all().back();
+  const std::optional<Time>& time = start.note.time;
+  if (!time || !last.time) {
+    const auto namesake = std::ranges::find(notes.all(), start.note.path, &Note::path);
+    if (namesake == notes.all().end() && last.launch == start.note.launch) return end;
+    return Fail(Refusal("no time shows that this file comes after its steps",
+                        namesake == notes.all().end() ? 0 : namesake->step));
+  }
+  if (time->units != last.time->units) {
+    return Fail(Refusal(
+        fmt::format("its times are in {}, not {}", Quoted(last.time->units), Quoted(time->units)),
+        0));
+  }
+  if (time->value() > last.time->value()) return end;
+  const auto repeated = std::ranges::find_if(notes.all(), [&](const Note& note) {
+    return note.time && !(note.time->value() < time->value());
+  });
+  return Fail(Refusal(fmt::format("it has reached the time {}, and this file begins at {}",
+                                  last.time->value(), time->value()),
+                      repeated->step));
+}
+
+Error Outlet::Refusal(const std::string& why, Step rewind_to) const {
+  return {Code::kConflict,
+          fmt::format("it cannot continue its stream, since {}. Nothing was discarded. Use another "
+                      "name or folder, or discard the steps from {} on with: sluice rewind {} {}",
+                      why, rewind_to, ShellWord(stream_), rewind_to)};
+}
+
+Result<wire::StreamImage> Outlet::Image() const {
+  return client::ArchiveCalls(client_).Read({stream_}, patience_);
+}
+
+Status Outlet::Open(Step step, const std::string& archive) {
+  Result<Writer> writer = client_.OpenWriter(stream_, tile_, {process_.settings().run}, patience_);
+  if (!writer) return Fail(writer.error());
+  writer_ = std::move(*writer);
+  notes_.DropFrom(step);
+  return Image()
+      .and_then(
+          [&](const wire::StreamImage& image) { return notes_.Rewrite(epoch_ = image.epoch); })
+      .and_then([&] {
+        return process_.folder().Announce({stream_, archive});
+      });
+}
+
+Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> pieces) {
+  if (Status saved = AwaitPut(); !saved) return saved;
+  const Step step = note.step;
+  if (step < notes_.End() || !writer_) {
+    return Fail(Code::kConflict, "another file has gone on with its stream, {}", Quoted(stream_));
+  }
+  note.epoch = epoch_;
+  if (health_ = notes_.Append(std::move(note)); !health_) return health_;
+  declaration.consumers = process_.settings().consumers;
+  put_ = writer_->StartPut(step, declaration, pieces, {.timeout = patience_});
+  return {};
+}
+
+Status Outlet::AwaitPut() {
+  if (put_) health_ = put_->Wait();
+  put_.reset();
+  return health_;
+}
+
+Status Outlet::Flush() {
+  return AwaitPut().and_then([&] { return writer_ ? notes_.MarkLastSaved() : Status(); });
+}
+
+void Outlet::End(bool has_succeeded) {
+  if (!writer_ || !Flush() || !has_succeeded) return;
+  std::ignore = writer_->Detach();  // Otherwise it counts as lost, until the stream is closed.
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,70 @@
+// One writer's way into one stream, which may outlast many files.
+#pragma once
+
+#include "layer/notes.h"
+#include "layer/process.h"
+
+namespace sluice::netcdf {
+
+class Outlet {
+ public:
+  // A file's first record since it was created or opened.
+  struct Start {
+    const Note& note;
+    std::optional<Step> step;  // If the file has had records before.
+    bool overwrites = false;
+    std::string archive;  // As in Announcement.
+  };
+
+  // It changes nothing, so it also serves a program that only looks at a file.
+  [[nodiscard]] static Result<std::unique_ptr<Outlet>> Of(Process& process, std::string stream,
+                                                          fs::path notes_folder, Rank tile,
+                                                          std::uint32_t tiles);
+
+  [[nodiscard]] const std::string& stream() const { return stream_; }
+  [[nodiscard]] const Notes& notes() const { return notes_; }
+  // Whether this launch has put the stream's last step.
+  [[nodiscard]] bool IsUnderWay() const;
+  // Whether that step, if there is one, has these fixed values.
+  [[nodiscard]] bool HasFixed(Digest values) const;
+
+  // Gives that record's step, and rewinds the stream to it if it overwrites.
+  [[nodiscard]] Result<Step> Begin(const Start& start);
+  // Waits for the last put, and starts this one. The pieces must stay until the next call returns.
+  [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces);
+  // Waits for the last put. Once one has failed, so does every call.
+  [[nodiscard]] Status Flush();
+  void End(bool has_succeeded);
+
+ private:
+  struct Decision {
+    Step step = 0;
+    std::string refusal{};
+  };
+
+  Outlet(Process& process, const Client& client, std::string stream, fs::path notes_folder,
+         Rank tile, std::uint32_t tiles, Notes notes);
+
+  [[nodiscard]] Result<Step> Decide(const Start& start, const Notes& notes);
+  [[nodiscard]] Result<Step> DecideOnce(const Start& start);
+  [[nodiscard]] Result<Step> Choose(const Start& start, const Notes& notes, Step cluster_end) const;
+  [[nodiscard]] Error Refusal(const std::string& why, Step rewind_to) const;
+  [[nodiscard]] Result<wire::StreamImage> Image() const;
+  [[nodiscard]] Status Open(Step step, const std::string& archive);
+  [[nodiscard]] Status AwaitPut();
+
+  Process& process_;
+  const Client& client_;
+  std::string stream_;
+  fs::path notes_folder_;
+  Rank tile_;
+  std::uint32_t tiles_;
+  Timeout patience_;
+  Notes notes_;
+  core::Epoch epoch_ = 0;
+  std::optional<Writer> writer_;
+  std::optional<Pending<void>> put_;
+  Status health_;
+};
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,156 @@
+#include "layer/place.h"
+
+#include <algorithm>
+
+namespace sluice::netcdf {
+namespace {
+
+fs::path Beside(const fs::path& path) {
+  return path.parent_path() / kOwnFolder / (FileNameFor(path.filename().native()) + ".stub");
+}
+
+fs::path SkeletonOf(const Stub& stub) {
+  if (stub.is_beside_file) return stub.path;
+  return fs::path(stub.path).parent_path() / kOwnFolder / (stub.id + ".skeleton");
+}
+
+// Words for people come first, up to a NUL.
+Result<Stub> ReadStub(const fs::path& path) {
+  return ReadBytes(path).and_then([&](const Bytes& bytes) -> Result<Stub> {
+    const auto words_end = std::ranges::find(bytes, std::byte{0});
+    if (words_end != bytes.end()) {
+      if (Result<Stub> stub = Decode<Stub>({words_end + 1, bytes.end()})) return stub;
+    }
+    return Fail(Code::kSystem, "its stub, {}, is damaged", Quoted(path.native()));
+  });
+}
+
+}  // namespace
+
+fs::path AbsolutePathOf(std::string_view typed) {
+  if (typed.find("://") != std::string_view::npos) return {};
+  typed.remove_prefix(std::min(typed.find_first_not_of(' '), typed.size()));  // As netCDF does.
+  std::error_code error;
+  const fs::path path = fs::absolute(typed, error);
+  const fs::path folder = fs::weakly_canonical(path.parent_path(), error);
+  return error ? fs::path() : folder / path.filename();
+}
+
+Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, Access access) {
+  const Settings& settings = process.settings();
+  const Rule* const rule = path.empty() ? nullptr : settings.RuleFor(path);
+  if (access == Access::kCreate) {
+    if (rule == nullptr) return std::nullopt;
+    // The files of a named stream may lie in several folders.
+    const fs::path folder = rule->stream.empty() ? path.parent_path() : fs::path(settings.folder);
+    Stub stub{DrawRunName(), path, folder / kOwnFolder};
+    stub.is_beside_file = settings.keeps_files;
+    return Place(process, *rule, std::move(stub), access);
+  }
+
+  const bool is_stub = IsStub(path);
+  const bool has_stub =
+      access == Access::kChange && rule != nullptr && settings.keeps_files && IsStub(Beside(path));
+  if (!is_stub && !has_stub) return std::nullopt;
+  Result<Stub> stub = ReadStub(is_stub ? path : Beside(path));
+  if (!stub) return Fail(stub.error());
+  if (access == Access::kRead) {
+    const Rule* const own = settings.RuleFor(stub->path);
+    return Place(process, own != nullptr ? *own : Rule(), std::move(*stub), access);
+  }
+  // A copy of a run's folder must not rewind the original's stream.
+  if (stub->path != path) {
+    return Fail(Code::kConflict,
+                "it is a moved or copied stub of {}, and can be changed only there. Have the "
+                "program create a new file",
+                Quoted(stub->path));
+  }
+  if (rule == nullptr) {
+    return Fail(Code::kInvalidArgument, "its records are in Sluice, but no --netcdf matches it");
+  }
+  return Place(process, *rule, std::move(*stub), access);
+}
+
+fs::path Place::StubPath() const {
+  return stub_.is_beside_file ? Beside(stub_.path) : fs::path(stub_.path);
+}
+
+fs::path Place::SkeletonPath() const { return SkeletonOf(stub_); }
+
+fs::path Place::PathOfWhole(const Tile& tile) const {
+  return tile.splits.empty() ? fs::path(stub_.path) : JoinedPath(stub_.path);
+}
+
+std::string Place::ArchiveFor(const Tile& tile) const {
+  fs::path path = PathOfWhole(tile);
+  if (const fs::path inside = path.lexically_relative(process_->settings().folder);
+      *inside.begin() != "..") {
+    path = inside;
+  }
+  if (path.extension() == ".nc") path.replace_extension();
+  if (!rule_.stream.empty()) path = (fs::path("/") / rule_.stream).lexically_normal();
+  return path.relative_path().native() + ".zarr";
+}
+
+Status Place::Prepare() const {
+  std::vector streams{rule_.stream};
+  if (rule_.stream.empty())
+    streams = {StreamOfPath(stub_.path), StreamOfPath(JoinedPath(stub_.path))};
+  return process_->CheckSomeoneReads(streams).map([&] {
+    std::error_code shows_later;
+    fs::create_directory(fs::path(stub_.path).parent_path() / kOwnFolder, shows_later);
+  });
+}
+
+Status Place::ReplaceOldFile() const {
+  if (follows_) return {};
+  std::error_code ignored;
+  if (IsStub(StubPath())) {
+    const Result<Stub> old = ReadStub(StubPath());
+    if (old && !old->is_beside_file && old->path == stub_.path)
+      fs::remove(SkeletonOf(*old), ignored);
+  }
+  if (!stub_.is_beside_file) fs::remove(Beside(stub_.path), ignored);
+  return WriteStub();
+}
+
+Status Place::NoteKept(std::uint64_t variables) {
+  return std::exchange(stub_.kept_variables, variables) == variables ? Status() : WriteStub();
+}
+
+Result<Outlet*> Place::OutletFor(const Tile& tile) {
+  if (access_ == Access::kRead) {
+    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, tile.number, tile.count)
+        .map([&](std::unique_ptr<Outlet> own) { return (onlooker_ = std::move(own)).get(); });
+  }
+  const bool is_new = stub_.stream.empty();
+  if (is_new) stub_.stream = rule_.stream.empty() ? StreamOfPath(PathOfWhole(tile)) : rule_.stream;
+  return process_->CheckSomeoneReads({&stub_.stream, 1})
+      .and_then([&] { return is_new ? WriteStub() : Status(); })
+      .and_then([&] {
+        return process_->OutletFor(stub_.stream, stub_.notes_folder, tile.number, tile.count);
+      });
+}
+
+void Place::Tell(std::string_view topic, Remark::Weight weight, std::string text) const {
+  if (access_ == Access::kRead) return;
+  process_->Tell(
+      {stub_.id + std::string(topic), stub_.path, rule_.pattern, weight, std::move(text)});
+}
+
+void Place::Follow(const std::string& id) {
+  stub_.id = id;
+  follows_ = true;
+}
+
+Status Place::WriteStub() const {
+  if (follows_) return {};
+  const std::string words = fmt::format("{}\nThis file's records went to Sluice.\nstream: {}\n{}",
+                                        kStubMagic, Escaped(stub_.stream), '\0');
+  Bytes bytes(words.size());
+  std::ranges::copy(std::as_bytes(std::span(words)), bytes.begin());
+  std::ranges::copy(Encode(stub_), std::back_inserter(bytes));
+  return WriteBytes(StubPath(), bytes, Writing::kReplace);
+}
+
+}  // namespace sluice::netcdf

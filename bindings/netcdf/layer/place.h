@@ -1,0 +1,65 @@
+// A diverted file on disk, and its stream. At its path stays a stub, which is no valid netCDF, so
+// that no program takes it for an empty result. Its definitions and fixed values are in a skeleton.
+#pragma once
+
+#include "layer/outlet.h"
+#include "layer/tiles.h"
+
+namespace sluice::netcdf {
+
+struct Stub {
+  std::string id;  // Drawn when the file is created.
+  std::string path;
+  std::string notes_folder;
+  std::string stream{};              // Empty until its first record is complete.
+  std::uint64_t kept_variables = 0;  // The skeleton has the fixed values of so many.
+  bool is_beside_file = false;       // The real file is written too, and is the skeleton.
+};
+
+// With its folder's links resolved. Empty for a URL.
+[[nodiscard]] fs::path AbsolutePathOf(std::string_view typed);
+
+class Place {
+ public:
+  enum class Access { kCreate, kChange, kRead };
+
+  // None if that file is not for Sluice. It changes nothing.
+  [[nodiscard]] static Result<std::optional<Place>> Of(Process& process, const fs::path& path,
+                                                       Access access);
+
+  [[nodiscard]] Process& process() const { return *process_; }
+  [[nodiscard]] const Rule& rule() const { return rule_; }
+  [[nodiscard]] const Stub& stub() const { return stub_; }
+  [[nodiscard]] Access access() const { return access_; }
+  [[nodiscard]] fs::path StubPath() const;
+  [[nodiscard]] fs::path SkeletonPath() const;
+  [[nodiscard]] std::string ArchiveFor(const Tile& tile) const;
+
+  // Before the skeleton of a new file is created, and afterwards.
+  [[nodiscard]] Status Prepare() const;
+  [[nodiscard]] Status ReplaceOldFile() const;
+  [[nodiscard]] Status NoteKept(std::uint64_t variables);
+  [[nodiscard]] Result<Outlet*> OutletFor(const Tile& tile);
+
+  // For the end of the launch. `text` follows the file's name.
+  void Tell(std::string_view topic, Remark::Weight weight, std::string text = {}) const;
+
+  // Several processes have one file, and only one of them writes its stub.
+  void Follow(const std::string& id);
+
+ private:
+  Place(Process& process, Rule rule, Stub stub, Access access)
+      : process_(&process), rule_(std::move(rule)), stub_(std::move(stub)), access_(access) {}
+
+  [[nodiscard]] fs::path PathOfWhole(const Tile& tile) const;
+  [[nodiscard]] Status WriteStub() const;
+
+  Process* process_;
+  Rule rule_;
+  Stub stub_;
+  Access access_;
+  bool follows_ = false;
+  std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.
+};
+
+}  // namespace sluice::netcdf

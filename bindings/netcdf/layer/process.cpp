@@ -1,0 +1,81 @@
+#include "layer/process.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <ranges>
+
+#include "client/archive_calls.h"
+#include "core/streams/portable.h"
+#include "layer/outlet.h"
+
+namespace sluice::netcdf {
+
+void Say(const std::string& line) { std::fputs(("sluice: " + line + "\n").c_str(), stderr); }
+
+Process::Process(LaunchFolder folder, Settings settings)
+    : folder_(std::move(folder)), settings_(std::move(settings)), pid_(::getpid()) {}
+
+Result<Process*> Process::This() {
+  static Process* process = nullptr;
+  if (process != nullptr && process->IsThis()) return process;
+  for (const char* const variable : kLaunchVariables) {
+    const char* const path = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
+    if (path == nullptr || *path == '\0') continue;
+    const LaunchFolder folder(path);
+    return folder.ReadSettings().map(
+        [&](Settings settings) { return process = new Process(folder, std::move(settings)); });
+  }
+  return nullptr;
+}
+
+bool Process::IsThis() const { return pid_ == ::getpid(); }
+
+Result<const Client*> Process::Connected() {
+  if (client_) return &*client_;
+  return Client::Connect({.cluster_file = settings_.cluster_file,
+                          .connect_timeout = settings_.patience,
+                          .on_obstacle = [](const Error& error) { Say(error.message); }})
+      .map([&](Client client) -> const Client* { return &client_.emplace(std::move(client)); });
+}
+
+Result<Outlet*> Process::OutletFor(const std::string& stream, const fs::path& notes_folder,
+                                   Rank tile, std::uint32_t tiles) {
+  const std::pair key(stream, tile);
+  if (!outlets_.contains(key)) {
+    auto outlet = Outlet::Of(*this, stream, notes_folder, tile, tiles);
+    if (!outlet) return Fail(outlet.error());
+    outlets_[key] = std::move(*outlet);
+  }
+  return outlets_[key].get();
+}
+
+Status Process::CheckSomeoneReads(std::span<const std::string> streams) {
+  const Result<const Client*> client = Connected();
+  if (!client) return Fail(client.error());
+  if (!settings_.consumers.empty()) return {};
+  for (const std::string& stream : streams) {
+    const auto image = client::ArchiveCalls(**client).Read({stream}, settings_.patience);
+    if (!image) return Fail(image.error());
+    if (image->record.empty()) continue;
+    const Result<core::Stream> record = core::OpenRecord(image->record);
+    if (!record) return Fail(record.error());
+    for (const auto& group : std::views::values(record->subscriptions.groups)) {
+      if (!group.terms.max_lag && group.terms.every == 1) return {};
+    }
+  }
+  return Fail(Code::kInvalidArgument,
+              "nobody is due to read all of its records. Give `sluice run` --archive DIR or "
+              "--consumers GROUP, or first run: sluice subscribe {} GROUP",
+              ShellWord(streams.front()));
+}
+
+void Process::Tell(const Remark& remark) const {
+  if (const Status added = folder_.Add(name_, remark); !added) Say(added.error().message);
+}
+
+void Process::End(bool has_succeeded) {
+  for (const auto& outlet : std::views::values(outlets_)) outlet->End(has_succeeded);
+}
+
+}  // namespace sluice::netcdf

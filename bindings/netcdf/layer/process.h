@@ -1,0 +1,52 @@
+// What all of a process's files share. Its callers take turns.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "settings/launch.h"
+#include "sluice/client.h"
+
+namespace sluice::netcdf {
+
+class Outlet;
+
+// To standard error.
+void Say(const std::string& line);
+
+class Process {
+ public:
+  // Null outside `sluice run --netcdf`. A forked child gets one of its own. It is never destroyed.
+  [[nodiscard]] static Result<Process*> This();
+
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] const LaunchFolder& folder() const { return folder_; }
+  [[nodiscard]] bool IsThis() const;
+
+  // It connects when it is first needed, since most processes of a launch write no such file.
+  [[nodiscard]] Result<const Client*> Connected();
+  // They last until the process ends, since a file may be opened again.
+  [[nodiscard]] Result<Outlet*> OutletFor(const std::string& stream, const fs::path& notes_folder,
+                                          Rank tile, std::uint32_t tiles);
+  // Fails unless a group is named, or one of these streams has a subscriber that skips nothing.
+  [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
+
+  void Tell(const Remark& remark) const;
+  // Saves what is on its way. After a success, the streams are left for another process.
+  void End(bool has_succeeded);
+
+ private:
+  Process(LaunchFolder folder, Settings settings);
+
+  LaunchFolder folder_;
+  Settings settings_;
+  pid_t pid_;
+  std::string name_ = DrawRunName();
+  std::optional<Client> client_;
+  std::map<std::pair<std::string, Rank>, std::unique_ptr<Outlet>> outlets_;
+};
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,213 @@
+#include "layer/tiles.h"
+
+#include <charconv>
+#include <ranges>
+#include <regex>
+
+#include "layer/values.h"
+
+namespace sluice::netcdf {
+namespace {
+
+// Those of an attribute, if there is one and all of them are counts.
+std::vector<std::uint64_t> CountsOf(std::span<const Attribute> all, std::string_view name) {
+  const Attribute* const found = FindAttribute(all, name);
+  if (found == nullptr || found->numbers.empty()) return {};
+  std::vector<std::uint64_t> counts(found->numbers.size() / SizeOf(found->dtype));
+  const bool fit =
+      Convert({found->numbers.data(), found->dtype},
+              {reinterpret_cast<std::byte*>(counts.data()), DType::kUint64}, counts.size());
+  return fit ? counts : std::vector<std::uint64_t>();
+}
+
+// Notes the first that is missing, so that a whole formula needs one check.
+class Numbers {
+ public:
+  explicit Numbers(const Header& header) : header_(header) {}
+
+  std::uint64_t operator()(const std::string& name, std::size_t place = 0) {
+    const std::vector<std::uint64_t> counts = CountsOf(header_.attributes, name);
+    if (place < counts.size()) return counts[place];
+    std::uint64_t digits = 0;
+    const char* const end = name.data() + name.size();
+    if (std::from_chars(name.data(), end, digits).ptr == end) return digits;
+    if (missing_.empty()) missing_ = name;
+    return 1;
+  }
+
+  [[nodiscard]] Result<Tile> Checked(Tile tile) const {
+    if (missing_.empty()) return tile;
+    return Fail(Code::kInvalidArgument, "it lacks the number {}, a global attribute of its tiles",
+                Quoted(missing_));
+  }
+
+ private:
+  const Header& header_;
+  std::string missing_;
+};
+
+std::optional<std::size_t> DimensionNamed(const Header& header, std::string_view name) {
+  const auto found = std::ranges::find(header.dimensions, name, &Dimension::name);
+  if (found == header.dimensions.end()) return std::nullopt;
+  return found - header.dimensions.begin();
+}
+
+// The text before the last number of a file's name, that number, and the text after it.
+std::smatch NumberIn(const std::string& name) {
+  static const std::regex kNumbered(R"((.*?)(?:\.t|[._-])?(\d+)(\.nc4?|\D*))");
+  std::smatch parts;
+  std::regex_match(name, parts, kNumbered);
+  return parts;
+}
+
+Rank Narrowed(std::uint64_t number) {
+  return static_cast<Rank>(std::min<std::uint64_t>(number, kMaxRanks + 1));
+}
+
+Result<Tile> ByRule(const Header& header, const Rule& rule) {
+  Numbers number(header);
+  const std::uint64_t first = rule.counts_from_one ? 1 : 0;
+  Tile tile{Narrowed(number(rule.tile) - first), Narrowed(number(rule.tiles)), {}, {rule.tile}};
+  for (const SplitRule& split : rule.splits) {
+    const std::optional<std::size_t> dimension = DimensionNamed(header, split.dimension);
+    if (!dimension) {
+      return Fail(Code::kInvalidArgument, "its rule splits {}, but it has no such dimension",
+                  Quoted(split.dimension));
+    }
+    tile.splits[*dimension] = {number(split.start) - first, header.dimensions[*dimension].length,
+                               number(split.length), 0, split.start};
+    tile.left_out.insert(split.start);
+  }
+  return number.Checked(std::move(tile));
+}
+
+// Neighbours both have the line of edges between them. The later one owns it.
+Split EdgesOf(Split cells) {
+  if (cells.start + cells.owned == cells.length) ++cells.owned;
+  ++cells.length;
+  return cells;
+}
+
+Result<Tile> OfMitgcm(const Header& header) {
+  if (FindAttribute(header.attributes, "exch2_myFace") != nullptr) {
+    return Fail(
+        Code::kInvalidArgument,
+        "the tiles of MITgcm's exch2 cannot be joined. Give a pattern that leaves them out");
+  }
+  Numbers number(header);
+  const std::uint64_t width = std::max<std::uint64_t>(number("sNx"), 1);
+  const std::uint64_t height = std::max<std::uint64_t>(number("sNy"), 1);
+  const std::uint64_t columns = std::max<std::uint64_t>(number("Nx") / width, 1);
+  const std::uint64_t place = number("tile_number") - 1;
+  Tile tile{Narrowed(place), Narrowed(columns * (number("Ny") / height))};
+  for (const Split& cells : {Split{place % columns * width, width, number("Nx"), 0, "X"},
+                             Split{place / columns * height, height, number("Ny"), 0, "Y"}}) {
+    if (const auto own = DimensionNamed(header, cells.direction)) tile.splits[*own] = cells;
+    if (const auto edges = DimensionNamed(header, cells.direction + "p1")) {
+      tile.splits[*edges] = EdgesOf(cells);
+    }
+  }
+  if (tile.splits.empty()) return Tile{};  // Only one tile writes a file of statistics.
+  tile.left_out = {"tile_number", "bi", "bj"};
+  return number.Checked(std::move(tile));
+}
+
+Result<Tile> OfFms(const Header& header, const fs::path& path) {
+  Numbers number(header);
+  const std::string name = path.filename();
+  const std::smatch parts = NumberIn(name);
+  Tile tile{Narrowed(number(parts.empty() ? "0" : parts.str(2))),
+            Narrowed(number("NumFilesInSet"))};
+  for (const Variable& axis : header.variables) {
+    // The first and last index of the whole grid, and of this tile.
+    const std::vector<std::uint64_t> ends = CountsOf(axis.attributes, "domain_decomposition");
+    if (ends.size() != 4 || axis.dimensions.size() != 1) continue;
+    std::string direction = TextOf(axis.attributes, "axis");
+    if (direction.empty()) direction = TextOf(axis.attributes, "cartesian_axis");
+    tile.splits[axis.dimensions[0]] = {ends[2] - ends[0], ends[3] - ends[2] + 1,
+                                       ends[1] - ends[0] + 1, 0,
+                                       direction.empty() ? axis.name : direction};
+  }
+  if (tile.splits.empty()) return Tile{};
+  for (Split& edges : std::views::values(tile.splits)) {
+    for (const Split& cells : std::views::values(tile.splits)) {
+      if (edges.direction == cells.direction && edges.start == cells.start &&
+          edges.length == cells.length + 1 && edges.owned == cells.owned + 1) {
+        edges = EdgesOf(cells);
+      }
+    }
+  }
+  tile.left_out = {"domain_decomposition", "filename", "NumFilesInSet"};
+  return number.Checked(std::move(tile));
+}
+
+Result<Tile> OfXios(const Header& header) {
+  Numbers number(header);
+  Tile tile{Narrowed(number("DOMAIN_number")), Narrowed(number("DOMAIN_number_total"))};
+  const std::vector<std::uint64_t> ids = CountsOf(header.attributes, "DOMAIN_dimensions_ids");
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    const std::uint64_t first = number("DOMAIN_position_first", i);
+    const std::uint64_t local = number("DOMAIN_position_last", i) - first + 1;
+    const std::uint64_t halo = number("DOMAIN_halo_size_start", i);
+    if (ids[i] - 1 >= header.dimensions.size() || header.dimensions[ids[i] - 1].length != local) {
+      return Fail(Code::kInvalidArgument,
+                  "its DOMAIN_dimensions_ids do not name dimensions of the tile's size. Describe "
+                  "its tiles with --netcdf-rules");
+    }
+    tile.splits[ids[i] - 1] = {first - 1 + halo, local - halo - number("DOMAIN_halo_size_end", i),
+                               number("DOMAIN_size_global", i), halo, std::to_string(i)};
+  }
+  tile.left_out = {"ibegin",    "ni",   "jbegin",    "nj",       "name",
+                   "timeStamp", "uuid", "file_name", "TimeStamp"};
+  for (const Attribute& attribute : header.attributes) {
+    if (attribute.name.starts_with("DOMAIN_")) tile.left_out.insert(attribute.name);
+  }
+  return number.Checked(std::move(tile));
+}
+
+Result<Tile> Recognised(const Header& header, const Rule& rule, const fs::path& path) {
+  const auto has_several = [&](std::string_view name) {
+    const std::vector<std::uint64_t> counts = CountsOf(header.attributes, name);
+    return !counts.empty() && counts[0] > 1;
+  };
+  if (!rule.splits.empty()) return ByRule(header, rule);
+  if (SyncsWhileItDefines(header)) return OfMitgcm(header);
+  if (has_several("NumFilesInSet")) return OfFms(header, path);
+  if (has_several("DOMAIN_number_total")) return OfXios(header);
+  return Tile{};
+}
+
+}  // namespace
+
+Result<Tile> TileOf(const Header& header, const Rule& rule, const fs::path& path) {
+  Result<Tile> tile = Recognised(header, rule, path);
+  if (!tile) return tile;
+  if (tile->number >= tile->count || tile->count > kMaxRanks) {
+    return Fail(Code::kInvalidArgument, "it would be tile {} of {}, counting from 0", tile->number,
+                tile->count);
+  }
+  for (const auto& [id, split] : tile->splits) {
+    const Dimension& dimension = header.dimensions[id];
+    if (split.start > split.length || split.owned > split.length - split.start ||
+        split.skipped + split.owned > dimension.length) {
+      return Fail(Code::kInvalidArgument,
+                  "its {} points of {} do not fit {} from {} in a grid of {}", dimension.length,
+                  Quoted(dimension.name), split.owned, split.start, split.length);
+    }
+  }
+  tile->left_out.insert(rule.left_out.begin(), rule.left_out.end());
+  return tile;
+}
+
+bool SyncsWhileItDefines(const Header& header) {
+  return FindAttribute(header.attributes, "MITgcm_mnc_ver") != nullptr &&
+         FindAttribute(header.attributes, "tile_number") != nullptr;
+}
+
+fs::path JoinedPath(const fs::path& path) {
+  const std::string name = path.filename();
+  const std::smatch parts = NumberIn(name);
+  return parts.empty() ? path : path.parent_path() / (parts.str(1) + parts.str(3));
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,39 @@
+// Where a file lies in the whole grid. No netCDF call says so, but models' attributes do.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "layer/header.h"
+#include "settings/rules.h"
+
+namespace sluice::netcdf {
+
+// The file's indices [skipped, skipped + owned) are the whole grid's from `start`. The rest are
+// copies of what other tiles own.
+struct Split {
+  std::uint64_t start = 0;
+  std::uint64_t owned = 0;
+  std::uint64_t length = 0;  // Of the whole grid.
+  std::uint64_t skipped = 0;
+  std::string direction{};  // Cells and their edges share one.
+};
+
+struct Tile {
+  Rank number = 0;
+  std::uint32_t count = 1;
+  std::map<std::size_t, Split> splits{};  // By dimension.
+  std::set<std::string> left_out{};       // Attributes that differ from tile to tile.
+};
+
+// A file that is no tile is the only one of its grid.
+[[nodiscard]] Result<Tile> TileOf(const Header& header, const Rule& rule, const fs::path& path);
+
+// MITgcm defines, writes and syncs the variables of its first record one at a time.
+[[nodiscard]] bool SyncsWhileItDefines(const Header& header);
+
+// Without the tile's number, which is the last in the name: "state.t001.nc" gives "state.nc".
+[[nodiscard]] fs::path JoinedPath(const fs::path& path);
+
+}  // namespace sluice::netcdf

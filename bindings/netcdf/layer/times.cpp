@@ -1,0 +1,36 @@
+#include "layer/times.h"
+
+#include "layer/values.h"
+
+namespace sluice::netcdf {
+
+Time TimeOf(const Variable& variable, ByteView element) {
+  double value = 0;
+  std::ignore = Convert({element.data(), variable.dtype},
+                        {reinterpret_cast<std::byte*>(&value), DType::kFloat64}, 1);
+  return {std::bit_cast<std::uint64_t>(value), TextOf(variable.attributes, "units")};
+}
+
+std::optional<std::size_t> TimeVariableOf(const Header& header) {
+  const bool has_records = header.RecordVariables() > 0;
+  std::optional<std::size_t> best;
+  int best_signs = 0;
+  for (std::size_t id = 0; id < header.variables.size(); ++id) {
+    const Variable& each = header.variables[id];
+    if (each.has_records != has_records || each.elements() != 1 || each.dtype == DType::kText) {
+      continue;
+    }
+    const bool is_axis =
+        has_records && each.name == header.dimensions[header.record_dimension.value_or(0)].name;
+    const bool is_named = each.name == "time" || TextOf(each.attributes, "axis") == "T" ||
+                          TextOf(each.attributes, "standard_name") == "time";
+    const bool is_dated = TextOf(each.attributes, "units").find(" since ") != std::string::npos;
+    const int signs = (is_axis ? 3 : 0) + (is_named ? 2 : 0) + (is_dated ? 2 : 0);
+    if (signs <= best_signs) continue;
+    best = id;
+    best_signs = signs;
+  }
+  return best;
+}
+
+}  // namespace sluice::netcdf

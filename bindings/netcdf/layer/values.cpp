@@ -1,0 +1,169 @@
+#include "layer/values.h"
+
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <numeric>
+
+#include "base/checksum.h"
+
+namespace sluice::netcdf {
+namespace {
+
+template <class... Numbers, class Visit>
+bool VisitOneOf(DType dtype, Visit visit) {
+  return ((DTypeOf<Numbers>() == dtype && visit(Numbers{})) || ...);
+}
+
+template <class Visit>
+bool VisitNumber(DType dtype, Visit visit) {
+  return VisitOneOf<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t,
+                    std::uint32_t, std::int64_t, std::uint64_t, float, double>(dtype, visit);
+}
+
+template <class To, class From>
+bool Fits(From number) {
+  using Limits = std::numeric_limits<To>;
+  if constexpr (std::is_integral_v<From> && std::is_integral_v<To>) {
+    return std::in_range<To>(number);
+  } else if constexpr (std::is_integral_v<To>) {
+    // The greatest 64-bit integer rounds up as a double.
+    const double wide = number;
+    constexpr auto kMost = static_cast<double>(Limits::max());
+    return wide >= static_cast<double>(Limits::min()) &&
+           (sizeof(To) == 8 ? wide < kMost : wide <= kMost);
+  } else if constexpr (std::is_floating_point_v<From> && sizeof(From) > sizeof(To)) {
+    const From size = std::abs(number);
+    return !(size > Limits::max()) || size == std::numeric_limits<From>::infinity();
+  } else {
+    return true;
+  }
+}
+
+// Calls visit(first element of the variable, first element of the slab, how many) for each run of
+// elements that are neighbours in both.
+template <class Visit>
+void ForEachRun(const std::vector<std::uint64_t>& shape, Slab slab, Visit visit) {
+  const std::size_t elements = slab.elements();
+  std::size_t outer = shape.size();
+  std::size_t run = 1;
+  while (outer > 0 && slab.Stride(outer - 1) == 1) {
+    run *= slab.count[--outer];
+    if (slab.count[outer] != shape[outer]) break;
+  }
+  std::array<std::size_t, kMaxAxes> index{};
+  for (std::size_t done = 0; done < elements; done += run) {
+    std::size_t offset = 0;
+    for (std::size_t axis = 0; axis < shape.size(); ++axis) {
+      offset = offset * shape[axis] + slab.start[axis] + index[axis] * slab.Stride(axis);
+    }
+    visit(offset, done, run);
+    for (std::size_t axis = outer; axis-- > 0 && ++index[axis] == slab.count[axis];)
+      index[axis] = 0;
+  }
+}
+
+}  // namespace
+
+std::size_t Slab::elements() const {
+  return std::accumulate(count.begin(), count.end(), std::size_t{1}, std::multiplies());
+}
+
+Slab Slab::WithoutFirstAxis() const {
+  return {start.subspan(1), count.subspan(1), stride.empty() ? stride : stride.subspan(1)};
+}
+
+bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t count,
+             ByteView misfit) {
+  if (from.dtype == to.dtype) {
+    std::memcpy(to.data, from.data, count * SizeOf(to.dtype));
+    return true;
+  }
+  return VisitNumber(from.dtype, [&]<class From>(From) {
+    return VisitNumber(to.dtype, [&]<class To>(To instead) {
+      if (!misfit.empty()) std::memcpy(&instead, misfit.data(), sizeof instead);
+      const auto* const in = reinterpret_cast<const From*>(from.data);
+      auto* const out = reinterpret_cast<To*>(to.data);
+      unsigned misfits = 0;
+      for (std::size_t i = 0; i < count; ++i) {
+        const bool fits = Fits<To>(in[i]);
+        out[i] = fits ? static_cast<To>(in[i]) : instead;  // NOLINT(*-signed-char-misuse)
+        misfits |= fits ? 0U : 1U;
+      }
+      return misfits == 0;
+    });
+  });
+}
+
+std::uint64_t Values::Pattern() const {
+  if (whole_ || !touched_) return whole_ ? 1 : 0;
+  std::vector<decltype(written_)::block_type> blocks(written_.num_blocks());
+  boost::to_block_range(written_, blocks.begin());
+  return ChecksumOf(std::as_bytes(std::span(blocks)));
+}
+
+bool Values::Write(const Variable& variable, Slab slab, Memory<const std::byte> from) {
+  Allocate(variable);
+  touched_ = true;
+  whole_ = whole_ || slab.elements() == variable.elements();
+  if (!whole_) written_.resize(variable.elements());
+  const std::size_t width = SizeOf(variable.dtype);
+  const std::size_t from_width = SizeOf(from.dtype);
+  bool fits = true;
+  ForEachRun(variable.shape, slab, [&](std::size_t at, std::size_t done, std::size_t run) {
+    fits &= Convert({from.data + done * from_width, from.dtype},
+                    {&memory_[at * width], variable.dtype}, run, variable.fill);
+    if (!whole_) written_.set(at, run, true);
+  });
+  writes_ += slab.elements();
+  whole_ = whole_ || (writes_ >= variable.elements() && written_.all());
+  return fits;
+}
+
+bool Values::Read(const Variable& variable, Slab slab, Memory<std::byte> to) {
+  const ByteView all = All(variable);
+  const std::size_t width = SizeOf(variable.dtype);
+  const std::size_t to_width = SizeOf(to.dtype);
+  bool fits = true;
+  ForEachRun(variable.shape, slab, [&](std::size_t at, std::size_t done, std::size_t run) {
+    fits &= Convert({&all[at * width], variable.dtype}, {to.data + done * to_width, to.dtype}, run);
+  });
+  return fits;
+}
+
+bool Values::Has(const Variable& variable, Slab slab, Memory<const std::byte> from) {
+  Bytes held(slab.elements() * SizeOf(variable.dtype));
+  Bytes given(held.size());
+  return Read(variable, slab, {held.data(), variable.dtype}) &&
+         Convert(from, {given.data(), variable.dtype}, slab.elements()) && held == given;
+}
+
+ByteView Values::All(const Variable& variable) {
+  Allocate(variable);
+  if (!whole_ && !std::exchange(filled_, true)) {
+    const std::size_t width = variable.fill.size();
+    for (std::size_t i = 0, end = variable.elements(); i < end; ++i) {
+      if (!touched_ || !written_[i]) std::memcpy(&memory_[i * width], variable.fill.data(), width);
+    }
+  }
+  return {memory_.get(), variable.bytes()};
+}
+
+void Values::Load(const Variable& variable, ByteView all) {
+  Clear();
+  touched_ = whole_ = !std::ranges::equal(All(variable), all);
+  std::ranges::copy(all, memory_.get());
+}
+
+void Values::Clear() {
+  written_.clear();
+  writes_ = 0;
+  touched_ = whole_ = filled_ = false;
+}
+
+void Values::Allocate(const Variable& variable) {
+  // NOLINTNEXTLINE(*-avoid-c-arrays)
+  if (!memory_) memory_ = std::make_unique_for_overwrite<std::byte[]>(variable.bytes());
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,69 @@
+// One variable's values in one record, as the program writes them, piece by piece.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include <boost/dynamic_bitset.hpp>
+
+#include "layer/header.h"
+
+namespace sluice::netcdf {
+
+// The indices start + i * stride along each axis, for i below count. No strides: all are 1.
+struct Slab {
+  std::span<const std::size_t> start;
+  std::span<const std::size_t> count;
+  std::span<const std::ptrdiff_t> stride{};
+
+  [[nodiscard]] std::size_t Stride(std::size_t axis) const {
+    return stride.empty() ? 1 : static_cast<std::size_t>(stride[axis]);
+  }
+  [[nodiscard]] std::size_t elements() const;
+  [[nodiscard]] Slab WithoutFirstAxis() const;
+};
+
+// The program's memory for a slab, which is packed.
+template <class Byte>
+struct Memory {
+  Byte* data;
+  DType dtype;
+};
+
+// As a cast would. Gives false if some number does not fit. That one becomes `misfit`, or 0.
+[[nodiscard]] bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t count,
+                           ByteView misfit = {});
+
+// Every call takes the same variable. Its slabs must lie within that.
+class Values {
+ public:
+  [[nodiscard]] bool touched() const { return touched_; }
+  [[nodiscard]] bool whole() const { return whole_; }
+  // Tells apart which elements have been written.
+  [[nodiscard]] std::uint64_t Pattern() const;
+
+  // These give false if some number is out of the other type's range.
+  [[nodiscard]] bool Write(const Variable& variable, Slab slab, Memory<const std::byte> from);
+  [[nodiscard]] bool Read(const Variable& variable, Slab slab, Memory<std::byte> to);
+  // Whether Write would leave every byte as it is.
+  [[nodiscard]] bool Has(const Variable& variable, Slab slab, Memory<const std::byte> from);
+
+  // All elements, with the fill value for those that are not written. They stay where they are.
+  [[nodiscard]] ByteView All(const Variable& variable);
+  // Takes all elements. If they are only the fill value, they count as not written.
+  void Load(const Variable& variable, ByteView all);
+  // Keeps its memory for the next record.
+  void Clear();
+
+ private:
+  void Allocate(const Variable& variable);
+
+  std::unique_ptr<std::byte[]> memory_;  // NOLINT(*-avoid-c-arrays): it is not initialised.
+  boost::dynamic_bitset<> written_;      // Only while it is written in part.
+  std::uint64_t writes_ = 0;             // Elements, counting repeats.
+  bool touched_ = false;
+  bool whole_ = false;
+  bool filled_ = false;
+};
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,103 @@
+// libsluice_netcdf.so: stands before the calls that create or open a file. It comes into every
+// process of a launch, so it needs only the C library, and loads the layer when it is first called.
+//
+// It is not linked to netCDF. One build then serves every release, and one that Python has loaded
+// for a module alone.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <link.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+
+#include "entry.h"
+
+enum { kSystemFailure = -68 };  // NC_EIO
+
+static sluice_netcdf_entry* enter;
+// While the layer runs, what it calls goes straight to that library, and so do the library's own
+// calls.
+static _Thread_local void* busy_with;
+
+static void LoadLayer(void) {
+  Dl_info self;
+  char path[4096];
+  if (dladdr(&enter, &self) == 0) return;
+  const char* const slash = strrchr(self.dli_fname, '/');
+  const int folder = slash != NULL ? (int)(slash + 1 - self.dli_fname) : 0;
+  snprintf(path, sizeof path, "%.*ssluice/netcdf_layer.so", folder, self.dli_fname);
+  void* const layer = dlopen(path, RTLD_NOW | RTLD_LOCAL);
+  if (layer != NULL) enter = (sluice_netcdf_entry*)dlsym(layer, "sluice_netcdf_enter");
+  if (enter == NULL) fprintf(stderr, "sluice: %s\n", dlerror());
+}
+
+static void* LibraryAt(const void* address) {
+  Dl_info found;
+  return dladdr(address, &found) != 0 ? dlopen(found.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
+}
+
+static void* OtherThanOurs(void* library, const char* name) {
+  void* const function = library != NULL ? dlsym(library, name) : NULL;
+  Dl_info found;
+  Dl_info self;
+  const int is_other = function != NULL && dladdr(function, &found) != 0 &&
+                       dladdr(&enter, &self) != 0 && found.dli_fbase != self.dli_fbase;
+  return is_other ? function : NULL;
+}
+
+// The function that the caller would have reached without this library.
+static void* Real(const char* name, const void* caller) {
+  void* function = OtherThanOurs(busy_with, name);
+  if (function == NULL) function = dlsym(RTLD_NEXT, name);
+  if (function == NULL) function = OtherThanOurs(LibraryAt(caller), name);
+  // A foreign-function library, or a tail call, hides the caller.
+  for (struct link_map* each = _r_debug.r_map; function == NULL && each; each = each->l_next) {
+    function = OtherThanOurs(dlopen(each->l_name, RTLD_LAZY | RTLD_NOLOAD), name);
+  }
+  return function;
+}
+
+// Gives the layer's answer, or kSluiceNetcdfNotOurs.
+static int Offer(const void* real, struct sluice_netcdf_call call) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  if (real == NULL) return kSystemFailure;
+  if (busy_with != NULL || call.path == NULL) return kSluiceNetcdfNotOurs;
+  pthread_once(&once, LoadLayer);
+  if (enter == NULL) return kSystemFailure;
+  call.library = busy_with = LibraryAt(real);
+  const int status = enter(&call);
+  busy_with = NULL;
+  return status;
+}
+
+#define STAND_BEFORE(name, verb, parameters, arguments)                                      \
+  __attribute__((visibility("default"))) int name parameters {                               \
+    __typeof__(&name) real = Real(#name, __builtin_return_address(0));                       \
+    const int status = Offer(real, (struct sluice_netcdf_call){verb, path, mode, id, NULL}); \
+    return status != kSluiceNetcdfNotOurs ? status : real arguments;                         \
+  }
+
+// MPI's handles are integers or pointers, and both travel in the same registers.
+typedef void* Handle;
+
+// clang-format off
+STAND_BEFORE(nc_create, kSluiceNetcdfCreate, (const char* path, int mode, int* id), (path, mode, id))
+STAND_BEFORE(nc__create, kSluiceNetcdfCreate,
+             (const char* path, int mode, size_t size, size_t* hint, int* id),
+             (path, mode, size, hint, id))
+STAND_BEFORE(nc_open, kSluiceNetcdfOpen, (const char* path, int mode, int* id), (path, mode, id))
+STAND_BEFORE(nc__open, kSluiceNetcdfOpen, (const char* path, int mode, size_t* hint, int* id),
+             (path, mode, hint, id))
+STAND_BEFORE(nc_create_par, kSluiceNetcdfCreateTogether,
+             (const char* path, int mode, Handle ranks, Handle hints, int* id),
+             (path, mode, ranks, hints, id))
+STAND_BEFORE(nc_open_par, kSluiceNetcdfOpenTogether,
+             (const char* path, int mode, Handle ranks, Handle hints, int* id),
+             (path, mode, ranks, hints, id))
+STAND_BEFORE(ncmpi_create, kSluiceNetcdfCreateTogether,
+             (Handle ranks, const char* path, int mode, Handle hints, int* id),
+             (ranks, path, mode, hints, id))
+STAND_BEFORE(ncmpi_open, kSluiceNetcdfOpenTogether,
+             (Handle ranks, const char* path, int mode, Handle hints, int* id),
+             (ranks, path, mode, hints, id))
+// clang-format on

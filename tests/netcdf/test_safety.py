@@ -1,0 +1,224 @@
+"""What `sluice run --netcdf` promises about the only copy of a model's results."""
+
+import re
+import shlex
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+import xarray
+from harness import run
+from launching import launch, model, series, steps_of, stream_of
+
+import sluice
+from support import read_all, running_cluster, wait_until
+
+pytest_plugins = ["launch_fixtures"]
+
+KILLED = 128 + signal.SIGKILL
+ARCHIVE = ("--archive", "out")
+
+
+def archived(name: str = "time") -> list[float]:
+    values = xarray.open_zarr("out/his.zarr", decode_times=False)[name].values
+    return [float(each) for each in values.reshape(len(values), -1)[:, 0]]
+
+
+def test_someone_must_be_due_to_read(client: sluice.Client) -> None:
+    assert "nobody is due to read" in launch(model("leg([1])"), readers=[], exits=1)
+    client.subscribe(stream_of(), "monitor", max_lag=1)
+    assert "nobody is due to read" in launch(model("leg([1])"), readers=[], exits=1)
+    assert not Path("his.nc").exists()
+    client.subscribe(stream_of(), "maps")
+    launch(model("leg([1])"), readers=[])
+    assert read_all(client.reader(stream_of(), "maps"), "time") == [1]
+
+
+def test_namesakes_in_two_folders(client: sluice.Client) -> None:
+    launch(model("os.mkdir('a'); leg([1, 2]); leg([1], 'a/his.nc')"))
+    assert (series(client), series(client, stream=stream_of("a/his.nc"))) == ([1, 2], [1])
+
+
+def test_a_record_travels_with_no_sync_and_sigterm_reaches_the_model(client: sluice.Client) -> None:
+    command = model("file = create(); write(file, 0, 1); write(file, 1, 2, 'u'); signal.pause()")
+    words = ["sluice", "run", "--netcdf", "his.nc", "--consumers", "a", "--", *map(str, command)]
+    with subprocess.Popen(words) as running:
+        try:
+            wait_until(lambda: series(client) == [1])
+            # The open record is not even declared, so it makes nobody late.
+            assert [b.step for b in client.status().buffers if b.stream == stream_of()] == [0]
+        finally:
+            running.terminate()
+    assert running.returncode == 128 + signal.SIGTERM
+
+
+def test_a_crash_keeps_what_was_synced_and_delivers_no_part(client: sluice.Client) -> None:
+    program = "f = create(); write(f, 0, 1); write(f, 1, 2); write(f, 2, 3, 'u'); f.sync(); crash()"
+    assert "was open" in launch(model(program), *ARCHIVE, exits=KILLED)
+    assert series(client) == archived() == [1, 2]
+    assert not next(each for each in client.status().streams if each.name == stream_of()).closed
+
+
+@pytest.mark.parametrize(
+    ("rule", "saved"), [("whole", []), ("sync", [1, 2]), ("next", [1]), ("close", [])]
+)
+def test_rules_for_a_variable_that_never_comes(
+    client: sluice.Client, rule: str, saved: list[int]
+) -> None:
+    program = "f = create(); write(f, 0, 1, 'u'); f.sync(); write(f, 1, 2, 'u'); f.sync(); crash()"
+    launch(model(program), rules=f"complete = {rule}", exits=KILLED)
+    assert series(client) == saved
+
+
+@pytest.mark.parametrize(
+    ("call", "why"),
+    [
+        ("file['u'][0] = 7", "was complete and has left"),
+        ("file['depth'][...] = 7", "other values after a step has carried it"),
+    ],
+)
+def test_a_refused_write_fails_the_launch_though_ignored(
+    client: sluice.Client, call: str, why: str
+) -> None:
+    program = f"""
+    with create() as file:
+        write(file, 0, 1)
+        file["depth"][...], file["time"][0] = 5, 1  # Equal repeats.
+        try: {call}
+        except RuntimeError: write(file, 1, 2)
+    """
+    assert why in launch(model(program), exits=1)
+    assert (series(client, "u"), series(client, "depth")) == ([1, 2], [5, 5])
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize(
+    ("call", "why"),
+    [
+        ("file.createGroup('g')", "cannot carry groups"),
+        ("file.createDimension('n', None)", "a second unlimited dimension"),
+        ("file.createVariable('s', str, 'x')", "neither of numbers nor of char"),
+        ("file.createVariable('s', 'f4', ('x', 'time'))", "elsewhere than first"),
+        ("file.createVLType('i4', 'list')", "the types that users define"),
+        ("write(file, 0, 1); file['u'][0]", "must be read from there"),
+        ("write(file, 0, 1, 'u'); write(file, 1, 2); file.sync()", "lacks some of 'v'"),
+        ("write(file, 0, 1); file.title = 'late'; file.close()", "changed its attributes"),
+        ("write(file, 0, 1, 'u'); os._exit(0)", "was open when its program ended"),
+    ],
+)
+def test_what_cannot_be_honoured_says_why(call: str, why: str) -> None:
+    assert why in launch(model(f"file = create(format='NETCDF4'); {call}"), exits=1)
+
+
+def test_the_last_record_can_wait_for_attributes(client: sluice.Client) -> None:
+    program = "file = create(); write(file, 0, 1); file.title = 'late'; file.close()"
+    launch(model(program), rules="complete = next")
+    assert steps_of(client, stream_of())[0].attrs["title"] == "late"
+
+
+def test_a_next_leg_continues_and_a_repeat_is_refused(client: sluice.Client) -> None:
+    launch(model("leg([1, 2])"), *ARCHIVE)
+    Path("his.nc").rename("first.nc")
+    launch(model("leg([3, 4], depth=6)"), *ARCHIVE)
+    assert series(client, "depth") == [5, 5, 6, 6]
+
+    said = launch(model("leg([2, 2.5])"), *ARCHIVE, exits=1)
+    assert series(client) == archived() == [1, 2, 3, 4]
+    rewind = re.findall("sluice rewind .*", said)[0]
+    assert rewind.endswith(" 1")
+    run(*shlex.split(rewind))
+    launch(model("leg([2, 2.5])"), *ARCHIVE)
+    assert series(client) == archived() == [1, 2, 2.5]
+
+
+def test_a_folder_that_was_wiped_discards_nothing(client: sluice.Client) -> None:
+    launch(model("leg([1, 2])"))
+    run("rm", "-r", "his.nc", ".sluice-netcdf")
+    assert "times are not known" in launch(model("leg([3])"), exits=1)
+    assert series(client) == [1, 2]
+
+
+@pytest.mark.usefixtures("client")
+def test_the_next_job_has_a_new_cluster(tmp_path: Path) -> None:
+    launch(model("leg([1, 2])"), readers=ARCHIVE)
+    with running_cluster(tmp_path / "next") as cluster:
+        options = (*ARCHIVE, "--cluster", str(cluster))
+        assert "has reached the time 2" in launch(model("leg([1])"), readers=options, exits=1)
+        launch(model("leg([3])"), readers=options)
+    assert archived() == [1, 2, 3]
+
+
+RESTART = """
+with netCDF4.Dataset("his.nc", "a") as file:
+    assert list(file["time"][:]) == [1, 2, 3] and file["depth"][...] == 5
+    %s
+"""
+
+
+def test_a_restart_that_overwrites_is_a_rewind(client: sluice.Client) -> None:
+    program = "f = create(); [write(f, n, n + 1) for n in range(3)]; f.sync(); crash()"
+    launch(model(program), *ARCHIVE, exits=KILLED)
+    launch(model(RESTART % "write(file, 1, 20); write(file, 2, 30); write(file, 3, 40)"), *ARCHIVE)
+    assert series(client, "u") == archived("u") == [1, 20, 30, 40]
+    assert series(client, "depth") == [5] * 4
+
+
+@pytest.mark.parametrize(
+    ("call", "why"),
+    [("file['u'][1] = 7", "only part of record 1"), ("write(file, 4, 9)", "has only 3 of them")],
+)
+def test_a_change_that_is_no_restart_discards_nothing(
+    client: sluice.Client, call: str, why: str
+) -> None:
+    launch(model("leg([1, 2, 3])"))
+    assert why in launch(model(RESTART % call), exits=1)
+    assert series(client, "u") == [1, 2, 3]
+
+
+def test_a_copied_stub_cannot_rewind_its_original(client: sluice.Client) -> None:
+    launch(model("leg([1, 2, 3])"))
+    program = "os.system('mkdir b; cp his.nc b'); os.chdir('b')" + RESTART % "write(file, 1, 7)"
+    assert "moved or copied stub" in launch(model(program), exits=1)
+    assert series(client) == [1, 2, 3]
+
+
+def test_dated_files_continue_one_stream(client: sluice.Client) -> None:
+    rules = f"stream = {stream_of()}"
+    launch(model("leg([1, 2], 'his_1.nc'); leg([3, 4], 'his_2.nc')"), rules=rules)
+    launch(model("leg([5], 'his_3.nc')"), rules=rules)
+    assert series(client) == [1, 2, 3, 4, 5]
+    restart = "with netCDF4.Dataset('his_2.nc', 'a') as f: write(f, 1, 4.5)\nleg([6], 'his_3.nc')"
+    launch(model(restart), rules=rules)
+    assert series(client) == [1, 2, 3, 4.5, 6]
+
+
+@pytest.mark.usefixtures("client")
+def test_no_match_and_escapes_are_reported() -> None:
+    assert "no file that matches 'his*.nc'" in launch(model("leg([1], 'avg.nc')"), exits=1)
+    assert "his.nc' is a real file" in launch(
+        ["env", "-u", "LD_PRELOAD", *model("leg([1])")], exits=1
+    )
+
+
+def test_an_archive_that_fails_leaves_the_steps(client: sluice.Client) -> None:
+    Path("out").mkdir()
+    Path("out/his.zarr").write_text("in the way")
+    said = launch(model("leg([1, 2])"), readers=ARCHIVE, exits=1)
+    assert series(client) == [1, 2]
+    Path("out/his.zarr").unlink()
+    run(*shlex.split(re.findall("waits in the cluster for: (.*)", said)[0]))
+    assert archived() == [1, 2]
+
+
+@pytest.mark.usefixtures("client")
+def test_options_for_the_archive() -> None:
+    launch(model("leg([1, 2, 3, 4])"), "--archive-options", "--mean 2", readers=ARCHIVE)
+    assert archived("u") == [1.5, 3.5]
+
+
+@pytest.mark.usefixtures("client")
+def test_mistakes_in_the_command() -> None:
+    assert "line 2" in launch(["true"], rules="complete = soon", exits=2)
+    assert "GROUP:RANKS" in launch(["true"], readers=["--consumers", "maps:many"], exits=2)
+    launch(["no-such-model"], exits=127)

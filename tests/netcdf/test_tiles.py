@@ -1,0 +1,120 @@
+"""A file for each tile, with the attributes that each model gives it."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from launching import launch, model, steps_of, stream_of
+
+import sluice
+
+pytest_plugins = ["launch_fixtures"]
+
+# Four processes write a grid of 6 by 8 cells. `u` lies on the edges, if the model has them.
+TILES = """
+def tile(kind, number, times, reopens_at=None):
+    top, left = number // 2 * 3, number % 2 * 4
+    names = {"mitgcm": f"his.t{number + 1:03}.nc", "fms": f"his.nc.{number:04}"}
+    name = names.get(kind, f"his_{number:04}.nc")
+    x, y, edges = ("X", "Y", "Xp1") if kind in ("mitgcm", "fms") else ("X", "Y", "X")
+    halo = int(kind == "xios")
+    places = {
+        x: np.arange(left - halo * (left > 0), left + 4 + halo * (left == 0)),
+        y: np.arange(top, top + 3),
+        "Xp1": np.arange(left, left + 5),
+    }
+    file = netCDF4.Dataset(name, "w" if reopens_at is None else "a")
+    def put(name, dims, index, values):
+        if name not in file.variables:
+            file.createVariable(name, "f8", dims)
+        file[name][index] = values
+        if kind == "mitgcm":
+            file.sync()
+    if reopens_at is None:
+        file.setncatts({
+            "mitgcm": dict(
+                MITgcm_mnc_ver=0.9, tile_number=number + 1, bi=number, sNx=4, sNy=3, Nx=8, Ny=6
+            ),
+            "fms": dict(NumFilesInSet=4, filename=name),
+            "xios": dict(
+                DOMAIN_number_total=4, DOMAIN_number=number, DOMAIN_dimensions_ids=[1, 2],
+                DOMAIN_size_global=[8, 6], DOMAIN_position_first=[places[x][0] + 1, top + 1],
+                DOMAIN_position_last=[places[x][-1] + 1, top + 3], uuid=name,
+                DOMAIN_halo_size_start=[int(left > 0), 0], DOMAIN_halo_size_end=[int(left == 0), 0],
+            ),
+            "other": dict(me=number + 1, i0=left + 1, j0=top + 1, width=8, host=name),
+        }[kind])
+        for dim in dict.fromkeys([x, y, edges]):
+            file.createDimension(dim, len(places[dim]))
+            put(dim, dim, ..., places[dim])
+            if kind == "fms":
+                length = {x: 8, y: 6, edges: 9}[dim]
+                file[dim].axis = dim[0]
+                file[dim].domain_decomposition = [1, length, *(places[dim][[0, -1]] + 1)]
+        file.createDimension("T", None)
+    for record, time in enumerate(times, reopens_at or 0):
+        put("T", "T", record, time)
+        for name, dim in ("t", x), ("u", edges):
+            put(name, ("T", y, dim), record, 100 * time + 10 * places[y][:, None] + places[dim])
+    file.close()
+
+def tiles(*arguments):
+    for number in range(4):
+        if os.fork() == 0:
+            tile(arguments[0], number, *arguments[1:])
+            sys.exit()
+    sys.exit(any([os.wait()[1] for _ in range(4)]))
+"""
+RULES = "tile = me\ntiles = 4\nsplit X = i0 width\nsplit Y = j0 6\ncount_from = 1\nleave_out = host"
+
+
+def assert_joined(client: sluice.Client, times: list[int], edges: int = 9) -> None:
+    steps = steps_of(client, stream_of())
+    assert [float(step["T"][...]) for step in steps] == times
+    for time, step in zip(times, steps, strict=True):
+        np.testing.assert_array_equal(step["X"], np.arange(8))
+        np.testing.assert_array_equal(step["Y"], np.arange(6))
+        for name, width in ("t", 8), ("u", edges):
+            wanted = 100 * time + 10 * np.arange(6)[:, None] + np.arange(width)
+            np.testing.assert_array_equal(step[name], wanted)
+
+
+@pytest.mark.parametrize("kind", ["mitgcm", "fms", "xios", "other"])
+def test_tiles_are_joined(client: sluice.Client, kind: str) -> None:
+    rules = RULES if kind == "other" else ""
+    launch(model(f"{TILES}tiles({kind!r}, [1, 2, 3])"), pattern="his*", rules=rules)
+    assert_joined(client, [1, 2, 3], 9 if kind in ("mitgcm", "fms") else 8)
+
+
+def test_legs_and_restarts(client: sluice.Client) -> None:
+    def leg(arguments: str, exits: int = 0) -> str:
+        return launch(model(f"{TILES}tiles('mitgcm', {arguments})"), exits=exits)
+
+    leg("[1, 2]")
+    leg("[3, 4, 5]")
+    leg("[7, 8, 9], 1")
+    assert_joined(client, [1, 2, 3, 7, 8, 9])
+    assert [each.attempt for each in client.status().streams if each.name == stream_of()] == [1]
+    assert "sluice rewind" in leg("[8]", exits=1)
+    assert_joined(client, [1, 2, 3, 7, 8, 9])
+
+
+def test_a_tile_that_falls_behind_in_a_crash(client: sluice.Client) -> None:
+    first = "for n in range(4): tile('fms', n, [1, 2][: 2 if n else 1])"
+    launch(model(f"{TILES}{first}\ncrash()"), pattern="his*", exits=137)
+    assert_joined(client, [1])
+    launch(model(f"{TILES}tiles('fms', [5, 6], 1)"), pattern="his*")
+    assert_joined(client, [1, 5, 6])
+
+
+@pytest.mark.usefixtures("client")
+def test_a_missing_tile_is_reported() -> None:
+    program = model(f"{TILES}for n in range(3): tile('fms', n, [1])")
+    assert "3" in launch(program, pattern="his*", exits=1).split("lacks tile")[1]
+    assert Path("his.nc.0000").exists()
+
+
+@pytest.mark.usefixtures("client")
+def test_tiles_that_disagree_on_the_time() -> None:
+    program = model(f"{TILES}for n in range(4): tile('fms', n, [n])")
+    assert "'T'" in launch(program, pattern="his*", exits=1)
