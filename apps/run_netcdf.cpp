@@ -187,7 +187,13 @@ class Attendant {
     Child& archive = *stream.archive;
     bool has_caught_up = false;
     while (!archive.ExitCode()) {
-      has_caught_up = has_caught_up || (!stream_has_ended && HasCaughtUp(name));
+      if (!has_caught_up && !stream_has_ended && HasCaughtUp(name)) {
+        has_caught_up = true;
+        Say(
+            fmt::format("sluice: {} stays open for a restart. Its archive has every complete step, "
+                        "and is stopped",
+                        Quoted(name)));
+      }
       if (has_caught_up || is_interrupted_) archive.Signal(SIGTERM);
       const std::optional<Signalled> signal = AwaitSignal(kLookEvery);
       is_interrupted_ |= signal && signal->number != SIGUSR1 && signal->number != SIGUSR2;

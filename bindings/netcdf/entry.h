@@ -2,19 +2,21 @@
 #pragma once
 
 // NOLINTBEGIN(modernize-*, readability-identifier-naming, performance-enum-size): it is C
-enum sluice_netcdf_verb {
-  kSluiceNetcdfCreate,
-  kSluiceNetcdfOpen,
-  kSluiceNetcdfCreateTogether,  // By the ranks of a communicator.
-  kSluiceNetcdfOpenTogether,
-};
+#include <stdbool.h>
+#include <stdint.h>
+
+enum sluice_netcdf_route { kSluiceNetcdfAlone, kSluiceNetcdfParallel, kSluiceNetcdfPnetcdf };
 
 struct sluice_netcdf_call {
-  enum sluice_netcdf_verb verb;
+  enum sluice_netcdf_route route;
+  bool creates;
   const char* path;
   int mode;
   int* id;
-  void* library;  // From dlopen: the one that the program meant to call.
+  uintptr_t ranks;  // MPI's communicator and info, unless it is alone.
+  uintptr_t hints;
+  void* function;  // The one that the program meant to call,
+  void* library;   // and its library, from dlopen.
 };
 
 enum { kSluiceNetcdfNotOurs = -1000000 };

@@ -58,46 +58,46 @@ static void* Real(const char* name, const void* caller) {
 }
 
 // Gives the layer's answer, or kSluiceNetcdfNotOurs.
-static int Offer(const void* real, struct sluice_netcdf_call call) {
+static int Offer(void* real, struct sluice_netcdf_call call) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   if (real == NULL) return kSystemFailure;
   if (busy_with != NULL || call.path == NULL) return kSluiceNetcdfNotOurs;
   pthread_once(&once, LoadLayer);
   if (enter == NULL) return kSystemFailure;
+  call.function = real;
   call.library = busy_with = LibraryAt(real);
   const int status = enter(&call);
   busy_with = NULL;
   return status;
 }
 
-#define STAND_BEFORE(name, verb, parameters, arguments)                                      \
-  __attribute__((visibility("default"))) int name parameters {                               \
-    __typeof__(&name) real = Real(#name, __builtin_return_address(0));                       \
-    const int status = Offer(real, (struct sluice_netcdf_call){verb, path, mode, id, NULL}); \
-    return status != kSluiceNetcdfNotOurs ? status : real arguments;                         \
+// clang-format off
+#define STAND_BEFORE(name, route, creates, ranks, hints, parameters, arguments)                    \
+  __attribute__((visibility("default"))) int name parameters {                                     \
+    __typeof__(&name) real = Real(#name, __builtin_return_address(0));                             \
+    const int status = Offer(real, (struct sluice_netcdf_call){                                    \
+        kSluiceNetcdf##route, creates, path, mode, id, ranks, hints, NULL, NULL});                 \
+    return status != kSluiceNetcdfNotOurs ? status : real arguments;                               \
   }
 
-// MPI's handles are integers or pointers, and both travel in the same registers.
-typedef void* Handle;
-
-// clang-format off
-STAND_BEFORE(nc_create, kSluiceNetcdfCreate, (const char* path, int mode, int* id), (path, mode, id))
-STAND_BEFORE(nc__create, kSluiceNetcdfCreate,
+STAND_BEFORE(nc_create, Alone, true, 0, 0, (const char* path, int mode, int* id), (path, mode, id))
+STAND_BEFORE(nc_open, Alone, false, 0, 0, (const char* path, int mode, int* id), (path, mode, id))
+STAND_BEFORE(nc__create, Alone, true, 0, 0,
              (const char* path, int mode, size_t size, size_t* hint, int* id),
              (path, mode, size, hint, id))
-STAND_BEFORE(nc_open, kSluiceNetcdfOpen, (const char* path, int mode, int* id), (path, mode, id))
-STAND_BEFORE(nc__open, kSluiceNetcdfOpen, (const char* path, int mode, size_t* hint, int* id),
-             (path, mode, hint, id))
-STAND_BEFORE(nc_create_par, kSluiceNetcdfCreateTogether,
-             (const char* path, int mode, Handle ranks, Handle hints, int* id),
+STAND_BEFORE(nc__open, Alone, false, 0, 0,
+             (const char* path, int mode, size_t* hint, int* id), (path, mode, hint, id))
+// MPI's handles are integers or pointers, and both are passed in the same way.
+STAND_BEFORE(nc_create_par, Parallel, true, ranks, hints,
+             (const char* path, int mode, uintptr_t ranks, uintptr_t hints, int* id),
              (path, mode, ranks, hints, id))
-STAND_BEFORE(nc_open_par, kSluiceNetcdfOpenTogether,
-             (const char* path, int mode, Handle ranks, Handle hints, int* id),
+STAND_BEFORE(nc_open_par, Parallel, false, ranks, hints,
+             (const char* path, int mode, uintptr_t ranks, uintptr_t hints, int* id),
              (path, mode, ranks, hints, id))
-STAND_BEFORE(ncmpi_create, kSluiceNetcdfCreateTogether,
-             (Handle ranks, const char* path, int mode, Handle hints, int* id),
+STAND_BEFORE(ncmpi_create, Pnetcdf, true, ranks, hints,
+             (uintptr_t ranks, const char* path, int mode, uintptr_t hints, int* id),
              (ranks, path, mode, hints, id))
-STAND_BEFORE(ncmpi_open, kSluiceNetcdfOpenTogether,
-             (Handle ranks, const char* path, int mode, Handle hints, int* id),
+STAND_BEFORE(ncmpi_open, Pnetcdf, false, ranks, hints,
+             (uintptr_t ranks, const char* path, int mode, uintptr_t hints, int* id),
              (ranks, path, mode, hints, id))
 // clang-format on

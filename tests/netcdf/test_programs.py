@@ -1,7 +1,6 @@
 """Programs that know only netCDF."""
 
 import shlex
-import sys
 from pathlib import Path
 
 import netCDF4
@@ -126,5 +125,36 @@ def test_a_forked_child_writes_its_own_file(client: sluice.Client) -> None:
         os.wait()
         write(file, 1, 2)
     """
-    launch([sys.executable, *model(program)[1:]])
+    launch(model(program))
     assert (series(client), series(client, stream=stream_of("his-child.nc"))) == ([1, 2], [5])
+
+
+def test_a_file_that_is_closed_before_it_has_record_variables(client: sluice.Client) -> None:
+    program = """
+    with netCDF4.Dataset("his.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createVariable("depth", "f8")[...] = 5
+    with netCDF4.Dataset("his.nc", "a") as file:
+        file.createVariable("time", "f8", "time")[:] = [1, 2]
+    """
+    assert_as_its_own_file(client, *model(program))
+
+
+def test_a_file_that_is_closed_as_the_program_exits(client: sluice.Client) -> None:
+    Path("late.c").write_text("""
+    #include <netcdf.h>
+    #include <stdlib.h>
+    int file, dims[2], u;
+    static void Close(void) { nc_close(file); }
+    int main(void) {
+      atexit(Close);
+      nc_create("his.nc", 0, &file);
+      nc_def_dim(file, "time", NC_UNLIMITED, &dims[0]);
+      nc_def_dim(file, "x", 2, &dims[1]);
+      nc_def_var(file, "u", NC_INT, 2, dims, &u);
+      nc_enddef(file);
+      for (int i = 0; i < 3; ++i) nc_put_var1_int(file, u, (size_t[]){i / 2, i % 2}, &i);
+    }
+    """)
+    run("cc", "late.c", "-o", "late", "-lnetcdf")
+    assert_as_its_own_file(client, Path("late").resolve())

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "format/format.h"
+#include "format/pnetcdf.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -18,16 +19,43 @@ std::atomic<pid_t> diverting_process = 0;
 void AtExit(int exit_code, void* /*unused*/) {
   if (diverting_process.exchange(0) != ::getpid()) return;
   const std::scoped_lock lock(Turn());
-  AbandonOpenFiles();
+  AbandonNetcdfFiles();
+  AbandonPnetcdfFiles();
   if (const Result<Process*> process = Process::This(); process && *process != nullptr) {
     (*process)->End(exit_code == 0);
   }
 }
 
+// As netCDF's status, or 0.
+int ObstacleTo(const Opening& opening) {
+  if (opening.place.access() != Place::Access::kCreate) return NC_NOERR;
+  const fs::path path = opening.place.stub().path;
+  const auto for_any = [&](bool holds) {
+    return opening.team ? opening.team->FirstThat(holds).has_value() : holds;
+  };
+  std::error_code error;
+  if (for_any((opening.mode & NC_NOCLOBBER) != 0 && fs::exists(path, error))) return NC_EEXIST;
+  return for_any(!fs::exists(path.parent_path(), error)) ? ENOENT : NC_NOERR;
+}
+
+int Divert(const sluice_netcdf_call& call, Place place) {
+  Opening opening{call, call.mode, std::move(place)};
+  if (call.route == kSluiceNetcdfAlone) {
+    opening.mode &= ~(NC_DISKLESS | NC_PERSIST);
+  } else {
+    Result<std::unique_ptr<Team>> team = Team::Of(call.library, call.ranks);
+    if (!team) return Failed(opening.place, team.error());
+    opening.team = std::move(*team);
+  }
+  if (const int status = ObstacleTo(opening); status != NC_NOERR) return status;
+  if (const Status ready = opening.place.Prepare(opening.team.get()); !ready) {
+    return Failed(opening.place, ready.error());
+  }
+  return (call.route == kSluiceNetcdfPnetcdf ? DivertPnetcdf : DivertNetcdf)(std::move(opening));
+}
+
 int Enter(const sluice_netcdf_call& call) {
-  const bool creates = call.verb == kSluiceNetcdfCreate || call.verb == kSluiceNetcdfCreateTogether;
-  const bool is_parallel = call.verb != kSluiceNetcdfCreate && call.verb != kSluiceNetcdfOpen;
-  if (!is_parallel && (call.mode & (NC_DISKLESS | NC_INMEMORY)) != 0 &&
+  if (call.route == kSluiceNetcdfAlone && (call.mode & (NC_DISKLESS | NC_INMEMORY)) != 0 &&
       (call.mode & NC_PERSIST) == 0) {
     return kSluiceNetcdfNotOurs;
   }
@@ -36,21 +64,13 @@ int Enter(const sluice_netcdf_call& call) {
   if (!process) return Failed(call.path, process.error());
   if (*process == nullptr) return kSluiceNetcdfNotOurs;
 
-  const auto access = creates                       ? Place::Access::kCreate
+  const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange
                                                     : Place::Access::kRead;
   Result<std::optional<Place>> place = Place::Of(**process, AbsolutePathOf(call.path), access);
   if (!place) return Failed(call.path, place.error());
   if (!*place) return kSluiceNetcdfNotOurs;
-  if (is_parallel) {
-    const std::string why =
-        "Sluice cannot yet carry a file that several ranks share. Have the model write through one "
-        "rank, or a file for each tile, or give a pattern that leaves this file out";
-    (*place)->Tell("start", Remark::Weight::kFailure, "failed: " + why);
-    return Failed(call.path, {Code::kInvalidArgument, why});
-  }
-  const int status =
-      Divert(call.library, std::move(**place), call.mode & ~(NC_DISKLESS | NC_PERSIST), call.id);
+  const int status = Divert(call, std::move(**place));
   if (diverting_process.exchange(::getpid()) == 0) ::on_exit(AtExit, nullptr);
   return status;
 }

@@ -7,7 +7,8 @@ namespace sluice::netcdf {
 namespace {
 
 struct Diverted {
-  Diverted(const RealFile& skeleton, Place place) : real(skeleton), file(std::move(place), real) {}
+  Diverted(const RealFile& skeleton, Opening& opening)
+      : real(skeleton), file(std::move(opening.place), real, std::move(opening.team)) {}
 
   // Whether the real file gets every value too.
   [[nodiscard]] bool IsKept() const { return file.place().stub().is_beside_file; }
@@ -21,6 +22,7 @@ struct Diverted {
 
   RealFile real;
   File file;
+  std::set<int> collective{};  // Variables that all ranks write together.
 };
 
 struct Format {
@@ -184,29 +186,57 @@ int Transfer(Diverted& open, const Access& access, std::size_t records, Move mov
   return *fit ? NC_NOERR : NC_ERANGE;
 }
 
+// Whether the skeleton has that variable's values. Its calls may then be collective.
+bool IsInSkeleton(Diverted& open, int variable) {
+  if (open.file.team() == nullptr || EnterDataMode(open) != NC_NOERR || !open.file.Refresh())
+    return false;
+  const std::vector<Variable>& variables = open.file.header().variables;
+  const auto id = static_cast<std::size_t>(variable);
+  return id < variables.size() && !variables[id].has_records;
+}
+
 int PutSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
             const std::ptrdiff_t* stride, const void* data, nc_type type) {
   return With(id, [&](Diverted& open) {
+    const auto put_real = [&, &calls = open.real.calls()] {
+      return stride != nullptr
+                 ? calls.put_vars(open.real.id(), variable, start, count, stride, data, type)
+                 : calls.put_vara(open.real.id(), variable, start, count, data, type);
+    };
     if (open.file.place().access() == Place::Access::kRead) return NC_EPERM;
+    if (IsInSkeleton(open, variable)) {
+      open.file.NoteFixedWrite();
+      return put_real();
+    }
     const int status = Transfer(
         open, {variable, start, count, stride, type}, UINT32_MAX,
         [&](std::size_t place, Slab slab, DType dtype) {
           return open.file.Write(place, slab, {static_cast<const std::byte*>(data), dtype});
         });
-    if (!open.IsKept()) return status;
-    const NC_Dispatch& calls = open.real.calls();
-    const int kept =
-        stride != nullptr
-            ? calls.put_vars(open.real.id(), variable, start, count, stride, data, type)
-            : calls.put_vara(open.real.id(), variable, start, count, data, type);
+    const int kept = open.IsKept() ? put_real() : NC_NOERR;
+    const bool settles = open.collective.contains(variable) && !open.real.is_defining();
+    const int settled = settles ? open.Answer(open.file.Settle()) : NC_NOERR;
+    if (settled != NC_NOERR) return settled;
     return status != NC_NOERR ? status : kept;
+  });
+}
+
+int ChooseAccess(int id, int variable, int access) {
+  return With(id, [&](Diverted& open) {
+    constexpr int kCollective = 1;  // Only a parallel build's headers name it.
+    const int status = open.real.calls().var_par_access(open.real.id(), variable, access);
+    if (status != NC_NOERR || open.file.team() == nullptr) return status;
+    open.collective.erase(variable);
+    if (access == kCollective) open.collective.insert(variable);
+    return status;
   });
 }
 
 int GetSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
             const std::ptrdiff_t* stride, void* data, nc_type type) {
   return With(id, [&](Diverted& open) {
-    if (const NC_Dispatch& calls = open.real.calls(); open.IsKept()) {
+    if (const NC_Dispatch& calls = open.real.calls();
+        open.IsKept() || IsInSkeleton(open, variable)) {
       return stride != nullptr
                  ? calls.get_vars(open.real.id(), variable, start, count, stride, data, type)
                  : calls.get_vara(open.real.id(), variable, start, count, data, type);
@@ -285,6 +315,7 @@ void FillTable(NC_Dispatch& table, const Library& library) {
   table.inq_ncid = InquireGroup<&T::inq_ncid>;
   table.inq_grp_full_ncid = InquireGroup<&T::inq_grp_full_ncid>;
 
+  table.var_par_access = ChooseAccess;
   table.put_vars = PutSlab;
   table.get_vars = GetSlab;
   table.put_vara = [](int id, int variable, const Size* start, const Size* count, const void* data,
@@ -295,22 +326,33 @@ void FillTable(NC_Dispatch& table, const Library& library) {
                       nc_type type) {
     return GetSlab(id, variable, start, count, nullptr, data, type);
   };
-  table.put_varm = library.put_varm;
+  // netCDF's own turns such a call into a number of puts, which may differ from rank to rank.
+  table.put_varm = [](int id, int variable, const Size* start, const Size* count,
+                      const std::ptrdiff_t* stride, const std::ptrdiff_t* map, const void* data,
+                      nc_type type) {
+    return With(id, [&](Diverted& open) {
+      auto settles = open.collective.extract(variable);
+      const int status =
+          TheFormat().library->put_varm(id, variable, start, count, stride, map, data, type);
+      open.collective.insert(std::move(settles));
+      return status;
+    });
+  };
   table.get_varm = library.get_varm;
 
   ForwardAll<Effect::kDefines, &T::rename_dim, &T::rename_att, &T::del_att, &T::put_att,
              &T::rename_var, &T::def_var_fill>(table);
-  ForwardAll<Effect::kNone, &T::set_fill, &T::inq_format, &T::inq_format_extended, &T::inq,
-             &T::inq_type, &T::inq_dimid, &T::inq_unlimdim, &T::inq_att, &T::inq_attid,
-             &T::inq_attname, &T::get_att, &T::inq_varid, &T::inq_var_all, &T::var_par_access,
-             &T::show_metadata, &T::inq_unlimdims, &T::inq_grps, &T::inq_grpname,
-             &T::inq_grpname_full, &T::inq_grp_parent, &T::inq_varids, &T::inq_dimids,
-             &T::inq_typeids, &T::rename_grp, &T::inq_user_type, &T::inq_typeid,
-             &T::inq_compound_field, &T::inq_compound_fieldindex, &T::put_vlen_element,
-             &T::get_vlen_element, &T::inq_enum_member, &T::inq_enum_ident, &T::def_var_deflate,
-             &T::def_var_fletcher32, &T::def_var_chunking, &T::def_var_endian, &T::def_var_filter,
-             &T::set_var_chunk_cache, &T::get_var_chunk_cache, &T::inq_var_filter_ids,
-             &T::inq_var_filter_info, &T::inq_var_quantize, &T::inq_filter_avail>(table);
+  ForwardAll<
+      Effect::kNone, &T::set_fill, &T::inq_format, &T::inq_format_extended, &T::inq, &T::inq_type,
+      &T::inq_dimid, &T::inq_unlimdim, &T::inq_att, &T::inq_attid, &T::inq_attname, &T::get_att,
+      &T::inq_varid, &T::inq_var_all, &T::show_metadata, &T::inq_unlimdims, &T::inq_grps,
+      &T::inq_grpname, &T::inq_grpname_full, &T::inq_grp_parent, &T::inq_varids, &T::inq_dimids,
+      &T::inq_typeids, &T::rename_grp, &T::inq_user_type, &T::inq_typeid, &T::inq_compound_field,
+      &T::inq_compound_fieldindex, &T::put_vlen_element, &T::get_vlen_element, &T::inq_enum_member,
+      &T::inq_enum_ident, &T::def_var_deflate, &T::def_var_fletcher32, &T::def_var_chunking,
+      &T::def_var_endian, &T::def_var_filter, &T::set_var_chunk_cache, &T::get_var_chunk_cache,
+      &T::inq_var_filter_ids, &T::inq_var_filter_info, &T::inq_var_quantize, &T::inq_filter_avail>(
+      table);
   table.inq_type_equal = [](int, nc_type one, int, nc_type other, int* equal) {
     if (equal != nullptr) *equal = one == other ? 1 : 0;
     return NC_NOERR;
@@ -356,55 +398,42 @@ Result<const Library*> Registered(void* handle) {
 
 }  // namespace
 
-std::recursive_mutex& Turn() {
-  static auto& mutex = *new std::recursive_mutex;
-  return mutex;
-}
-
-int Divert(void* library, Place place, int mode, int* id) {
-  const std::string path = place.stub().path;
-  const bool creates = place.access() == Place::Access::kCreate;
-  std::error_code error;
-  if (creates && (mode & NC_NOCLOBBER) != 0 && fs::exists(path, error)) return NC_EEXIST;
-  if (creates && !fs::exists(fs::path(path).parent_path(), error)) return ENOENT;
-
-  const Result<const Library*> registered = Registered(library).and_then([&](const Library* found) {
-    return (creates ? place.Prepare() : Status()).map([&] { return found; });
-  });
-  if (!registered) {
-    place.Tell("start", Remark::Weight::kFailure, "failed: " + registered.error().message);
-    return Failed(path, registered.error());
-  }
+int DivertNetcdf(Opening opening) {
+  const sluice_netcdf_call& call = opening.call;
+  const Result<const Library*> registered = Registered(call.library);
+  if (!registered) return Failed(opening.place, registered.error());
   const Library& real = **registered;
-  const fs::path skeleton = place.SkeletonPath();
+  const std::string path = opening.place.stub().path;
+  const fs::path skeleton = opening.place.SkeletonPath();
+  const bool creates = opening.place.access() == Place::Access::kCreate;
+  using OpenTogether = int(const char*, int, MpiHandle, MpiHandle, int*);
   int real_id = -1;
-  if (const int status = (creates ? real.create : real.open)(skeleton.c_str(), mode, &real_id);
+  if (const int status =
+          opening.team
+              ? reinterpret_cast<OpenTogether*>(call.function)(skeleton.c_str(), opening.mode,
+                                                               call.ranks, call.hints, &real_id)
+              : (creates ? real.create : real.open)(skeleton.c_str(), opening.mode, &real_id);
       status != NC_NOERR) {
     Say(fmt::format("{}: {}: {}", Quoted(path), Quoted(skeleton.native()), real.strerror(status)));
     return status;
   }
   std::unique_ptr<Diverted>& arriving = TheFormat().arriving;
   const Status begun = RealFile::Of(real, real_id, creates).and_then([&](const RealFile& file) {
-    arriving = std::make_unique<Diverted>(file, std::move(place));
+    arriving = std::make_unique<Diverted>(file, opening);
     return arriving->file.Begin();
   });
   // Given the mode of a user-defined format, nc_create touches no file, and calls Arrive.
-  const int status =
-      begun ? real.create(path.c_str(), NC_UDF0 | NC_NETCDF4, id) : Failed(path, begun.error());
+  const int status = begun ? real.create(path.c_str(), NC_UDF0 | NC_NETCDF4, call.id)
+                           : Failed(path, begun.error());
   arriving.reset();
   if (status != NC_NOERR) real.close(real_id);
   return status;
 }
 
-void AbandonOpenFiles() {
+void AbandonNetcdfFiles() {
   for (const auto& [id, open] : TheFormat().files) {
     if (open->file.place().process().IsThis()) open->file.Abandon();
   }
-}
-
-int Failed(const std::string& path, const Error& error) {
-  Say(fmt::format("{}: {}", Quoted(path), error.message));
-  return NC_EIO;
 }
 
 }  // namespace sluice::netcdf

@@ -1,7 +1,6 @@
 #include "format/real_file.h"
 
-#include <dlfcn.h>
-
+#include "layer/symbols.h"
 #include "layer/types.h"
 
 namespace sluice::netcdf {
@@ -16,16 +15,13 @@ struct OpenFile {
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
 constexpr std::array<std::size_t, kMaxAxes> kOrigin{};
+constexpr std::size_t kOne = 1;
 
 }  // namespace
 
 Result<Library> Library::Of(void* handle) {
   Library library{handle};
-  const char* missing = nullptr;
-  const auto find = [&]<class Function>(Function*& function, const char* name) {
-    function = reinterpret_cast<Function*>(::dlsym(handle, name));
-    if (function == nullptr) missing = name;
-  };
+  Symbols find(handle);
   find(library.initialize, "nc_initialize");
   find(library.create, "nc_create");
   find(library.open, "nc_open");
@@ -38,9 +34,9 @@ Result<Library> Library::Of(void* handle) {
   find(library.get_varm, "NCDEFAULT_get_varm");
   find(library.put_varm, "NCDEFAULT_put_varm");
   find(library.check_id, "NC_check_id");
-  if (missing == nullptr) return library;
+  if (find.missing() == nullptr) return library;
   return Fail(Code::kSystem, "the program's netCDF lacks {}. Use 4.9 or 4.10, built with netCDF-4",
-              missing);
+              find.missing());
 }
 
 Result<RealFile> RealFile::Of(const Library& library, int id, bool is_defining) {
@@ -130,7 +126,9 @@ Result<std::vector<Attribute>> RealFile::AttributesOf(int variable, int count) c
       continue;
     }
     std::vector<char*> strings(length);
-    if (length > 0) status = calls_->get_att(id_, variable, name.data(), strings.data(), NC_STRING);
+    if (length > 0)
+      status = calls_->get_att(id_, variable, name.data(), static_cast<void*>(strings.data()),
+                               NC_STRING);
     Attribute& attribute = all.emplace_back(Attribute{name.data(), true, length != 1});
     for (const char* const text : strings)
       attribute.texts.emplace_back(text != nullptr ? text : "");
@@ -139,14 +137,14 @@ Result<std::vector<Attribute>> RealFile::AttributesOf(int variable, int count) c
   return Checked(status).map([&] { return std::move(all); });
 }
 
-Status RealFile::Load(std::size_t id, const Variable& variable, ByteSpan all) {
-  return Checked(calls_->get_vara(id_, static_cast<int>(id), kOrigin.data(),
-                                  variable.shape.empty() ? kOrigin.data() : variable.shape.data(),
-                                  all.data(), NC_NAT));
+Status RealFile::Load(std::size_t id, const Variable& /*variable*/, const Box& box, ByteSpan to) {
+  std::byte unused{};
+  return Checked(calls_->get_vara(id_, static_cast<int>(id), box.start.data(),
+                                  box.count.empty() ? &kOne : box.count.data(),
+                                  to.empty() ? &unused : to.data(), NC_NAT));
 }
 
 Status RealFile::Store(std::size_t id, const Variable& variable, ByteView all) {
-  static constexpr std::size_t kOne = 1;
   return Checked(calls_->put_vara(id_, static_cast<int>(id), kOrigin.data(),
                                   variable.shape.empty() ? &kOne : variable.shape.data(),
                                   all.data(), NC_NAT));

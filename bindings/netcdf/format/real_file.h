@@ -47,7 +47,7 @@ class RealFile final : public Skeleton {
   void NoteDefinition() { is_defining_ = is_defining_ || format_ == NC_FORMAT_NETCDF4; }
 
   Result<Header> Describe() override;
-  Status Load(std::size_t id, const Variable& variable, ByteSpan all) override;
+  Status Load(std::size_t id, const Variable& variable, const Box& box, ByteSpan to) override;
   Status Store(std::size_t id, const Variable& variable, ByteView all) override;
   Status Sync() override;
 

@@ -27,13 +27,18 @@ Digest FixedShapesOf(const Header& header) {
 
 }  // namespace
 
+File::File(Place place, Skeleton& skeleton, std::unique_ptr<Team> team)
+    : place_(std::move(place)), skeleton_(skeleton) {
+  if (team) shares_.emplace(std::move(team));
+}
+
 File::~File() {
   if (has_begun_) std::ignore = outlet_->Flush();  // Its put may still read this file's memory.
 }
 
 Status File::Begin() {
   const Status begun =
-      place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume();
+      Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume());
   if (!begun) return Break(begun.error());
   place_.Tell(kOpen, Weight::kFailure,
               "was open when its program ended, so what came after its last sync may be missing");
@@ -43,12 +48,8 @@ Status File::Begin() {
 Status File::Resume() {
   if (Status read = Refresh(); !read) return read;
   const Stub& stub = place_.stub();
-  for (std::size_t id = 0; id < std::min(stub.kept_variables, fixed_.size()); ++id) {
-    const Variable& variable = header_.variables[id];
-    if (variable.has_records) continue;
-    Bytes all(variable.bytes());
-    if (Status loaded = skeleton_.Load(id, variable, all); !loaded) return loaded;
-    fixed_[id].Load(variable, all);
+  for (std::size_t id = 0; id < std::min(stub.kept_variables, fixed_.size()) && !shares_; ++id) {
+    if (Status loaded = LoadFixed(id); !loaded) return loaded;
   }
   if (stub.stream.empty()) return {};
   if (Status bound = Bind(); !bound) return bound;
@@ -56,16 +57,28 @@ Status File::Resume() {
   if (last == nullptr) return {};
   next_ = last->record + 1;
   first_step_ = last->step - last->record;
-  if (record_variables_ > 0) records_ = next_;
-  if (record_variables_ == 0 || outlet_->IsUnderWay()) frozen_ = last->variables;
+  if (!IsOneStep()) records_ = next_;
+  if (IsOneStep() || outlet_->IsUnderWay()) frozen_ = last->variables;
   return {};
+}
+
+Status File::LoadFixed(std::size_t id) {
+  const Variable& variable = header_.variables[id];
+  if (variable.has_records) return {};
+  Bytes all(variable.bytes());
+  return skeleton_.Load(id, variable, {Dims(variable.shape.size()), variable.shape}, all).map([&] {
+    fixed_[id].Load(variable, all);
+  });
 }
 
 Status File::Bind() {
   Result<Tile> tile = TileOf(header_, place_.rule(), place_.stub().path);
   if (!tile) return Fail(tile.error());
   tile_ = std::move(*tile);
-  layout_ = Layout::Of(header_, tile_);
+  if (shares_ && tile_.count > 1) {
+    return Fail(Code::kInvalidArgument, "several ranks share it, so it cannot also be a tile");
+  }
+  layout_ = shares_ ? Layout::Of(header_, tile_, shares_->team()) : Layout::Of(header_, tile_);
   definitions_ = DigestOf(Encode(layout_->declaration));
   if (outlet_ != nullptr) return {};
   return place_.OutletFor(tile_).map([&](Outlet* outlet) { outlet_ = outlet; });
@@ -80,9 +93,11 @@ Status File::Refresh() {
   if (!health_ || !is_stale_) return health_;
   Result<Header> header = skeleton_.Describe();
   if (!header) return Break(header.error());
-  if (FixedShapesOf(*header) != FixedShapesOf(header_)) fixed_values_.reset();
+  if (FixedShapesOf(*header) != FixedShapesOf(header_)) {
+    fixed_values_.reset();
+    must_reload_ = true;
+  }
   header_ = std::move(*header);
-  record_variables_ = header_.RecordVariables();
   fixed_.resize(header_.variables.size());
   for (Record& record : std::views::values(open_)) record.resize(fixed_.size());
   layout_.reset();
@@ -94,6 +109,17 @@ Status File::Refresh() {
 
 Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from) {
   if (!health_) return Fail(health_.error());
+  if (shares_) {
+    const Slab inner = slab.WithoutFirstAxis();
+    bool all_fit = true;
+    for (std::size_t i = 0; i < slab.count[0]; ++i) {
+      const std::uint64_t index = slab.start[0] + i * slab.Stride(0);
+      const std::byte* const data = from.data + i * inner.elements() * SizeOf(from.dtype);
+      all_fit &= shares_->Write(index, id, header_.variables[id], inner, {data, from.dtype});
+      untold_end_ = std::max(untold_end_, index + 1);
+    }
+    return all_fit;
+  }
   was_written_ = true;
   if (!header_.variables[id].has_records) return WriteFixed(id, slab, from);
   if (slab.start[0] >= next_ && !open_.empty() && slab.start[0] > open_.rbegin()->first) {
@@ -113,7 +139,7 @@ Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from
 
 Result<bool> File::WriteFixed(std::size_t id, Slab slab, Memory<const std::byte> from) {
   const Variable& variable = header_.variables[id];
-  if (id < frozen_ || (record_variables_ == 0 && first_step_)) {
+  if (id < frozen_ || (IsOneStep() && first_step_)) {
     if (id < frozen_ && fixed_[id].touched() && fixed_[id].Has(variable, slab, from)) return true;
     return Fail(
         Refuse({Code::kConflict,
@@ -132,20 +158,23 @@ Result<bool> File::WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
   if (index < next_ && outlet_->IsUnderWay()) {
     std::optional<Values> sent = Remembered(index, id);
     if (sent && sent->Has(variable, slab, from)) return true;
-    return Fail(
-        Refuse({Code::kConflict,
-                fmt::format("{} is written to record {}, counting from 0, which was complete "
-                            "and has left. Give the rule complete = next, or close, to keep "
-                            "records open for longer",
-                            Quoted(variable.name), index)}));
+    return Fail(LateWrite(index, id));
   }
   return Begun(index).map(
       [&](Record* record) { return (*record)[id].Write(variable, slab, from); });
 }
 
+Error File::LateWrite(std::uint64_t index, std::size_t id) {
+  return Refuse({Code::kConflict,
+                 fmt::format("{} is written to record {}, counting from 0, which was complete "
+                             "and has left. Give the rule complete = next, or close, to keep "
+                             "records open for longer",
+                             Quoted(header_.variables[id].name), index)});
+}
+
 Result<File::Record*> File::Begun(std::uint64_t index) {
   if (const auto found = open_.find(index); found != open_.end()) return &found->second;
-  if (first_step_ && record_variables_ > 0 && records_ == 0) {
+  if (first_step_ && !IsOneStep() && records_ == 0) {
     return Fail(Refuse({Code::kConflict, "it has left as one step, so it cannot gain records"}));
   }
   if (index > records_ && outlet_ != nullptr && !has_begun_ && !outlet_->IsUnderWay()) {
@@ -158,7 +187,8 @@ Result<File::Record*> File::Begun(std::uint64_t index) {
     const Note* const old = NoteOf(next_ - 1);
     replaced_[next_ - 1] = old != nullptr ? old->written : Digest();
   }
-  if (open_.size() >= 2 && !std::exchange(has_warned_, true)) {
+  if (open_.size() >= 2 && (!shares_ || shares_->team().rank() == 0) &&
+      !std::exchange(has_warned_, true)) {
     Say(fmt::format("{}: records stay in memory, since {}", Quoted(place_.stub().path),
                     LackOf(next_)));
   }
@@ -174,8 +204,12 @@ Result<bool> File::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
     return Fail(Code::kAlreadyFreed, "{} has gone to the stream {}, and must be read from there",
                 Quoted(variable.name), Quoted(place_.stub().stream));
   };
+  if (shares_ && (Shares::IsSpread(variable) || shares_->HasUntold(id))) {
+    return Fail(Code::kInvalidArgument, "{} cannot be read back, since several ranks write it",
+                Quoted(variable.name));
+  }
   if (!variable.has_records) {
-    if (record_variables_ == 0 && first_step_ && !has_begun_) return gone();
+    if (IsOneStep() && first_step_ && !has_begun_) return gone();
     return fixed_[id].Read(variable, slab, to);
   }
   const Slab inner = slab.WithoutFirstAxis();
@@ -226,7 +260,8 @@ bool File::IsWhole(const Record& record) const {
 
 // Scripts define and write one variable after another, and may leave the coordinates for last.
 bool File::MayGrow() const {
-  return !has_begun_ && (record_variables_ <= 1 || was_defined_late_ || !IsWhole(fixed_));
+  return !has_begun_ &&
+         (shares_ || header_.RecordVariables() <= 1 || was_defined_late_ || !IsWhole(fixed_));
 }
 
 bool File::IsComplete(const Record* record, Occasion occasion) const {
@@ -260,7 +295,7 @@ Status File::Advance(Occasion occasion) {
     if (!IsComplete(oldest != open_.end() ? &oldest->second : nullptr, occasion)) break;
     Record record = oldest != open_.end() ? std::move(oldest->second) : Record(fixed_.size());
     open_.erase(next_);
-    if (const Status sent = Send(record); !sent) return Break(sent.error());
+    if (const Status sent = Agreed(Send(record)); !sent) return Break(sent.error());
     spare_ = std::exchange(flying_, std::move(record));
     for (Values& values : spare_) values.Clear();
   }
@@ -271,11 +306,12 @@ Status File::Advance(Occasion occasion) {
 
 Digest File::FixedValues() {
   if (fixed_values_) return *fixed_values_;
-  if (record_variables_ == 0) return {};
-  std::vector digests{FixedShapesOf(header_)};
+  if (IsOneStep()) return {};
+  std::vector digests{FixedShapesOf(header_), blocks_};
   for (std::size_t id = 0; id < fixed_.size(); ++id) {
     const Variable& variable = header_.variables[id];
-    if (!variable.has_records) digests.push_back(DigestOf(fixed_[id].All(variable)));
+    if (variable.has_records || (shares_ && Shares::IsSpread(variable))) continue;
+    digests.push_back(DigestOf(fixed_[id].All(variable)));
   }
   return fixed_values_.emplace(DigestOf(std::as_bytes(std::span(digests))));
 }
@@ -305,7 +341,8 @@ Note File::NoteFor(Record& record) {
 }
 
 Status File::Send(Record& record) {
-  if (Status bound = layout_ ? Status() : Bind(); !bound) return bound;
+  if (Status bound = Agreed(layout_ ? Status() : Bind()); !bound) return bound;
+  if (Status loaded = ReloadFixed(); !loaded) return loaded;
   Note note = NoteFor(record);
   const auto old = replaced_.extract(next_);
   if (old && note.written != Digest() && note.written != old.mapped()) {
@@ -314,18 +351,19 @@ Status File::Send(Record& record) {
                 "changed, but only replaced as by a restart, which writes all of it",
                 next_);
   }
-  if (Status kept = KeepFixed(); !kept) return kept;
-  if (!has_begun_ || !outlet_->HasFixed(note.fixed_values)) {
+  if (Status kept = Agreed(KeepFixed()); !kept) return kept;
+  // A program may close a file as it exits, after the outlet has ended.
+  if (!has_begun_ || !outlet_->is_open() || !outlet_->HasFixed(note.fixed_values)) {
     const std::optional<Step> step =
         first_step_ ? std::optional(*first_step_ + next_) : std::nullopt;
     const Result<Step> begun =
-        outlet_->Begin({note, step, !has_begun_ && old, place_.ArchiveFor(tile_)});
+        outlet_->Begin({note, step, !has_begun_ && old, place_.ArchiveFor(tile_), team()});
     if (!begun) return Fail(begun.error());
     first_step_ = *begun - next_;
     has_begun_ = true;
     given_ = 0;
     if (!open_.empty()) records_ = open_.rbegin()->first + 1;
-    if (open_.empty() && record_variables_ > 0) records_ = next_ + 1;
+    if (open_.empty() && !IsOneStep()) records_ = next_ + 1;
   }
   std::vector<Source> pieces;
   for (std::size_t id = 0; id < record.size(); ++id) {
@@ -336,17 +374,23 @@ Status File::Send(Record& record) {
     if (!part || is_hole || (!variable.has_records && id < given_)) continue;
     pieces.emplace_back(part->piece).data = values.All(variable).data() + part->offset_bytes;
   }
+  if (Status added = shares_ ? shares_->AddPieces(header_, next_, given_, pieces) : Status();
+      !added) {
+    return added;
+  }
   frozen_ = given_ = record.size();
   note.step = first_step_.value_or(0) + next_++;
-  return outlet_->Put(std::move(note), layout_->declaration, pieces);
+  return outlet_->Put(std::move(note), layout_->declaration, pieces).map([&] {
+    if (shares_) shares_->Retire(next_ - 1);
+  });
 }
 
 // A restart finds them there. A file that is one step would be written out whole.
 Status File::KeepFixed() {
-  const bool is_one_step = record_variables_ == 0;
+  const bool is_one_step = IsOneStep();
   if (std::exchange(is_kept_, true) || place_.access() == Place::Access::kRead) return {};
   const std::size_t unchanged = std::min(frozen_, place_.stub().kept_variables);
-  for (std::size_t id = unchanged; id < fixed_.size() && !is_one_step; ++id) {
+  for (std::size_t id = unchanged; id < fixed_.size() && !is_one_step && !shares_; ++id) {
     const Variable& variable = header_.variables[id];
     if (variable.has_records || place_.stub().is_beside_file) continue;
     if (Status stored = skeleton_.Store(id, variable, fixed_[id].All(variable)); !stored)
@@ -358,15 +402,16 @@ Status File::KeepFixed() {
 
 Status File::Save(Occasion occasion) {
   if (place_.access() == Place::Access::kRead) return {};
-  if (Status sent = Refresh().and_then([&] { return Advance(occasion); }); !sent) return sent;
+  if (Status sent = Exchange().and_then([&] { return Advance(occasion); }); !sent) return sent;
   Status saved;
-  if (record_variables_ == 0 && !first_step_ && std::ranges::any_of(fixed_, &Values::touched) &&
-      IsComplete(&fixed_, occasion)) {
-    saved = Send(fixed_);
+  const bool has_values = shares_ ? was_written_ && occasion == Occasion::kClose
+                                  : std::ranges::any_of(fixed_, &Values::touched);
+  if (IsOneStep() && !first_step_ && has_values && IsComplete(&fixed_, occasion)) {
+    saved = Agreed(Send(fixed_));
   }
-  saved = saved.and_then([&] { return KeepFixed(); }).and_then([&] {
-    return has_begun_ ? outlet_->Flush() : Status();
-  });
+  saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
+              .and_then([&] { return Agreed(KeepFixed()); })
+              .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); });
   return saved ? saved : Break(saved.error());
 }
 
@@ -392,7 +437,8 @@ void File::TellWhatIsUnsent() {
   const Note* const last = outlet_ != nullptr ? outlet_->notes().LastOf(place_.stub().id) : nullptr;
   const std::string skeleton = Quoted(place_.SkeletonPath().native());
   if (last == nullptr) {
-    return place_.Tell(kUnsent, Weight::kWarning,
+    const bool expects_none = was_written_ && header_.RecordVariables() == 0;
+    return place_.Tell(kUnsent, expects_none ? Weight::kFailure : Weight::kWarning,
                        "had no record, so no step was put. The rest of it is in " + skeleton);
   }
   if ((layout_ || Bind()) && last->definitions == definitions_ &&
@@ -412,13 +458,14 @@ void File::Abandon() {
     std::ignore = Break(saved.error());
     return;
   }
+  if (shares_) return;  // What the other ranks have written is not known.
   if (!open_.empty()) {
     return place_.Tell(kOpen, Weight::kFailure,
                        fmt::format("was not closed, so its records from {} on, counting from 0, "
                                    "were not put",
                                    next_));
   }
-  if (was_written_ && (is_stale_ || !is_kept_ || (record_variables_ == 0 && !first_step_))) return;
+  if (was_written_ && (is_stale_ || !is_kept_ || (IsOneStep() && !first_step_))) return;
   TellWhatIsUnsent();
   place_.Tell(kOpen, Weight::kNone);
 }

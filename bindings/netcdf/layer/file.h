@@ -5,27 +5,18 @@
 
 #include "layer/layout.h"
 #include "layer/place.h"
-#include "layer/values.h"
+#include "layer/shares.h"
 
 namespace sluice::netcdf {
-
-// The real library's file. It answers for definitions, and keeps the fixed values.
-class Skeleton {
- public:
-  [[nodiscard]] virtual Result<Header> Describe() = 0;
-  [[nodiscard]] virtual Status Load(std::size_t id, const Variable& variable, ByteSpan all) = 0;
-  [[nodiscard]] virtual Status Store(std::size_t id, const Variable& variable, ByteView all) = 0;
-  [[nodiscard]] virtual Status Sync() = 0;
-
- protected:
-  ~Skeleton() = default;
-};
 
 // Every failure that costs a value is also reported at the end of the launch, since programs may
 // ignore one. Slabs have the record axis if the variable does, and must lie within its other axes.
 class File {
  public:
-  File(Place place, Skeleton& skeleton) : place_(std::move(place)), skeleton_(skeleton) {}
+  // With a team, Begin, Settle, Sync and Close are collective, and all ranks get the same answer.
+  // The
+  // caller then writes and reads the fixed variables in the skeleton itself.
+  File(Place place, Skeleton& skeleton, std::unique_ptr<Team> team);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File();
@@ -33,7 +24,8 @@ class File {
   [[nodiscard]] const Place& place() const { return place_; }
   // As of the last Refresh.
   [[nodiscard]] const Header& header() const { return header_; }
-  [[nodiscard]] std::uint64_t records() const { return records_; }
+  [[nodiscard]] std::uint64_t records() const { return std::max(records_, untold_end_); }
+  [[nodiscard]] const Team* team() const { return shares_ ? &shares_->team() : nullptr; }
 
   // Once, when the skeleton is open.
   [[nodiscard]] Status Begin();
@@ -44,6 +36,12 @@ class File {
   // These give false if some number is out of the other type's range.
   [[nodiscard]] Result<bool> Write(std::size_t id, Slab slab, Memory<const std::byte> from);
   [[nodiscard]] Result<bool> Read(std::size_t id, Slab slab, Memory<std::byte> to);
+
+  // Only with a team. Settle tells the ranks of each other's writes, and sends what is complete.
+  void NoteFixedWrite();
+  [[nodiscard]] Status Settle();
+  // Also collective. It begins that record, of which that variable must not have been written.
+  [[nodiscard]] Status Fill(std::uint64_t index, std::size_t id);
 
   // Every complete record is saved when these succeed.
   [[nodiscard]] Status Sync();
@@ -57,6 +55,11 @@ class File {
 
   [[nodiscard]] Status Resume();
   [[nodiscard]] Status Bind();
+  [[nodiscard]] Status LoadFixed(std::size_t id);
+  [[nodiscard]] Status Agreed(const Status& own) const;
+  [[nodiscard]] Status Exchange();
+  [[nodiscard]] Status ReloadFixed();
+  [[nodiscard]] Error LateWrite(std::uint64_t index, std::size_t id);
   [[nodiscard]] Result<bool> WriteFixed(std::size_t id, Slab slab, Memory<const std::byte> from);
   [[nodiscard]] Result<bool> WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
                                          Memory<const std::byte> from);
@@ -65,6 +68,7 @@ class File {
   [[nodiscard]] const Note* NoteOf(std::uint64_t index) const;
 
   [[nodiscard]] bool IsWhole(const Record& record) const;
+  [[nodiscard]] bool IsOneStep() const { return !header_.record_dimension; }
   [[nodiscard]] bool MayGrow() const;
   [[nodiscard]] bool IsComplete(const Record* record, Occasion occasion) const;
   [[nodiscard]] std::string LackOf(std::uint64_t index) const;
@@ -80,8 +84,14 @@ class File {
 
   Place place_;
   Skeleton& skeleton_;
+  std::optional<Shares> shares_;
+  std::uint64_t untold_end_ =
+      0;  // Of the records that this rank has written since the last Settle.
+  bool must_reload_ = true;
+  Digest blocks_;
+
   Header header_;
-  std::size_t record_variables_ = 0;  // With none, the file is one step.
+
   bool is_stale_ = true;
   bool was_written_ = false;
   bool was_defined_late_ = false;

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "layer/shares.h"
+
 namespace sluice::netcdf {
 namespace {
 
@@ -71,7 +73,7 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
     attributes.push_back(Attribute::Of(std::string(kRecordDimension),
                                        header.dimensions[*header.record_dimension].name));
   }
-  const bool has_records = header.RecordVariables() > 0;
+  const bool has_records = header.record_dimension.has_value();
   std::uint64_t shared_bytes = 0;
   for (const Variable& variable : header.variables) {
     ArraySpec& array = layout.declaration.arrays.emplace_back(ArrayOf(variable, header, tile));
@@ -87,6 +89,21 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
     });
     const bool gives = directions.empty() ? array.shared || tile.number == 0 : is_first;
     layout.parts.push_back(gives ? std::optional(PartOf(variable, tile)) : std::nullopt);
+  }
+  return layout;
+}
+
+Layout Layout::Of(const Header& header, const Tile& tile, const Team& team) {
+  Layout layout = Of(header, tile);
+  layout.declaration.participants = team.size();
+  for (std::size_t id = 0; id < header.variables.size(); ++id) {
+    const Variable& variable = header.variables[id];
+    if (Shares::IsSpread(variable) || team.rank() > 0) layout.parts[id].reset();
+    // No rank knows where the holes are, so none can fill them.
+    if (Shares::IsSpread(variable) && variable.has_records) {
+      layout.declaration.arrays[id].fill =
+          variable.dtype == DType::kText ? Bytes(1) : variable.fill;
+    }
   }
   return layout;
 }

@@ -1,6 +1,7 @@
 // How a file's variables appear in a step.
 #pragma once
 
+#include "layer/team.h"
 #include "layer/tiles.h"
 
 namespace sluice::netcdf {
@@ -15,9 +16,12 @@ struct Layout {
     std::uint64_t offset_bytes;  // which is so far into the variable's.
   };
 
-  // It has an array for each variable, in their order. In a file that has no record variable, the
-  // others are not fixed, since that file is one step.
+  // It has an array for each variable, in their order. A file with no record dimension is one step,
+  // and has no fixed arrays.
   static Layout Of(const Header& header, const Tile& tile);
+
+  // For a file that several ranks share. Rank 0 gives the variables that all of them have.
+  static Layout Of(const Header& header, const Tile& tile, const Team& team);
 
   Declaration declaration;
   std::vector<std::optional<Part>> parts;  // None if another tile gives the same.

@@ -68,18 +68,20 @@ Status Notes::Rewrite(core::Epoch epoch) {
     note.epoch = epoch;
     note.is_saved = true;
   }
-  return WriteItems(path_, notes_, Writing::kReplace);
+  return Write(notes_, Writing::kReplace);
 }
 
 Status Notes::Append(Note note) {
-  return WriteItems(path_, std::vector{note}, Writing::kAppend).map([&] {
-    notes_.push_back(std::move(note));
-  });
+  return Write({note}, Writing::kAppend).map([&] { notes_.push_back(std::move(note)); });
 }
 
 Status Notes::MarkLastSaved() {
   if (notes_.empty() || std::exchange(notes_.back().is_saved, true)) return {};
-  return WriteItems(path_, std::vector{notes_.back()}, Writing::kAppend);
+  return Write({notes_.back()}, Writing::kAppend);
+}
+
+Status Notes::Write(const std::vector<Note>& notes, Writing how) const {
+  return path_.empty() ? Status() : WriteItems(path_, notes, how);
 }
 
 }  // namespace sluice::netcdf

@@ -44,6 +44,8 @@ class Notes {
   [[nodiscard]] Status Reconcile(const wire::StreamImage& image);
   void DropFrom(Step step);
 
+  // From now on nothing is written, since another rank does that.
+  void KeepInMemory() { path_.clear(); }
   // Writes them anew, as standing in that epoch.
   [[nodiscard]] Status Rewrite(core::Epoch epoch);
   [[nodiscard]] Status Append(Note note);
@@ -51,6 +53,8 @@ class Notes {
 
  private:
   explicit Notes(fs::path path) : path_(std::move(path)) {}
+
+  [[nodiscard]] Status Write(const std::vector<Note>& notes, Writing how) const;
 
   fs::path path_;
   std::vector<Note> notes_;

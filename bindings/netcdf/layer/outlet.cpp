@@ -63,7 +63,37 @@ bool Outlet::HasFixed(Digest values) const {
   return notes_.all().empty() || notes_.all().back().fixed_values == values;
 }
 
+Result<Notes> Outlet::NotesOfFirstRank() const {
+  return Image().and_then([&](const wire::StreamImage& image) {
+    return StandingNotes(NotesPath(notes_folder_, stream_, 0), image);
+  });
+}
+
+Status Outlet::FollowFirstRank() {
+  follows_ = true;
+  return NotesOfFirstRank().map([&](Notes notes) {
+    notes_ = std::move(notes);
+    notes_.KeepInMemory();
+  });
+}
+
+Result<Step> Outlet::BeginTogether(const Start& start) {
+  const Team& team = *start.team;
+  Step step = 0;
+  return team.Agree(AwaitPut())
+      .and_then([&] {
+        return team.Agree(follows_ ? Status()
+                                   : Decide(start, notes_).map([&](Step own) { step = own; }));
+      })
+      .and_then([&] {
+        team.Max({&step, 1});
+        return team.Agree(Open(step, start.archive));
+      })
+      .map([&] { return step; });
+}
+
 Result<Step> Outlet::Begin(const Start& start) {
+  if (start.team != nullptr) return BeginTogether(start);
   if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
   // Other tiles may still be putting earlier steps, which a rewind would cut off.
   if (writer_ && (HasFixed(start.note.fixed_values) || tiles_ > 1)) return Choose(start, notes_, 0);
@@ -98,11 +128,8 @@ Result<Step> Outlet::DecideOnce(const Start& start) {
   const fs::path path = folder / "decision";
   if (std::error_code error; fs::create_directory(folder, error)) {
     // An earlier leg may have had fewer tiles, but it had the first.
-    Result<Step> step = Image()
-                            .and_then([&](const wire::StreamImage& image) {
-                              return StandingNotes(NotesPath(notes_folder_, stream_, 0), image);
-                            })
-                            .and_then([&](const Notes& notes) { return Decide(start, notes); });
+    Result<Step> step =
+        NotesOfFirstRank().and_then([&](const Notes& notes) { return Decide(start, notes); });
     const Decision decision{step.value_or(0), step ? "" : step.error().message};
     return WriteItems(path, std::vector{decision}, Writing::kReplace).and_then([&] {
       return step;
@@ -175,6 +202,7 @@ Status Outlet::Open(Step step, const std::string& archive) {
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   notes_.DropFrom(step);
+  if (follows_) return {};
   return Image()
       .and_then(
           [&](const wire::StreamImage& image) { return notes_.Rewrite(epoch_ = image.epoch); })
@@ -209,6 +237,7 @@ Status Outlet::Flush() {
 void Outlet::End(bool has_succeeded) {
   if (!writer_ || !Flush() || !has_succeeded) return;
   std::ignore = writer_->Detach();  // Otherwise it counts as lost, until the stream is closed.
+  writer_.reset();
 }
 
 }  // namespace sluice::netcdf

@@ -3,6 +3,7 @@
 
 #include "layer/notes.h"
 #include "layer/process.h"
+#include "layer/team.h"
 
 namespace sluice::netcdf {
 
@@ -13,7 +14,8 @@ class Outlet {
     const Note& note;
     std::optional<Step> step;  // If the file has had records before.
     bool overwrites = false;
-    std::string archive;  // As in Announcement.
+    std::string archive;         // As in Announcement.
+    const Team* team = nullptr;  // If several ranks share the file. They all call Begin.
   };
 
   // It changes nothing, so it also serves a program that only looks at a file.
@@ -22,12 +24,15 @@ class Outlet {
                                                           std::uint32_t tiles);
 
   [[nodiscard]] const std::string& stream() const { return stream_; }
+  [[nodiscard]] bool is_open() const { return writer_.has_value(); }
   [[nodiscard]] const Notes& notes() const { return notes_; }
   // Whether this launch has put the stream's last step.
   [[nodiscard]] bool IsUnderWay() const;
   // Whether that step, if there is one, has these fixed values.
   [[nodiscard]] bool HasFixed(Digest values) const;
 
+  // For a rank that shares a file with rank 0, and goes by that one's notes.
+  [[nodiscard]] Status FollowFirstRank();
   // Gives that record's step, and rewinds the stream to it if it overwrites.
   [[nodiscard]] Result<Step> Begin(const Start& start);
   // Waits for the last put, and starts this one. The pieces must stay until the next call returns.
@@ -47,6 +52,8 @@ class Outlet {
 
   [[nodiscard]] Result<Step> Decide(const Start& start, const Notes& notes);
   [[nodiscard]] Result<Step> DecideOnce(const Start& start);
+  [[nodiscard]] Result<Step> BeginTogether(const Start& start);
+  [[nodiscard]] Result<Notes> NotesOfFirstRank() const;
   [[nodiscard]] Result<Step> Choose(const Start& start, const Notes& notes, Step cluster_end) const;
   [[nodiscard]] Error Refusal(const std::string& why, Step rewind_to) const;
   [[nodiscard]] Result<wire::StreamImage> Image() const;
@@ -61,6 +68,7 @@ class Outlet {
   std::uint32_t tiles_;
   Timeout patience_;
   Notes notes_;
+  bool follows_ = false;
   core::Epoch epoch_ = 0;
   std::optional<Writer> writer_;
   std::optional<Pending<void>> put_;

@@ -29,6 +29,10 @@ Result<Stub> ReadStub(const fs::path& path) {
 
 fs::path AbsolutePathOf(std::string_view typed) {
   if (typed.find("://") != std::string_view::npos) return {};
+  // MPI-IO lets a path name its file system.
+  for (const std::string_view prefix : {"ufs:", "nfs:", "lustre:", "gpfs:"}) {
+    if (typed.starts_with(prefix)) typed.remove_prefix(prefix.size());
+  }
   typed.remove_prefix(std::min(typed.find_first_not_of(' '), typed.size()));  // As netCDF does.
   std::error_code error;
   const fs::path path = fs::absolute(typed, error);
@@ -92,7 +96,16 @@ std::string Place::ArchiveFor(const Tile& tile) const {
   return path.relative_path().native() + ".zarr";
 }
 
-Status Place::Prepare() const {
+Status Place::Prepare(const Team* team) {
+  if (team != nullptr) {
+    rank_ = team->rank();
+    stub_.id = Decode<std::string>(team->Broadcast(Encode(stub_.id))).value();
+  }
+  Status ready = access_ == Access::kCreate && rank_ == 0 ? PrepareNewFile() : Status();
+  return team != nullptr ? team->Agree(ready) : ready;
+}
+
+Status Place::PrepareNewFile() const {
   std::vector streams{rule_.stream};
   if (rule_.stream.empty())
     streams = {StreamOfPath(stub_.path), StreamOfPath(JoinedPath(stub_.path))};
@@ -103,7 +116,7 @@ Status Place::Prepare() const {
 }
 
 Status Place::ReplaceOldFile() const {
-  if (follows_) return {};
+  if (rank_ > 0) return {};
   std::error_code ignored;
   if (IsStub(StubPath())) {
     const Result<Stub> old = ReadStub(StubPath());
@@ -125,6 +138,11 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   }
   const bool is_new = stub_.stream.empty();
   if (is_new) stub_.stream = rule_.stream.empty() ? StreamOfPath(PathOfWhole(tile)) : rule_.stream;
+  if (rank_ > 0) {
+    return process_->OutletFor(stub_.stream, stub_.notes_folder, rank_, 1)
+        .and_then(
+            [](Outlet* outlet) { return outlet->FollowFirstRank().map([&] { return outlet; }); });
+  }
   return process_->CheckSomeoneReads({&stub_.stream, 1})
       .and_then([&] { return is_new ? WriteStub() : Status(); })
       .and_then([&] {
@@ -133,18 +151,13 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
 }
 
 void Place::Tell(std::string_view topic, Remark::Weight weight, std::string text) const {
-  if (access_ == Access::kRead) return;
+  if (access_ == Access::kRead || rank_ > 0) return;
   process_->Tell(
       {stub_.id + std::string(topic), stub_.path, rule_.pattern, weight, std::move(text)});
 }
 
-void Place::Follow(const std::string& id) {
-  stub_.id = id;
-  follows_ = true;
-}
-
 Status Place::WriteStub() const {
-  if (follows_) return {};
+  if (rank_ > 0) return {};
   const std::string words = fmt::format("{}\nThis file's records went to Sluice.\nstream: {}\n{}",
                                         kStubMagic, Escaped(stub_.stream), '\0');
   Bytes bytes(words.size());

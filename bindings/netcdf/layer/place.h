@@ -35,8 +35,10 @@ class Place {
   [[nodiscard]] fs::path SkeletonPath() const;
   [[nodiscard]] std::string ArchiveFor(const Tile& tile) const;
 
-  // Before the skeleton of a new file is created, and afterwards.
-  [[nodiscard]] Status Prepare() const;
+  // Before the skeleton is created or opened. With a team it is collective, and only rank 0 writes
+  // the stub and the notes from then on.
+  [[nodiscard]] Status Prepare(const Team* team);
+  // Once the skeleton of a new file is there.
   [[nodiscard]] Status ReplaceOldFile() const;
   [[nodiscard]] Status NoteKept(std::uint64_t variables);
   [[nodiscard]] Result<Outlet*> OutletFor(const Tile& tile);
@@ -44,21 +46,19 @@ class Place {
   // For the end of the launch. `text` follows the file's name.
   void Tell(std::string_view topic, Remark::Weight weight, std::string text = {}) const;
 
-  // Several processes have one file, and only one of them writes its stub.
-  void Follow(const std::string& id);
-
  private:
   Place(Process& process, Rule rule, Stub stub, Access access)
       : process_(&process), rule_(std::move(rule)), stub_(std::move(stub)), access_(access) {}
 
   [[nodiscard]] fs::path PathOfWhole(const Tile& tile) const;
+  [[nodiscard]] Status PrepareNewFile() const;
   [[nodiscard]] Status WriteStub() const;
 
   Process* process_;
   Rule rule_;
   Stub stub_;
   Access access_;
-  bool follows_ = false;
+  Rank rank_ = 0;                     // In its team.
   std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.
 };
 

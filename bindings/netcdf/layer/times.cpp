@@ -12,7 +12,7 @@ Time TimeOf(const Variable& variable, ByteView element) {
 }
 
 std::optional<std::size_t> TimeVariableOf(const Header& header) {
-  const bool has_records = header.RecordVariables() > 0;
+  const bool has_records = header.record_dimension.has_value();
   std::optional<std::size_t> best;
   int best_signs = 0;
   for (std::size_t id = 0; id < header.variables.size(); ++id) {

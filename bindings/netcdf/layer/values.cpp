@@ -3,7 +3,6 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
-#include <numeric>
 
 #include "base/checksum.h"
 
@@ -40,38 +39,7 @@ bool Fits(From number) {
   }
 }
 
-// Calls visit(first element of the variable, first element of the slab, how many) for each run of
-// elements that are neighbours in both.
-template <class Visit>
-void ForEachRun(const std::vector<std::uint64_t>& shape, Slab slab, Visit visit) {
-  const std::size_t elements = slab.elements();
-  std::size_t outer = shape.size();
-  std::size_t run = 1;
-  while (outer > 0 && slab.Stride(outer - 1) == 1) {
-    run *= slab.count[--outer];
-    if (slab.count[outer] != shape[outer]) break;
-  }
-  std::array<std::size_t, kMaxAxes> index{};
-  for (std::size_t done = 0; done < elements; done += run) {
-    std::size_t offset = 0;
-    for (std::size_t axis = 0; axis < shape.size(); ++axis) {
-      offset = offset * shape[axis] + slab.start[axis] + index[axis] * slab.Stride(axis);
-    }
-    visit(offset, done, run);
-    for (std::size_t axis = outer; axis-- > 0 && ++index[axis] == slab.count[axis];)
-      index[axis] = 0;
-  }
-}
-
 }  // namespace
-
-std::size_t Slab::elements() const {
-  return std::accumulate(count.begin(), count.end(), std::size_t{1}, std::multiplies());
-}
-
-Slab Slab::WithoutFirstAxis() const {
-  return {start.subspan(1), count.subspan(1), stride.empty() ? stride : stride.subspan(1)};
-}
 
 bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t count,
              ByteView misfit) {
@@ -97,6 +65,7 @@ bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t cou
 
 std::uint64_t Values::Pattern() const {
   if (whole_ || !touched_) return whole_ ? 1 : 0;
+  if (!memory_) return HashOf(writes_);
   std::vector<decltype(written_)::block_type> blocks(written_.num_blocks());
   boost::to_block_range(written_, blocks.begin());
   return ChecksumOf(std::as_bytes(std::span(blocks)));
@@ -153,6 +122,12 @@ void Values::Load(const Variable& variable, ByteView all) {
   Clear();
   touched_ = whole_ = !std::ranges::equal(All(variable), all);
   std::ranges::copy(all, memory_.get());
+}
+
+void Values::Mark(std::uint64_t elements, bool is_whole) {
+  writes_ = elements;
+  touched_ = true;
+  whole_ = is_whole;
 }
 
 void Values::Clear() {

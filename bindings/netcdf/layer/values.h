@@ -7,21 +7,9 @@
 #include <boost/dynamic_bitset.hpp>
 
 #include "layer/header.h"
+#include "layer/slab.h"
 
 namespace sluice::netcdf {
-
-// The indices start + i * stride along each axis, for i below count. No strides: all are 1.
-struct Slab {
-  std::span<const std::size_t> start;
-  std::span<const std::size_t> count;
-  std::span<const std::ptrdiff_t> stride{};
-
-  [[nodiscard]] std::size_t Stride(std::size_t axis) const {
-    return stride.empty() ? 1 : static_cast<std::size_t>(stride[axis]);
-  }
-  [[nodiscard]] std::size_t elements() const;
-  [[nodiscard]] Slab WithoutFirstAxis() const;
-};
 
 // The program's memory for a slab, which is packed.
 template <class Byte>
@@ -52,6 +40,8 @@ class Values {
   [[nodiscard]] ByteView All(const Variable& variable);
   // Takes all elements. If they are only the fill value, they count as not written.
   void Load(const Variable& variable, ByteView all);
+  // For a variable whose values stay with the ranks that wrote them. It then holds none.
+  void Mark(std::uint64_t elements, bool is_whole);
   // Keeps its memory for the next record.
   void Clear();
 

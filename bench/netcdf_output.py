@@ -1,0 +1,96 @@
+"""Times a model's output through netCDF, with and without the layer, and through its own puts.
+
+netcdf_output.py FIELD.npy needs $SLUICE_CLUSTER, and `sluice` on the PATH. It writes in the current
+folder. Each record has eight copies of the field, and the model computes between records.
+"""
+
+import ctypes
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+import sluice
+
+RECORDS, ROUNDS, COMPUTE_SECONDS = 7, 3, 0.15
+NAMES = [f"v{number}" for number in range(8)]
+WAYS = ["own", "layer, synced", "layer", "plain, synced", "deflated"]
+FIELD = np.ascontiguousarray(np.load(sys.argv[1]), np.float32)
+Output = Callable[[int], object]
+
+
+def own_calls() -> Output:
+    arrays = [sluice.Array(name, FIELD.dtype, FIELD.shape) for name in NAMES]
+    declaration = sluice.Declaration(arrays, consumers={"bench": 1})
+    writer = sluice.connect().writer(str(Path("his.nc").resolve()))
+    return lambda record: writer.put(record, dict.fromkeys(NAMES, FIELD), declaration)
+
+
+def netcdf_calls(way: str) -> Output:
+    ctypes.CDLL("libnetcdf.so", ctypes.RTLD_GLOBAL)
+    library, file, size = ctypes.CDLL(None), ctypes.c_int(), ctypes.c_size_t
+
+    def call(name: str, *arguments: object) -> None:
+        assert getattr(library, f"nc_{name}")(*arguments) == 0, name
+
+    call("create", b"his.nc", 0x1000 if way == "deflated" else 0x200, ctypes.byref(file))
+    call("set_fill", file, 0x100, None)
+    for number, length in enumerate((0, *FIELD.shape)):
+        call("def_dim", file, f"d{number}".encode(), size(length), None)
+    dims = np.arange(FIELD.ndim + 1, dtype=np.int32)
+    for number, name in enumerate(NAMES):
+        call("def_var", file, name.encode(), 5, dims.size, dims.ctypes, None)
+        if way == "deflated":
+            call("def_var_deflate", file, number, 1, 1, 1)
+    call("enddef", file)
+
+    def output(record: int) -> None:
+        start, count = np.array([record] + [0] * FIELD.ndim), np.array([1, *FIELD.shape])
+        for number in range(len(NAMES)):
+            call("put_vara_float", file, number, start.ctypes, count.ctypes, FIELD.ctypes)
+        if way != "layer" or record == RECORDS - 1:
+            call("sync", file)
+        if way == "plain, synced":
+            with Path("his.nc").open("rb") as written:
+                os.fsync(written)
+
+    return output
+
+
+def model(way: str) -> float:
+    """The median stall, after the first two records and before the last."""
+    output = own_calls() if way == "own" else netcdf_calls(way)
+    stalls = []
+    for record in range(RECORDS):
+        began = time.perf_counter()
+        output(record)
+        stalls.append(time.perf_counter() - began)
+        time.sleep(COMPUTE_SECONDS)
+    return statistics.median(stalls[2:-1])
+
+
+def measured(way: str) -> float:
+    layer = ["sluice", "run", "--netcdf", "his.nc", "--consumers", "bench", "--"]
+    command = [sys.executable, str(Path(__file__).resolve()), str(Path(sys.argv[1]).resolve()), way]
+    with tempfile.TemporaryDirectory(dir=".") as folder:
+        words = (layer if way.startswith("layer") else []) + command
+        ended = subprocess.run(words, cwd=folder, capture_output=True, check=True)
+        with sluice.connect() as client:
+            client.rewind(str(Path(folder, "his.nc").resolve()), 0)
+    return float(ended.stdout)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) > 2:
+        print(model(sys.argv[2]))
+        sys.exit()
+    rounds = [[measured(way) for way in WAYS] for _ in range(ROUNDS)]
+    print(f"ms for a record of {len(NAMES) * FIELD.nbytes / 1e6:.0f} MB: the median, and the range")
+    for way, times in zip(WAYS, np.transpose(rounds) * 1e3, strict=True):
+        print(f"{way:14} {np.median(times):7.1f} ({min(times):.1f} to {max(times):.1f})")

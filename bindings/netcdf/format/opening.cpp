@@ -1,0 +1,22 @@
+#include "format/opening.h"
+
+#include <netcdf.h>
+
+namespace sluice::netcdf {
+
+std::recursive_mutex& Turn() {
+  static auto& mutex = *new std::recursive_mutex;
+  return mutex;
+}
+
+int Failed(const std::string& path, const Error& error) {
+  Say(fmt::format("{}: {}", Quoted(path), error.message));
+  return NC_EIO;
+}
+
+int Failed(const Place& place, const Error& error) {
+  place.Tell("start", Remark::Weight::kFailure, "failed: " + error.message);
+  return Failed(place.stub().path, error);
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,72 @@
+"""Files that several ranks share."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from harness import run
+from launching import HERE, assert_same, launch, series, steps_of, stream_of
+
+import sluice
+
+pytest_plugins = ["launch_fixtures"]
+
+FIRST, END = map(int, os.environ.get("SLUICE_SEEDS", "0,12").split(","))
+
+
+def ranks(count: int, *arguments: object) -> list[object]:
+    return ["mpiexec.openmpi", "-n", count, sys.executable, "-B", *arguments]
+
+
+@pytest.mark.parametrize(
+    ("library", "keeps_files"), [("pnetcdf", False), ("pnetcdf", True), ("netcdf4", False)]
+)
+def test_drawn_and_restarted(client: sluice.Client, library: str, keeps_files: bool) -> None:
+    Path("real").mkdir()
+    end = FIRST + (END - FIRST) // 4 if keeps_files else END
+    program = [HERE / "drawn_together.py", library, FIRST, end]
+    for command in ranks(3, *program), ranks(2, *program, 1):
+        run(*command, cwd="real")
+        launch(command, *["--keep-files"] * keeps_files, pattern="./*.nc")
+        for seed in range(FIRST, end):
+            print("seed", seed)
+            steps = steps_of(client, stream_of(f"{seed}.nc"))
+            assert_same(steps, f"real/{seed}.nc")
+            if keeps_files:
+                assert_same(steps, f"{seed}.nc")
+
+
+# `put` writes the elements [first, end) of a record of 1,000.
+MODEL = f"""
+import sys
+sys.argv[1:] = ["pnetcdf"]
+sys.path.append({str(HERE)!r})
+from drawn_together import *
+program = Program(0)
+program.path = b"his.nc"
+LENGTHS[0] = 1000
+program.variables = [("f8", True, [0])]
+program.define()
+def put(record, first, end, value=1.0):
+    values = np.full(end - first, value)
+    box = offsets([record, first]), offsets([1, end - first])
+    call("put_vara_double_all", program.file, 0, *box, values.ctypes)
+put(0, 500 * RANK, 500 * RANK + 500)
+"""
+
+
+@pytest.mark.parametrize(
+    ("calls", "why"),
+    [
+        ("put(1, 400 * RANK, 400 * RANK + 600)", "several ranks write the same elements"),
+        ("put(1, 0, 1000, RANK + 0.5)", "several ranks write the same elements"),
+        ("put(1, 0, 5); call('close', program.file)", "overlap"),
+        ("call('sync', program.file); put(0, 0, RANK)", "was complete and has left"),
+        ("put(1, 0, RANK); call('sync', program.file); MPI.COMM_WORLD.Abort(3)", "was open"),
+    ],
+)
+def test_a_failure_delivers_no_part(client: sluice.Client, calls: str, why: str) -> None:
+    said = launch(ranks(2, "-c", f"{MODEL}call('sync', program.file); {calls}"), exits=3)
+    assert why in said
+    assert series(client) == [1]
