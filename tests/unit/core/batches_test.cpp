@@ -131,6 +131,7 @@ class Twins {
     declaration_.arrays.push_back({.name = "time", .shape = {1}, .shared = true});
     if (rng_.Percent(20)) declaration_.expected_bytes = rng_.Between(100, 400);
     has_lists_ = rng_.Percent(30);
+    unnamed_ = rng_.Percent(25);
   }
 
   void Event() {
@@ -171,7 +172,7 @@ class Twins {
 
   void Open(Rank rank) {
     core::SetWriter open{rank, Token{rng_.Next()}, SessionId{rng_.Between(1, 2)}};
-    open.run = {run_};
+    open.run = {run_, unnamed_};
     for (Site* site : {&alone_, &batched_}) {
       open.opened_at = site->rig.state().index;
       tenures_[rank] = site->rig.Apply(kStream, open).tenure;
@@ -187,7 +188,7 @@ class Twins {
 
   void AddCalls(Rank rank, std::vector<Call>& calls) {
     core::Author author{tenures_[rank] - (tenures_[rank] > 1 && rng_.Percent(5) ? 1 : 0)};
-    if (author.tenure == 0) author.run = run_;
+    if (author.tenure == 0) author = {0, run_, unnamed_};
     const std::uint32_t end = rng_.Percent(50) ? kArrays : rng_.Between(1U, kArrays);
     for (std::uint32_t array = rng_.Percent(50) ? 0 : rng_.Below(end); array < end; ++array) {
       if (rng_.Percent(5)) continue;
@@ -241,7 +242,7 @@ class Twins {
 
   // To a put that could repeat one of a series. For others, the ledger may be the one to refuse.
   static bool GatewayObjects(const Site& site, Step step, const Call& call) {
-    if (call.layout.empty() || call.layout[0].box.start[0] != 8 * call.rank ||
+    if (call.layout.empty() ||
         call.layout.back().first_array + call.layout.back().arrays > call.layout[0].first_array + 1)
       return false;
     wire::Begin begin{kStream, site.rig.StreamOf(kStream).epoch(), {step}, call.rank};
@@ -261,8 +262,12 @@ class Twins {
       if (outcome.to_check) outcome = site.rig.Apply(kStream, commit);
       return std::pair(VerdictOf(outcome), commit.checked);
     };
-    EXPECT_EQ(GatewayObjects(batched_, step, call), GatewayObjects(alone_, step, call));
+    const bool objects_alike =
+        GatewayObjects(batched_, step, call) == GatewayObjects(alone_, step, call);
     const auto verdict = put(alone_);
+    // A gateway searches only the rank's own series, so it may be the first to refuse another's
+    // box.
+    EXPECT_TRUE(objects_alike || verdict.first != kAccepted);
     EXPECT_EQ(put(batched_), verdict);
     if (verdict.second) ++reached_["lists checked"];
   }
@@ -308,6 +313,7 @@ class Twins {
   Declaration declaration_{.participants = kRanks, .consumers = {{"analysis", 1}}};
   std::vector<int> cuts_;  // By array: a rank's whole part, a piece of that, or two pieces.
   bool has_lists_ = false;
+  bool unnamed_ = false;
   std::string run_ = "first";
   std::map<Rank, core::Tenure> tenures_;
   Site alone_;
