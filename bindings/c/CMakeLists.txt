@@ -1,7 +1,8 @@
 # libsluice.so holds the C and the C++ API. The layers that define public C++ functions go in as
 # objects, because a linker takes from an archive only what is called.
-add_library(sluice_shared SHARED boundary.cpp client.cpp observing.cpp reading.cpp subscribing.cpp
-            together.cpp writing.cpp $<TARGET_OBJECTS:sluice_client> $<TARGET_OBJECTS:sluice_base>)
+add_library(sluice_shared SHARED boundary.cpp client.cpp drafts.cpp observing.cpp reading.cpp
+            subscribing.cpp together.cpp writing.cpp
+            $<TARGET_OBJECTS:sluice_client> $<TARGET_OBJECTS:sluice_base>)
 sluice_unity(sluice_shared)
 add_library(Sluice::sluice ALIAS sluice_shared)
 set(exports ${CMAKE_CURRENT_BINARY_DIR}/exports.map)

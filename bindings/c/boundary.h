@@ -37,6 +37,9 @@ struct sluice_call {
 struct sluice_declaration {
   sluice::Declaration declaration;
   std::unordered_map<std::string, std::size_t> index_of{};
+  std::uint64_t edition = NewEdition();  // See PutOptions.
+
+  static std::uint64_t NewEdition();
 };
 struct sluice_step {
   explicit sluice_step(sluice::OpenStep opened);

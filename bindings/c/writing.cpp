@@ -1,4 +1,5 @@
 // Declarations and puts.
+#include <atomic>
 #include <utility>
 
 #include "base/text.h"
@@ -14,17 +15,20 @@ const Writer& Unwrap(const sluice_writer* writer) { return Required(writer, "wri
 template <class Change>
 sluice_code Edit(sluice_declaration* declaration, const Change& change) {
   return Guard([&] {
-    change(Required(declaration, "declaration")->declaration);
+    Required(declaration, "declaration")->edition = sluice_declaration::NewEdition();
+    change(declaration->declaration);
     return Status{};
   });
 }
 
-PutOptions ToOptions(int flags, std::int64_t timeout_ms) {
+PutOptions ToOptions(const sluice_declaration* declaration, int flags, std::int64_t timeout_ms) {
   if (flags != SLUICE_SEAL && flags != SLUICE_MORE) {
     throw std::invalid_argument(
         fmt::format("a put's flags are {}, not SLUICE_SEAL or SLUICE_MORE", flags));
   }
-  return {.seal = flags == SLUICE_SEAL, .timeout = ToTimeout(timeout_ms)};
+  return {.seal = flags == SLUICE_SEAL,
+          .timeout = ToTimeout(timeout_ms),
+          .edition = declaration != nullptr ? declaration->edition : 0};
 }
 
 ArraySpec& ArrayNamed(sluice_declaration& declaration, const char* name) {
@@ -56,6 +60,11 @@ Attribute ToAttribute(const sluice_attribute& given) {
 }
 
 }  // namespace
+
+std::uint64_t sluice_declaration::NewEdition() {
+  static std::atomic<std::uint64_t> last = 0;
+  return ++last;
+}
 
 sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration) {
   return Create(declaration,
@@ -166,7 +175,7 @@ sluice_code sluice_put_along(const sluice_writer* writer, uint64_t step,
                              int64_t timeout_ms) {
   return Guard([&] {
     const std::vector<Source> sources = ToPieces(pieces, along, piece_count);
-    const PutOptions options = ToOptions(flags, timeout_ms);
+    const PutOptions options = ToOptions(declaration, flags, timeout_ms);
     return declaration != nullptr
                ? Unwrap(writer).Put(step, declaration->declaration, sources, options)
                : Unwrap(writer).Put(step, sources, options);
@@ -197,7 +206,7 @@ sluice_code sluice_start_put_buffered(const sluice_writer* writer, uint64_t step
                                       uint64_t buffer_bytes, sluice_call** call) {
   return StartCall(call, [&] {
     const std::vector<Source> sources = ToPieces(pieces, along, piece_count);
-    PutOptions options = ToOptions(flags, timeout_ms);
+    PutOptions options = ToOptions(declaration, flags, timeout_ms);
     options.buffer = buffer_bytes;
     return declaration != nullptr
                ? Unwrap(writer).StartPut(step, declaration->declaration, sources, options)

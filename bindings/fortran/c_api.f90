@@ -307,6 +307,34 @@ module sluice_c_api
       integer(c_int), value :: flags
       type(c_ptr), intent(out) :: request
     end function
+    integer(c_int) function c_begin(writer, step, declaration, draft) bind(c, name="sluice_begin")
+      import
+      type(c_ptr), value :: writer, declaration
+      integer(c_int64_t), value :: step
+      type(c_ptr), intent(out) :: draft
+    end function
+    integer(c_int) function c_draft_add(draft, pieces, along, count, timeout, buffer) &
+      bind(c, name="sluice_draft_add_buffered")
+      import
+      type(c_ptr), value :: draft
+      type(c_piece), intent(in) :: pieces(*)
+      type(c_along), intent(in) :: along(*)
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: timeout, buffer
+    end function
+    integer(c_int) function c_draft_seal(draft, timeout) bind(c, name="sluice_draft_seal")
+      import
+      type(c_ptr), value :: draft
+      integer(c_int64_t), value :: timeout
+    end function
+    subroutine c_draft_drop(draft) bind(c, name="sluice_draft_drop")
+      import
+      type(c_ptr), value :: draft
+    end subroutine
+    subroutine c_draft_free(draft) bind(c, name="sluice_draft_free")
+      import
+      type(c_ptr), value :: draft
+    end subroutine
     logical(c_bool) function c_call_done(request) bind(c, name="sluice_call_done")
       import
       type(c_ptr), value :: request

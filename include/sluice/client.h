@@ -30,6 +30,7 @@ class PackedPieces;
 class ArchiveCalls;
 template <class T>
 class Call;
+struct DraftHandle;
 struct WriterHandle;
 struct ReaderHandle;
 struct StepHandle;
@@ -57,6 +58,8 @@ class SLUICE_API Pending {
   [[nodiscard]] Status Retry(Timeout timeout = kDefaultTimeout) requires std::is_void_v<T>;
 
  private:
+  friend class client::Call<T>;
+
   std::unique_ptr<client::Call<T>> call_;
 };
 
@@ -66,6 +69,38 @@ struct PutOptions {
   // StartPut may take so many bytes for a packed copy of the pieces: see Pending::WaitCopied. They
   // are freed when the put succeeds, or its Pending is destroyed. Put has no use for them.
   std::uint64_t buffer = 0;
+  // Unless it is 0, the caller's word that all declarations which it gives this writer with this
+  // number are equal. That saves comparing them, in a step of many puts.
+  std::uint64_t edition = 0;
+};
+
+struct AddOptions {
+  Timeout timeout = kDefaultTimeout;
+  // A large add may take so many bytes for a packed copy, until it is saved. If the copy fits, Add
+  // returns as soon as that is made.
+  std::uint64_t buffer = 0;
+};
+
+// One participant's part of one step, written piece by piece. Each add is a put, and is repeated as
+// one, by a draft or by Writer::Put. A draft that is destroyed never seals. Any other seal of its
+// step gets kCancelled while it has adds that are not saved, or once it has been dropped with some,
+// until their pieces have been put.
+class SLUICE_API Draft {
+ public:
+  explicit Draft(std::shared_ptr<client::DraftHandle> handle) : handle_(std::move(handle)) {}
+
+  // On any return the pieces' memory is the caller's again. Up to 512 KiB of pieces are copied to
+  // the draft's buffer of 4 MiB, if that has room. Otherwise it waits until they are saved.
+  // After a retryable error or kCancelled, repeat it: Seal gets kCancelled until then. Any other
+  // error, which may be an earlier add's, ends the draft, and all its later calls give that error.
+  [[nodiscard]] Status Add(std::span<const Source> pieces, AddOptions options = {}) const;
+  // Success means that all adds survive a node's loss. Errors are as for Add.
+  [[nodiscard]] Status Seal(Timeout timeout = kDefaultTimeout) const;
+  // Ends the draft as its destruction does, and its later calls give kInvalidArgument.
+  void Drop() const;
+
+ private:
+  std::shared_ptr<client::DraftHandle> handle_;
 };
 
 struct WriterOptions {
@@ -99,12 +134,18 @@ class SLUICE_API Writer {
 
   // As Put, but returns at once. The arguments are copied; the memory they point to is not. If one
   // fails, any other seal of its step gets kCancelled until its pieces have been put, or until Wait
-  // has shown that they were refused for good.
+  // has shown that they were refused for good. Small ones of one step that wait for their turn
+  // leave together, and each still has its own outcome.
   [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,
                                        std::span<const Source> pieces,
                                        PutOptions options = {}) const;
   [[nodiscard]] Pending<void> StartPut(Step step, std::span<const Source> pieces,
                                        PutOptions options = {}) const;
+
+  // Sends nothing: the first add declares the step, or waits for somebody else to. That add also
+  // drops this writer's earlier draft of the step, if there is one.
+  [[nodiscard]] Draft Begin(Step step, const Declaration& declaration) const;
+  [[nodiscard]] Draft Begin(Step step) const;
 
   // This participant has no more steps. The stream ends once all have closed. Does not wait for
   // readers. After a retryable error or kCancelled it may still take effect.

@@ -302,6 +302,28 @@ sluice_code sluice_start_put_buffered(const sluice_writer* writer, uint64_t step
                                       const sluice_source* pieces, const sluice_along* along,
                                       size_t piece_count, int flags, int64_t timeout_ms,
                                       uint64_t buffer_bytes, sluice_call** call);
+
+// One participant's part of one step, written piece by piece.
+typedef struct sluice_draft sluice_draft;
+
+// Sends nothing. The first add declares the step, unless `declaration` is NULL.
+sluice_code sluice_begin(const sluice_writer* writer, uint64_t step,
+                         const sluice_declaration* declaration, sluice_draft** draft);
+// On any return the pieces' memory is the caller's again. Up to 512 KiB are copied; more are waited
+// for until they are saved. After a retryable code, repeat the call. Any other ends the draft.
+sluice_code sluice_draft_add(const sluice_draft* draft, const sluice_source* pieces,
+                             size_t piece_count, int64_t timeout_ms);
+// The same with index lists, as sluice_put_along. A large add does not wait if a packed copy of it
+// fits in `buffer_bytes`, which the client allocates.
+sluice_code sluice_draft_add_buffered(const sluice_draft* draft, const sluice_source* pieces,
+                                      const sluice_along* along, size_t piece_count,
+                                      int64_t timeout_ms, uint64_t buffer_bytes);
+// SLUICE_OK means that all adds survive a node's loss. It fails if any add has.
+sluice_code sluice_draft_seal(const sluice_draft* draft, int64_t timeout_ms);
+// Gives up what is not saved yet, and makes the draft's later calls fail. Neither of these seals.
+void sluice_draft_drop(const sluice_draft* draft);
+void sluice_draft_free(sluice_draft* draft);
+
 // This participant has no more steps. Does not wait for readers.
 sluice_code sluice_writer_close(const sluice_writer* writer, int64_t timeout_ms);
 // Leaves without ending the stream: another process will carry on.

@@ -10,7 +10,9 @@
 #include "client/handles.h"
 #include "client/mpi_presence.h"
 #include "client/packed_pieces.h"
+#include "client/put_calls.h"
 #include "client/run_names.h"
+#include "client/writing/contents.h"
 #include "protocol/declaration.h"
 
 namespace sluice {
@@ -22,41 +24,28 @@ Session::Steps<T> Refuse(Error error) {
   co_return Fail(std::move(error));
 }
 
-Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Timeout timeout,
-                       PutCall call, Call<void>::Hooks hooks = {}) {
-  if (mode == Mode::kBackground) {
-    call.notice = std::make_shared<UnsavedPuts::Notice>();
-    hooks.notice = call.notice;
-    hooks.on_error = [handle = writer.get(), notice = call.notice](Driver& driver,
-                                                                   const Error& error) {
-      driver.Tell([state = handle->state, notice, error](Session& /*session*/) {
-        state->unsaved.NoteSeen(*notice, error);
-      });
-    };
-  }
-  return Call<void>::Start(
-      writer, mode, timeout,
-      [state = writer->state, call = std::move(call)](Session& session, Tries& tries) mutable {
-        return session.Put(tries, state, std::move(call));
-      },
-      std::move(hooks));
+bool MayLinger(WriterHandle& writer, std::span<const Source> pieces, const PutOptions& options) {
+  constexpr Timeout kLeastTimeout = 1s;  // It begins only when the put has lingered.
+  if (options.seal || options.buffer > 0 || options.timeout < kLeastTimeout) return false;
+  const std::optional<std::uint64_t> bytes = BytesIfSmall(pieces);
+  return bytes && (writer.lingering_bytes += *bytes) < kMostBatchBytes / 2;
 }
 
 Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Step step,
                        const Declaration* declaration, std::span<const Source> pieces,
                        PutOptions options, CopiesOfPieces copies = {}) {
-  const auto schema = declaration != nullptr ? writer->SchemaOf(*declaration) : nullptr;
+  const auto schema =
+      declaration != nullptr ? writer->SchemaOf(*declaration, options.edition) : nullptr;
   PutCall call{step, schema.value_or(nullptr), {pieces.begin(), pieces.end()}, options.seal};
   call.copies = std::move(copies);
   if (!schema) call.valid = Fail(schema.error());
-  Call<void>::Hooks hooks;
-  if (options.buffer > 0 && mode == Mode::kBackground) {
-    hooks.buffer = call.buffer = std::make_shared<PutBuffer>(options.buffer);
-    hooks.repeat = [writer, call](Timeout timeout) {
-      return StartPut(writer, Mode::kBlocking, timeout, call).Wait();
-    };
+  if (mode == Mode::kBlocking) options.buffer = 0;
+  if (mode == Mode::kBackground && MayLinger(*writer, pieces, options)) {
+    mode = Mode::kLingering;
+  } else {
+    writer->lingering_bytes = 0;
   }
-  return StartPut(writer, mode, options.timeout, std::move(call), std::move(hooks));
+  return StartPutCall(writer, mode, options.timeout, std::move(call), options.buffer);
 }
 
 Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,

@@ -19,6 +19,10 @@ constexpr std::size_t kClientDescriptors = 1024;
 
 constexpr Duration kInterruptPeriod = 100ms;
 constexpr Duration kIdlePeriod = 250ms;
+// Lingering calls leave after so long without another, and at the latest after the second time.
+// The first is longer than a crowded core keeps a rank waiting.
+constexpr Duration kLingerGap = 5ms;
+constexpr Duration kLongestLinger = 50ms;
 // A rank that is starting its put would otherwise queue for a core behind every other rank's
 // sending. This leaves the thread a tenth of a core that the program wants too.
 constexpr int kBackgroundNiceness = 10;
@@ -132,18 +136,23 @@ Driver::~Driver() {
 
 bool Driver::Done(const Slot& slot) {
   session_->NoteProgramWaits();
+  if (slot.done) return true;
   const Lock lock(mutex_);
+  // One that asks between its calls is not yet waiting for them.
+  if (lingers_ && std::exchange(polled_, true)) PostLingering();
   return slot.done || broken_;
 }
 
 bool Driver::Wait(const std::shared_ptr<Slot>& slot, const std::atomic<bool>& enough) {
+  session_->NoteProgramWaits();
+  if (slot->done) return true;
   const bool ended = Await(*slot, static_cast<bool>(interrupted_), enough);
   if (!ended) Cancel(slot);
   return ended;
 }
 
 void Driver::Cancel(const std::shared_ptr<Slot>& slot) {
-  if (Forked() || Done(*slot)) return;
+  if (slot->done || Forked() || Done(*slot)) return;
   Post([this, slot] { End(*slot); });
   Await(*slot, false);
 }
@@ -156,6 +165,7 @@ void Driver::NoteTold() {
 
 void Driver::Launch(Mode mode, io::Task task) {
   if (mode == Mode::kBlocking) return Post(std::move(task));
+  if (mode == Mode::kLingering) return Linger(std::move(task));
   bool starved = false;
   {
     const Lock lock(mutex_);
@@ -166,13 +176,55 @@ void Driver::Launch(Mode mode, io::Task task) {
   (starved ? keeper_work_ : background_work_).notify_one();
 }
 
+void Driver::Linger(io::Task task) {
+  const io::Uncancellable uncancellable;
+  const Lock lock(mutex_);
+  lingering_.push_back(std::move(task));
+  polled_ = false;
+  last_lingered_at_ = loop_->Now();
+  if (lingers_.exchange(true)) return;
+  first_lingered_at_ = last_lingered_at_;
+  if (starved_) return PostLingering();
+  background_work_.notify_one();
+  if (driving_) loop_->Wake();
+}
+
+void Driver::PostLingering() {
+  if (lingering_.empty()) return;
+  const io::Uncancellable uncancellable;
+  const io::Shortage::Scope scope(&shortage_);
+  background_calls_ += lingering_.size();
+  if (!shortage_.struck()) {
+    io::Survive([&] {
+      loop_->Post([tasks = std::move(lingering_)]() mutable {
+        for (io::Task& task : tasks) {
+          if (!io::Shortage::HasStruckThisThread()) std::exchange(task, nullptr)();
+        }
+      });
+    });
+  }
+  if (shortage_.struck()) loop_->Wake();
+  lingering_.clear();
+  lingers_ = false;
+  if (blocked_callers_ == 0) HandOver();
+}
+
+Duration Driver::PostLingeringIfDue() {
+  if (!lingers_) return kIdlePeriod;
+  const Duration left =
+      std::min(last_lingered_at_ + kLingerGap, first_lingered_at_ + kLongestLinger) - loop_->Now();
+  if (left > 0s) return left;
+  PostLingering();
+  return kIdlePeriod;
+}
+
 void Driver::End(Slot& slot) {
   if (std::exchange(slot.ended, true)) return;
   slot.unlink();
   slot.operation.reset();
   const Lock lock(mutex_);
   slot.done = true;
-  if (slot.mode == Mode::kBackground) --background_calls_;
+  if (slot.mode != Mode::kBlocking) --background_calls_;
   progress_.notify_all();
 }
 
@@ -183,6 +235,7 @@ bool Driver::Await(Slot& slot, bool interruptible, const std::atomic<bool>& enou
   Lock lock(mutex_);
   bool interrupted = false;
   ++blocked_callers_;
+  PostLingering();
   while (!slot.done && !enough && !interrupted) {
     session_->NoteProgramWaits();
     if (broken_) {
@@ -240,9 +293,12 @@ void Driver::RunInBackground() {
   io::MakeThreadNicer(kBackgroundNiceness);
   Lock lock(mutex_);
   while (!stopping_ && !broken_) {
+    const Duration limit = PostLingeringIfDue();
     if (background_calls_ > 0 && !starved_ && !driving_ && blocked_callers_ == 0) {
-      Drive(lock, kIdlePeriod);
+      Drive(lock, limit);
       if (background_calls_ == 0 || starved_) HandOver();
+    } else if (lingers_) {
+      background_work_.wait_for(lock, limit);
     } else {
       background_work_.wait(lock);
     }
@@ -257,6 +313,7 @@ void Driver::KeepLeases() {
       Drive(lock, kIdlePeriod);
       HandOver();
     } else if (keeper_work_.wait_for(lock, kIdlePeriod) == std::cv_status::timeout) {
+      PostLingeringIfDue();
       const Instant now = loop_->Now();
       const bool unattended = background_calls_ > 0 && blocked_callers_ == 0;
       if (unattended && now - turned_at_ > kStarvedAfter) starved_until_ = now + kStarvedFor;

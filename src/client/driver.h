@@ -23,7 +23,13 @@
 
 namespace sluice::client {
 
-enum class Mode : std::uint8_t { kBlocking, kBackground };
+enum class Mode : std::uint8_t {
+  kBlocking,
+  kBackground,
+  // In the background, but more of its kind are likely to follow, so no thread is woken to run it
+  // until they stop coming, or the program makes any other call. See journal/batched-puts.md.
+  kLingering,
+};
 
 class Driver {
  public:
@@ -38,7 +44,7 @@ class Driver {
     Mode mode = Mode::kBlocking;
     std::unique_ptr<Operation> operation;  // on the loop
     bool ended = false;                    // on the loop
-    bool done = false;                     // under the mutex
+    std::atomic<bool> done = false;        // set under the mutex
   };
   template <class T>
   struct Outcome : Slot {
@@ -87,6 +93,8 @@ class Driver {
   bool Wait(const std::shared_ptr<Slot>& slot, const std::atomic<bool>& enough = false);
   [[nodiscard]] bool Interrupted() const { return interrupted_ && interrupted_(); }
   void Cancel(const std::shared_ptr<Slot>& slot);
+  // A forked child has none of the threads, and must leave the parent's connections alone.
+  [[nodiscard]] bool Forked() const;
   // Runs `task(session)` on the loop soon, without waiting. Like Cancel, it never throws.
   template <class Task>
   void Tell(Task task) {
@@ -102,9 +110,17 @@ class Driver {
   void Post(Task task) {
     const io::Uncancellable uncancellable;
     const io::Shortage::Scope scope(&shortage_);
+    if (lingers_) {
+      const Lock lock(mutex_);
+      PostLingering();
+    }
     if (!shortage_.struck()) io::Survive([&] { loop_->Post(std::move(task)); });
     if (shortage_.struck()) loop_->Wake();
   }
+  void Linger(io::Task task);
+  // The caller has the lock, for both. The second gives how long they may yet linger.
+  void PostLingering();
+  Duration PostLingeringIfDue();
   void NoteTold();
   void Launch(Mode mode, io::Task task);
   void End(Slot& slot);
@@ -119,8 +135,6 @@ class Driver {
   // that an idle client must do on time, at the program's own.
   void RunInBackground();
   void KeepLeases();
-  // A forked child has none of the threads, and must leave the parent's connections alone.
-  [[nodiscard]] bool Forked() const;
 
   std::string cluster_file_;
   io::Shortage shortage_;
@@ -144,6 +158,11 @@ class Driver {
   bool broken_ = false;  // The loop runs no more, and touches no caller's memory.
   std::size_t background_calls_ = 0;
   std::size_t blocked_callers_ = 0;
+  std::vector<io::Task> lingering_;    // They are not yet among the background calls.
+  std::atomic<bool> lingers_ = false;  // Whether there are any.
+  bool polled_ = false;  // The program has asked after a call, since the last of them.
+  Instant first_lingered_at_;
+  Instant last_lingered_at_;
   Instant turned_at_;
   bool starved_ = false;
   Instant starved_until_;

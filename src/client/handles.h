@@ -40,14 +40,24 @@ struct WriterHandle : Handle<WriterState> {
   using Handle::Handle;
 
   // Steps are usually declared alike, and comparing is cheaper than checking and hashing.
-  Result<std::shared_ptr<const Schema>> SchemaOf(const Declaration& declaration) {
+  // `edition` is as in PutOptions.
+  Result<std::shared_ptr<const Schema>> SchemaOf(const Declaration& declaration,
+                                                 std::uint64_t edition = 0) {
     const std::lock_guard lock(mutex);
-    if (last_schema && last_schema->declaration() == declaration) return last_schema;
-    return Schema::Of(declaration).map([this](auto schema) { return last_schema = schema; });
+    if (edition != 0 && edition == last_edition) return last_schema;
+    if (!last_schema || last_schema->declaration() != declaration) {
+      Result<std::shared_ptr<const Schema>> schema = Schema::Of(declaration);
+      if (!schema) return schema;
+      last_schema = *std::move(schema);
+    }
+    last_edition = edition;
+    return last_schema;
   }
 
   std::mutex mutex;
   std::shared_ptr<const Schema> last_schema;
+  std::uint64_t last_edition = 0;
+  std::atomic<std::uint64_t> lingering_bytes = 0;  // Since its last put that did not linger.
 };
 
 // What the session returns for a call's T, and the handle that then owns it.
@@ -108,6 +118,8 @@ class Call {
     if (hooks_.undo && !published_) Retract();
   }
 
+  // Unlike Done, it is no sign that the program waits.
+  static bool HasEnded(const Pending<T>& pending) { return pending.call_->slot_->done; }
   bool Done() {
     NoteAwaited();
     return driver_->Done(*slot_) || (hooks_.ends_if_awaited && hooks_.ends_if_awaited());

@@ -78,6 +78,7 @@ def build(
         "thin",
         "texts",
         "buffered",
+        "drafts",
         "null_lists",
     ],
 )

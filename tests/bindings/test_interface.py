@@ -9,7 +9,7 @@ from support import ROOT
 LIBRARY = BUILD / "lib/libsluice.so"
 C_HEADER = (ROOT / "include/sluice/sluice.h").read_text()
 PUBLIC_CPP = re.compile(
-    r"sluice::((Client|Writer|Reader|Observer|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
+    r"sluice::((Client|Writer|Draft|Reader|Observer|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
     r"|IndexList::(Of|size)|Version|DrawRunName|Open(Writer|Reader)Together"
     r"|CodeName|StateName|SizeOf|DTypeName)"
 )

@@ -50,6 +50,13 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   if (stream.workers > 0 && stream.subscribers == 0 && aside.Percent(30)) {
     declaration.consumers.clear();
   }
+  stream.piecewise = aside.Percent(30);
+  for (std::uint64_t more = stream.piecewise ? aside.Below(6) : 0; more > 0; --more) {
+    ArraySpec array = declaration.arrays.front();
+    array.name = fmt::format("b{}", more);
+    array.shape = {aside.Between(3, 12), aside.Between(1, 8)};
+    declaration.arrays.push_back(std::move(array));
+  }
   return stream;
 }
 

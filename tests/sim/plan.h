@@ -35,6 +35,7 @@ struct StreamPlan {
   Rank subscribers = 0;      // Groups. With one, the declaration may name no consumers.
   Rank workers = 0;          // Of one more group.
   bool reads_alike = false;  // Most gets are of all arrays, whole, so that opens foresee them.
+  bool piecewise = false;    // Each of its puts is a call for each array, and one to seal.
 };
 
 enum class Fault : std::uint8_t {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/writing/draft.h"
 #include "client/writing/put_buffer.h"
 #include "geometry/box.h"
 #include "sim/dataset.h"
@@ -162,29 +163,114 @@ io::Coroutine<bool> Producer::AbortWhatItCouldNotRepeat() {
 
 // The caller repeats them one by one, which is where their errors are judged.
 Script Producer::TryAllPuts(WriterPtr writer, Step step) {
-  const auto unjudged = [](io::Coroutine<Status> call) -> Script {
+  const auto unjudged = [](io::Coroutine<bool> call) -> Script {
     std::ignore = co_await call;
     co_return {};
   };
   std::vector<Script> calls;
   calls.reserve(stream().puts_per_rank);
   for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
-    calls.push_back(unjudged(TryPut(writer, step, put, false)));
+    calls.push_back(unjudged(TryStarted(writer, step, put)));
   }
   co_return co_await Together(std::move(calls));
 }
 
-io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_t put,
-                                       bool blocking) {
-  const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
+std::size_t Producer::CallsIn(std::uint32_t put) const {
+  if (!stream().piecewise) return 1;
+  return stream().declaration.arrays.size() + (put + 1 == stream().puts_per_rank ? 1 : 0);
+}
+
+std::shared_ptr<const client::Schema> Producer::DrawSchema() {
+  if (rank() != 0 && !rng().Percent(stream().declare_percent)) return nullptr;
+  return client::Schema::Of(stream().declaration).value();
+}
+
+void Producer::NoteAttempted(Step step, std::uint32_t put) {
+  std::uint32_t& attempted = HistoryOf(step).producers[rank()].attempted;
+  attempted = std::max(attempted, put + 1);
+}
+
+void Producer::NoteAcknowledged(Step step, std::uint32_t put) {
+  std::uint32_t& acknowledged = HistoryOf(step).producers[rank()].acknowledged;
+  acknowledged = std::max(acknowledged, put + 1);
+}
+
+io::Coroutine<bool> Producer::TryStarted(WriterPtr writer, Step step, std::uint32_t put) {
+  std::size_t saved = 0;
+  const auto count = [&saved](io::Coroutine<Status> call) -> Script {
+    const Status outcome = co_await call;
+    saved += outcome ? 1 : 0;
+    co_return {};
+  };
+  std::vector<Script> calls;
+  for (std::size_t call = 0; call < CallsIn(put); ++call) {
+    calls.push_back(count(TryCall(writer, step, put, call, false)));
+  }
+  co_await Together(std::move(calls));
+  if (saved == CallsIn(put)) NoteAcknowledged(step, put);
+  co_return saved == CallsIn(put);
+}
+
+// As the public Draft does it. A failed add is not always repeated, and the seal must then fail.
+io::Coroutine<bool> Producer::TryDraft(WriterPtr writer, Step step, std::uint32_t put) {
+  using client::DraftState;
+  const auto draft = std::make_shared<DraftState>(step, rank(), DrawSchema());
+  const auto run = [&](std::vector<Source> pieces, bool seal) -> io::Coroutine<Status> {
+    Status result;
+    do {
+      client::PutCall call = DraftState::CallOf(draft, pieces, seal);
+      call.notice = std::make_shared<client::UnsavedPuts::Notice>();
+      const auto start = [&](Tries& a) { return session().PutToDraft(a, writer, call); };
+      result = co_await caller().Try<void>("draft", start, stage().plan.call_timeout);
+    } while (caller().Again(result, false) && rng().Percent(70));
+    co_return result;
+  };
+  const auto announce = [&]() -> Script {
+    const auto start = [&](Tries& a) { return session().Announce(a, writer, draft); };
+    std::ignore = co_await caller().Try<void>("announce", start, stage().plan.call_timeout);
+    co_return {};
+  };
+  NoteAttempted(step, put);
+  std::optional<Overlapping> announcing;
+  bool all_added = true;
+  for (Tile& tile : TilesToPut(stream(), NameOf(step), rank(), put, rng())) {
+    std::vector<Source> pieces{tile.AsSource()};
+    // Any add may be put at once, as one is when the buffer is full.
+    const bool holds = draft->Standing() && rng().Percent(85);
+    const Result<DraftState::Next> next = holds ? draft->Hold(pieces) : DraftState::Next::kPut;
+    if (next == DraftState::Next::kAnnounce) announcing.emplace(announce());
+    if (next == DraftState::Next::kPut) {
+      const Status added = co_await run(pieces, false);
+      all_added = all_added && added;
+    }
+    tile.Spoil();
+    if (rng().Percent(10)) co_await caller().Sleep(rng().Between(0ms, 20ms));
+  }
+  bool saved = false;
+  if (rng().Percent(90)) {
+    const bool seals = put + 1 == stream().puts_per_rank;
+    const Status ended = co_await run({}, seals);
+    saved = ended && (all_added || seals);
+  }
+  announcing.reset();
+  draft->Drop();
+  client::Session::Retire(*writer, *draft);
+  if (saved) stage().report.Count("reached: a draft was saved", address());
+  if (saved) NoteAcknowledged(step, put);
+  co_return saved;
+}
+
+io::Coroutine<Status> Producer::TryCall(WriterPtr writer, Step step, std::uint32_t put,
+                                        std::size_t number, bool blocking) {
   // Each try has memory of its own, which is gone as soon as the call has ended.
   std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
-  client::PutCall call{.step = step, .seal = put + 1 == stream().puts_per_rank};
+  client::PutCall call{.step = step,
+                       .seal = put + 1 == stream().puts_per_rank && number + 1 == CallsIn(put)};
   if (!blocking) call.notice = std::make_shared<client::UnsavedPuts::Notice>();
-  if (rank() == 0 || rng().Percent(stream().declare_percent)) {
-    call.schema = client::Schema::Of(stream().declaration).value();
+  call.schema = DrawSchema();
+  for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
+    if (!stream().piecewise || tile == number) call.pieces.push_back(tiles[tile].AsSource());
   }
-  for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
   if (rng().Percent(30)) {
     std::uint64_t room = 1;
     for (const Source& piece : call.pieces) {
@@ -198,21 +284,37 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
   }
   const auto start = [&](Tries& a) { return session().Put(a, writer, call); };
 
-  raise(HistoryOf(step).producers[rank()].attempted);
+  NoteAttempted(step, put);
   Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
   while (call.buffer && call.buffer->copied() && caller().Again(result, false) &&
          rng().Percent(70)) {
     stage().report.Count("reached: put retried from its buffer", address());
     result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
   }
-  if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
+  // No seal passes a put that has failed.
+  if (result && (call.seal || !stream().piecewise)) NoteAcknowledged(step, put);
   co_return result;
 }
 
 io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t put) {
+  bool saved = false;
+  while (stream().piecewise && rng().Percent(saved ? 15 : 80)) {
+    auto trying = rng().Percent(50) ? TryDraft(writer, step, put) : TryStarted(writer, step, put);
+    saved = co_await trying;
+  }
+  // Errors are judged only here, one call at a time.
+  for (std::size_t call = 0; !saved && call < CallsIn(put); ++call) {
+    const Status made = co_await MakeCall(writer, step, put, call);
+    if (!made) co_return made;
+  }
+  co_return Status();
+}
+
+io::Coroutine<Status> Producer::MakeCall(WriterPtr writer, Step step, std::uint32_t put,
+                                         std::size_t call) {
   Status result;
   do {
-    result = co_await TryPut(writer, step, put, true);
+    result = co_await TryCall(writer, step, put, call, true);
   } while (caller().Again(result, true));
 
   // A repeat into a step that has lost more than its parity covers. The checker holds it to both:
@@ -221,10 +323,10 @@ io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t p
       !stage().history.BeforeSalvage(stream().name, NameOf(step).epoch)) {
     HistoryOf(step).reported_lost = true;
     HistoryOf(step).producers[rank()].repeat_was_refused = true;
-    std::uint32_t& acknowledged = HistoryOf(step).producers[rank()].acknowledged;
-    acknowledged = std::max(acknowledged, put + 1);
+    if (!stream().piecewise) NoteAcknowledged(step, put);
     co_return Status();
   }
+  if (result && call + 1 == CallsIn(put)) NoteAcknowledged(step, put);
   const bool too_late =
       !result && HistoryOf(step).MayBeFreed() &&
       (result.error().code == Code::kAlreadyFreed || result.error().code == Code::kAborted);

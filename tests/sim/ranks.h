@@ -79,7 +79,17 @@ class Producer final : public RankProcess {
   // One try at each of the step's puts, with no wait for one before the next.
   Script TryAllPuts(WriterPtr writer, Step step);
   io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
-  io::Coroutine<Status> TryPut(WriterPtr writer, Step step, std::uint32_t put, bool blocking);
+  // `call` counts the calls of a piecewise put. Any other put has just call 0.
+  io::Coroutine<Status> MakeCall(WriterPtr writer, Step step, std::uint32_t put, std::size_t call);
+  io::Coroutine<Status> TryCall(WriterPtr writer, Step step, std::uint32_t put, std::size_t call,
+                                bool blocking);
+  // These two are one try at all of a put's calls, and say whether that saved them.
+  io::Coroutine<bool> TryStarted(WriterPtr writer, Step step, std::uint32_t put);
+  io::Coroutine<bool> TryDraft(WriterPtr writer, Step step, std::uint32_t put);
+  [[nodiscard]] std::size_t CallsIn(std::uint32_t put) const;
+  std::shared_ptr<const client::Schema> DrawSchema();
+  void NoteAttempted(Step step, std::uint32_t put);
+  void NoteAcknowledged(Step step, std::uint32_t put);
 
   int launches_ = 0;
 };

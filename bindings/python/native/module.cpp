@@ -26,26 +26,40 @@ struct PendingPut {
   Pending<void> call;  // Destroyed first, which ends the client's use of the memory.
 };
 
-PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declaration, Arg pieces,
-                    bool seal, Arg timeout, Arg buffer) {
+PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declaration,
+                    std::uint64_t edition, Arg pieces, bool seal, Arg timeout, Arg buffer) {
   const PutOptions options{.seal = seal,
                            .timeout = ToTimeout(timeout),
-                           .buffer = ToNatural(buffer, "a buffer's size in bytes")};
-  Borrowed<Source> memory = Borrow<Source>(pieces);
+                           .buffer = ToNatural(buffer, "a buffer's size in bytes"),
+                           .edition = edition};
+  Borrowed<Source> memory = Borrow<Source>(pieces, /*lasting=*/true);
   Pending<void> call = declaration != nullptr
                            ? writer.StartPut(ToStep(step), *declaration, memory.pieces, options)
                            : writer.StartPut(ToStep(step), memory.pieces, options);
   return {std::move(memory), std::move(call)};
 }
 
-void Put(const Writer& writer, Arg step, const Declaration* declaration, Arg pieces, bool seal,
-         Arg timeout) {
-  const PutOptions options{.seal = seal, .timeout = ToTimeout(timeout)};
+void Put(const Writer& writer, Arg step, const Declaration* declaration, std::uint64_t edition,
+         Arg pieces, bool seal, Arg timeout) {
+  const PutOptions options{.seal = seal, .timeout = ToTimeout(timeout), .edition = edition};
   const Borrowed<Source> memory = Borrow<Source>(pieces);
   Await([&, number = ToStep(step)] {
     return declaration != nullptr ? writer.Put(number, *declaration, memory.pieces, options)
                                   : writer.Put(number, memory.pieces, options);
   });
+}
+
+void Add(const Draft& draft, Arg pieces, Arg timeout, Arg buffer) {
+  AddOptions options;
+  Borrowed<Source> memory;
+  try {
+    options = {ToTimeout(timeout), ToNatural(buffer, "a buffer's size in bytes")};
+    memory = Borrow<Source>(pieces);
+  } catch (const std::exception&) {
+    draft.Drop();
+    throw;
+  }
+  Await(&Draft::Add, draft, memory.pieces, options);
 }
 
 // A method whose only argument is its timeout.
@@ -130,7 +144,17 @@ void BindWriter(const py::module_& module) {
         Await(&Pending<void>::Retry, self.call, ToTimeout(timeout));
       });
 
+  py::class_<Draft>(module, "Draft")
+      .def("add", &Add)
+      .def("seal", Timed(&Draft::Seal))
+      .def("drop", &Draft::Drop);
+
   py::class_<Writer>(module, "Writer")
+      .def("begin",
+           [](const Writer& self, Arg step, const Declaration* declaration) {
+             return declaration != nullptr ? self.Begin(ToStep(step), *declaration)
+                                           : self.Begin(ToStep(step));
+           })
       .def("put", &Put)
       .def("start_put", &StartPut)
       .def("await_declaration",

@@ -176,7 +176,7 @@ void SetStart(py::handle start, P& piece) {
 }
 
 template <class P>
-void Append(py::handle triple, Borrowed<P>& borrowed) {
+void Append(py::handle triple, bool lasting, Borrowed<P>& borrowed) {
   const Py_ssize_t fields = PyTuple_Check(triple.ptr()) ? PyTuple_GET_SIZE(triple.ptr()) : 0;
   const bool has_every = std::is_same_v<P, Target> && fields == 4;
   if (fields != 3 && !has_every) RaiseWrongType("each piece", "a sluice.Piece", triple);
@@ -184,10 +184,13 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
   P& piece = borrowed.pieces.emplace_back();
   piece.array = ToText(field(0), "an array's name");
 
-  const py::memoryview& view = borrowed.views.emplace_back(ViewOf(field(1), piece));
+  const py::object data = lasting && PyObject_CheckBuffer(field(1).ptr()) == 0
+                              ? Call(Import("sluice._tensors", "lasting"), py::make_tuple(field(1)))
+                              : py::reinterpret_borrow<py::object>(field(1));
+  const py::memoryview& view = borrowed.views.emplace_back(ViewOf(data, piece));
   const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
   const std::optional<DType> plain = PlainDType(buffer);
-  piece.dtype = plain ? *plain : ToDType(AsNumPy(field(1)).attr("dtype"), piece.array);
+  piece.dtype = plain ? *plain : ToDType(AsNumPy(data).attr("dtype"), piece.array);
   piece.data = buffer.buf;
   if (PyBuffer_IsContiguous(&buffer, 'C') == 0) {
     piece.strides.assign(buffer.strides, buffer.strides + buffer.ndim);
@@ -206,7 +209,7 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
 }  // namespace
 
 template <class P>
-Borrowed<P> Borrow(py::handle pieces) {
+Borrowed<P> Borrow(py::handle pieces, bool lasting) {
   Borrowed<P> borrowed;
   const auto triples = Own<py::list>(OrSleep([&] { return PySequence_List(pieces.ptr()); }));
   if (triples.size() > kMaxPieces) {
@@ -214,11 +217,11 @@ Borrowed<P> Borrow(py::handle pieces) {
            fmt::format("{} pieces in one call; the limit is {}", triples.size(), kMaxPieces)});
   }
   borrowed.pieces.reserve(triples.size());
-  for (const py::handle triple : triples) Append(triple, borrowed);
+  for (const py::handle triple : triples) Append(triple, lasting, borrowed);
   return borrowed;
 }
 
-template Borrowed<Source> Borrow(py::handle pieces);
-template Borrowed<Target> Borrow(py::handle pieces);
+template Borrowed<Source> Borrow(py::handle pieces, bool lasting);
+template Borrowed<Target> Borrow(py::handle pieces, bool lasting);
 
 }  // namespace sluice::python

@@ -20,8 +20,9 @@ struct Borrowed {
 };
 
 // Takes an iterable of (array, data, start). Data is reached through the buffer protocol or DLPack,
-// so one build works with every version of NumPy.
+// so one build works with every version of NumPy. If it is `lasting`, the caller may go on while
+// the client uses it, so memory that could move is copied.
 template <class P>
-Borrowed<P> Borrow(py::handle pieces);
+Borrowed<P> Borrow(py::handle pieces, bool lasting = false);
 
 }  // namespace sluice::python

@@ -12,6 +12,7 @@ Every call retries by itself until its timeout, lets other threads run, and hono
 from . import _native, errors, status
 from ._any_of import AnyOf
 from ._client import Client, connect
+from ._draft import Draft
 from ._lists import IndexList
 from ._model import DEFAULT_TIMEOUT, Array, Declaration, Piece
 from ._observer import Observer
@@ -31,6 +32,7 @@ __all__ = [
     "Array",
     "Client",
     "Declaration",
+    "Draft",
     "IndexList",
     "Observer",
     "PendingPut",

@@ -32,13 +32,17 @@ class Coordinates:
     def note(self, step: int, offered: dict[str, Any], given: Sequence[_native.Piece]) -> None:
         """For a put that does not seal."""
         with self._lock:
-            known = self._in_parts.setdefault(step, _Step())
+            known = self._in_parts.get(step) or self._begin(step)
             known.offered |= {name: values.copy() for name, values in offered.items()}
             known.given |= _names(given)
             known.is_sealed = False
-            sealed = [number for number, each in self._in_parts.items() if each.is_sealed]
-            for old in {*sealed[:-_MOST_SEALED_STEPS], *list(self._in_parts)[:-_MOST_OPEN_STEPS]}:
-                del self._in_parts[old]
+
+    def _begin(self, step: int) -> _Step:
+        known = self._in_parts[step] = _Step()
+        sealed = [number for number, each in self._in_parts.items() if each.is_sealed]
+        for old in {*sealed[:-_MOST_SEALED_STEPS], *list(self._in_parts)[:-_MOST_OPEN_STEPS]}:
+            del self._in_parts[old]
+        return known
 
     def for_seal(
         self,

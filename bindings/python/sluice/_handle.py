@@ -6,15 +6,25 @@ from typing import Generic, TypeVar
 from .errors import InvalidArgumentError
 
 _T = TypeVar("_T")
+_process = [os.getpid()]  # Asking the kernel in every call would cost more than some calls do.
+
+
+def _note_fork() -> None:
+    _process[0] = os.getpid()
+
+
+os.register_at_fork(after_in_child=_note_fork)
 
 
 class Handle(Generic[_T]):
     """Owns a native object until `drop`. A call in progress on another thread keeps it alive."""
 
+    __slots__ = ("_native", "_process", "description")
+
     def __init__(self, native: _T, description: str) -> None:
         self.description = description
         self._native: _T | None = native
-        self._process = os.getpid()
+        self._process = _process[0]
 
     @property
     def is_open(self) -> bool:
@@ -24,7 +34,7 @@ class Handle(Generic[_T]):
         native = self._native
         if native is None:
             raise InvalidArgumentError(f"{self.description} is closed")
-        if os.getpid() != self._process:
+        if _process[0] != self._process:
             raise InvalidArgumentError(
                 f"{self.description} belongs to the parent process: connect again after fork()"
             )

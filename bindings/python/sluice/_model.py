@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from .errors import InvalidArgumentError
 
 # A minute in which nothing moves. The odd millisecond tells it from a caller's own minute.
 DEFAULT_TIMEOUT = 60.001
+_EDITIONS = itertools.count(1)
 
 
 class Piece(NamedTuple):
@@ -51,12 +53,23 @@ def require_list(given: object, what: str, forms: str) -> None:
 
 def flatten(pieces: Sources, start: Start | None) -> Sequence[_native.Piece]:
     """Lists pieces in the one form that the extension takes."""
+    if type(pieces) is list and start is None:  # Abstract classes are slow to ask.
+        return pieces
+    if type(pieces) is dict:
+        return [(array, data, start) for array, data in pieces.items()]
     require_list(pieces, "pieces", 'a dict such as {"temp": array}, or a list of sluice.Piece')
     if isinstance(pieces, Mapping):
         return [(array, data, start) for array, data in pieces.items()]
     if start is not None:
         raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
     return pieces
+
+
+def whole_bytes(size: float) -> object:
+    """A share of an array's size is seldom whole. What is no size at all is refused later."""
+    if isinstance(size, bool):
+        raise TypeError(f"a buffer's size in bytes must be a number, not {size}")
+    return math.floor(size) if isinstance(size, float) and math.isfinite(size) else size
 
 
 @dataclass(frozen=True, init=False)
@@ -216,6 +229,9 @@ class Declaration:
     _attributes: tuple[Encoded, ...] = field(repr=False)
     _groups: tuple[str, ...] = field(repr=False)  # The cluster minds their order. A dict does not.
     _compiled: _native.Declaration = field(repr=False, compare=False)
+    _edition: int = field(
+        repr=False, compare=False
+    )  # No other has it, so a writer need not compare.
 
     def __init__(
         self,
@@ -245,6 +261,7 @@ class Declaration:
             puts_per_rank=puts_per_rank,
             _attributes=encode_all(attrs),
             _groups=tuple(consumers),
+            _edition=next(_EDITIONS),
         )
         vars(self)["_compiled"] = _native.Declaration(self)
 
@@ -256,7 +273,8 @@ class Declaration:
     def __reduce__(self) -> tuple[Callable[[], Declaration], tuple[()]]:
         """Lets one rank make it and send it to the others."""
         arguments = vars(self) | {"consumers": dict(self.consumers), "attrs": dict(self.attrs)}
-        del arguments["_attributes"], arguments["_groups"], arguments["_compiled"]
+        del arguments["_attributes"], arguments["_groups"]
+        del arguments["_compiled"], arguments["_edition"]
         return partial(Declaration, **arguments), ()
 
 

@@ -28,7 +28,13 @@ class PendingPut:
     def wait_copied(self) -> None: ...
     def retry(self, timeout: _Seconds, /) -> None: ...
 
+class Draft:
+    def add(self, pieces: Sequence[Piece], timeout: _Seconds, buffer: object, /) -> None: ...
+    def seal(self, timeout: _Seconds, /) -> None: ...
+    def drop(self) -> None: ...
+
 class Writer:
+    def begin(self, step: int, declaration: Declaration | None, /) -> Draft: ...
     def await_declaration(
         self,
         step: int,
@@ -41,6 +47,7 @@ class Writer:
         self,
         step: int,
         declaration: Declaration | None,
+        edition: int,
         pieces: Sequence[Piece],
         seal: bool,
         timeout: _Seconds,
@@ -50,6 +57,7 @@ class Writer:
         self,
         step: int,
         declaration: Declaration | None,
+        edition: int,
         pieces: Sequence[Piece],
         seal: bool,
         timeout: _Seconds,

@@ -3,19 +3,27 @@
 from __future__ import annotations
 
 import enum
-import math
 import operator
 import threading
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable, Sequence
 
 from . import _native
 from ._coordinates import Coordinates, coordinates_of
+from ._draft import Draft
 from ._handle import Handle
 from ._lists import Start
-from ._model import DEFAULT_TIMEOUT, Declaration, Piece, Sources, compiled, decode_array, flatten
-from ._tensors import lasting
+from ._model import (
+    DEFAULT_TIMEOUT,
+    Declaration,
+    Sources,
+    compiled,
+    decode_array,
+    flatten,
+    whole_bytes,
+)
 from .errors import CancelledError, SluiceError, UnavailableError
 
 _POLL_SECONDS = 0.005
@@ -38,7 +46,12 @@ class PendingPut:
 
     def wait(self) -> None:
         """Returns when the put is saved, or raises. Either way the arrays are free again."""
-        self._report(self._handle.get().wait)
+        native = self._handle.get()
+        try:
+            native.wait()  # Without `_report`, since a step may have hundreds of these.
+        except SluiceError:
+            self._reported = True
+            raise
 
     def wait_copied(self) -> None:
         """Returns or raises once the arrays are free. Only `wait` says that the put is saved.
@@ -79,7 +92,7 @@ class Writer:
     def __init__(self, handle: Handle[_native.Writer], participant: int) -> None:
         self._handle = handle
         self._participant = participant
-        self._pending: list[PendingPut] = []
+        self._pending: deque[PendingPut] = deque()
         self._buffered: weakref.WeakSet[PendingPut] = weakref.WeakSet()
         self._coordinates = Coordinates()
         self._collecting = threading.RLock()  # A signal handler may call in during a wait.
@@ -97,7 +110,7 @@ class Writer:
         finally:
             # A failed put's buffer may have the only copy of its values, and needs the writer.
             if not self._handle.is_open or not any(put._has_failed() for put in self._buffered):
-                for put in self._pending:
+                for put in list(self._pending):
                     put._handle.drop()  # Cancels it.
                 self._handle.drop()
 
@@ -120,7 +133,8 @@ class Writer:
         self._collect(block=False)
         declared = _optional(declaration)
         sources = self._sources(step, pieces, declaration, start, seal, timeout)
-        self._handle.get().put(step, declared, sources, seal, timeout)
+        edition = 0 if declaration is None else declaration._edition
+        self._handle.get().put(step, declared, edition, sources, seal, timeout)
 
     def start_put(
         self,
@@ -142,17 +156,31 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = [
-            _lasting(piece)
-            for piece in self._sources(step, pieces, declaration, start, seal, timeout)
-        ]
-        room = _whole_bytes(buffer)
-        native = self._handle.get().start_put(step, declared, sources, seal, timeout, room)
+        sources = self._sources(step, pieces, declaration, start, seal, timeout)
+        edition = 0 if declaration is None else declaration._edition
+        room = 0 if buffer is None else whole_bytes(buffer)
+        native = self._handle.get().start_put(step, declared, edition, sources, seal, timeout, room)
         put = PendingPut(native)
         self._pending.append(put)
         if room:
             self._buffered.add(put)
         return put
+
+    def begin(self, step: int, declaration: Declaration | None = None) -> Draft:
+        """Begins this participant's part of a step that is written piece by piece.
+
+        It sends nothing. The first add declares the step, or waits for somebody else to.
+        """
+        self._collect(block=False)
+        native = self._handle.get().begin(step, _optional(declaration))
+
+        def gather(
+            pieces: Sources, start: Start | None, seal: bool, timeout: float | None
+        ) -> Sequence[_native.Piece]:
+            return self._sources(step, pieces, declaration, start, seal, timeout)
+
+        plain = not self._may_be_alone(declaration)
+        return Draft(Handle(native, f"the draft of step {step}"), gather, plain)
 
     def close(self, *, timeout: float | _Unset | None = _Unset.TIMEOUT) -> None:
         """Waits for pending puts, and says that no more steps follow. Does not wait for readers.
@@ -181,11 +209,12 @@ class Writer:
         timeout: float | None,
     ) -> Sequence[_native.Piece]:
         sources = flatten(pieces, start)
-        if self._participant != 0 or not hasattr(step, "__index__"):  # The put refuses such a step.
+        if not self._may_be_alone(declaration):
+            return sources
+        if not hasattr(step, "__index__"):  # The put refuses such a step.
             return sources
         step = operator.index(step)
-        may_be_alone = start is None and (declaration is None or declaration.participants == 1)
-        offered = coordinates_of(pieces) if may_be_alone else {}
+        offered = coordinates_of(pieces) if start is None else {}
         if not seal:
             self._coordinates.note(step, offered, sources)
             return sources
@@ -195,6 +224,9 @@ class Writer:
             return declaration or native.await_declaration(step, timeout, decode_array, Declaration)
 
         return [*sources, *self._coordinates.for_seal(step, offered, sources, declared)]
+
+    def _may_be_alone(self, declaration: Declaration | None) -> bool:
+        return self._participant == 0 and (declaration is None or declaration.participants == 1)
 
     def _await_puts(self, timeout: float | _Unset | None) -> float | None:
         """Returns what is left of `timeout`."""
@@ -214,6 +246,11 @@ class Writer:
 
     def _collect(self, *, block: bool) -> None:
         """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
+        try:
+            if not block and not self._pending[0]._handle.get().done():
+                return
+        except IndexError:
+            return
         with self._collecting:
             while self._pending and (block or self._pending[0].done()):
                 put = self._pending[0]
@@ -224,22 +261,8 @@ class Writer:
                 except SluiceError as error:
                     # A handler would take its code for the present call's, and repeat or skip that.
                     raise CancelledError(f"an earlier start_put failed: {error}") from error
-                if self._pending[:1] == [put]:
-                    del self._pending[0]
-
-
-def _whole_bytes(size: float | None) -> object:
-    """A share of an array's size is seldom whole. What is no size at all is refused later."""
-    if isinstance(size, bool):
-        raise TypeError(f"a buffer's size in bytes must be a number, not {size}")
-    if isinstance(size, float) and math.isfinite(size):
-        return math.floor(size)
-    return 0 if size is None else size
-
-
-def _lasting(piece: _native.Piece) -> _native.Piece:
-    is_piece = isinstance(piece, tuple) and len(piece) == len(Piece._fields)
-    return (piece[0], lasting(piece[1]), piece[2]) if is_piece else piece  # The put refuses it.
+                if self._pending and self._pending[0] is put:
+                    self._pending.popleft()
 
 
 def _optional(declaration: Declaration | None) -> _native.Declaration | None:

@@ -18,6 +18,7 @@ from support import manual_blocks, run_program
         "subscriptions.md",
         "thin-reads.md",
         "early-puts.md",
+        "many-calls.md",
         "workers.md",
     ],
 )

@@ -28,6 +28,18 @@ struct PreparedPut {
   std::function<Steps<void>(const wire::Outcome& asked)> amend{};
 };
 
+// One try of several small puts to a step that has room. Each member names its own writer, and its
+// place in the job's bytes, so a carrier may join several batches into one.
+struct PreparedBatch {
+  const std::string& stream;
+  core::Epoch epoch = 0;
+  std::optional<core::Life> life{};
+  wire::CommitBatch commit;               // The carrier adds the placement and the members.
+  std::optional<transfer::PutJob> job{};  // Unless they have no bytes, or are taken for repeats.
+  // Gives those that are still wanted once the bytes are stored, not condensed.
+  std::function<std::vector<core::Member>()> members{};
+};
+
 // Destroying a call cancels it, and ends all use of the memory that its job names.
 class Carrier {
  public:
@@ -35,6 +47,8 @@ class Carrier {
 
   // Stores the put and commits it. If that fails, it disowns what it has stored.
   virtual Steps<void> Put(Tries& tries, PreparedPut put) = 0;
+  // The same for a batch. All its members are saved, except for those in the result.
+  virtual Steps<std::vector<core::Unaccepted>> PutBatch(Tries& tries, PreparedBatch batch) = 0;
   // Gives up with kAlreadyFreed as soon as the step is found to have ended, and then advances
   // `index` to there. It could otherwise wait long for a silent node, whose fragments nobody can
   // use.

@@ -32,6 +32,31 @@ Steps<void> DirectCarrier::Put(Tries& tries, PreparedPut put) {
   co_return outcome;
 }
 
+Steps<std::vector<core::Unaccepted>> DirectCarrier::PutBatch(Tries& tries, PreparedBatch batch) {
+  wire::CommitBatch& commit = batch.commit;
+  std::optional<PutId> stored;
+  if (batch.job) {
+    const io::Span span("put/store");
+    wire::Commit whole;
+    auto sending = transfer::StoreFor(whole, liaison_.data(), *std::move(batch.job));
+    const Status sent = co_await sending;
+    if (!sent) co_return Fail(sent.error());
+    stored = whole.placement.value().put;
+    commit.placement = std::move(whole.placement);
+    commit.receipts = std::move(whole.receipts);
+  }
+  const io::Span span("put/commit");
+  commit.members = core::Condense(batch.members());
+  const Generation generation = commit.generation;
+  auto submitted = liaison_.Submit(
+      tries, wire::StreamCommand{batch.stream, batch.epoch, std::move(commit), batch.life});
+  Result<wire::Outcome> outcome = co_await submitted;
+  if (outcome && outcome->needs_body) outcome = Fail(Code::kUnavailable, "a batch was left out");
+  if (outcome) co_return std::move(outcome->unaccepted);
+  if (stored) liaison_.Disown(generation, *stored);
+  co_return Fail(std::move(outcome.error()));
+}
+
 Steps<void> DirectCarrier::Commit(Tries& tries, PreparedPut& put) {
   const io::Span span("put/commit");
   for (;;) {

@@ -11,6 +11,7 @@ class DirectCarrier final : public Carrier {
   explicit DirectCarrier(Liaison& liaison) : liaison_(liaison) {}
 
   Steps<void> Put(Tries& tries, PreparedPut put) override;
+  Steps<std::vector<core::Unaccepted>> PutBatch(Tries& tries, PreparedBatch batch) override;
   Steps<void> Get(Tries& tries, transfer::GetJob job, LogIndex& index) override;
 
  private:

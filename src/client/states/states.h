@@ -22,6 +22,7 @@
 
 namespace sluice::client {
 
+class DraftState;
 class PutBuffer;
 class Tries;
 struct PutCall;
@@ -30,10 +31,13 @@ struct PutCall;
 // strides.
 using CopiesOfPieces = std::map<const void*, std::shared_ptr<const transfer::PackedCopy>>;
 
+inline constexpr std::uint64_t kMostBatchBytes = 4 * kMiB;
+
 // A writer's call, running or waiting its turn.
 struct Queued {
   std::function<void(bool)> wake;
-  const PutCall* put = nullptr;  // Null if it ends the writer.
+  PutCall* put = nullptr;       // Null if it ends the writer.
+  const PutCall* acting = put;  // Or one of its draft's adds, while it saves that.
 };
 
 // What a writer says of itself.
@@ -57,9 +61,13 @@ struct WriterState {
   bool reclaiming = false;  // In the background.
   std::list<Queued> queue;  // See turn.h.
   Step highest_queued = 0;  // Since that was last empty.
+  std::uint64_t puts_queued = 0;
+  // It halves when a batch fails, or a timeout that suits each put alone might never suit one.
+  std::uint64_t batch_bytes = kMostBatchBytes;
+  std::map<Step, std::shared_ptr<DraftState>> drafts{};  // That have been added to, until they end.
   UnsavedPuts unsaved{};
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
-  std::vector<Digest> known_layouts;
+  std::set<Digest> known_layouts;
   PastPut past_put{};
   CutShortPut cut_short{};
   NodeId reader_at = kNoNode;                             // See wire::Grant.
@@ -210,6 +218,10 @@ struct PutCall {
   const Tries* tries = nullptr;            // Once it runs.
   // Set once the schema is known, if that has fixed arrays.
   std::shared_ptr<const FixedPieces::Load> fixed{};
+  std::uint64_t serial = 0;  // Ascends along a line of puts.
+  std::shared_ptr<DraftState> draft{};
+  bool saved = false;  // By a batch, or as a draft's add.
+  bool alone = false;  // It joins no more batches.
 
   [[nodiscard]] std::uint64_t fixed_sum() const { return fixed ? fixed->sum : 0; }
 };

@@ -11,17 +11,6 @@
 namespace sluice::client {
 namespace {
 
-Bytes EncodePlaces(const std::vector<Source>& pieces) {
-  Bytes encoded;
-  for (const Source& piece : pieces) {
-    codec::Writer(encoded).Write(piece.array);
-    codec::Writer(encoded).Write(piece.list ? std::pair(piece.list.sorted().name, piece.axis)
-                                            : std::pair(Digest{}, 0U));
-    codec::Writer(encoded).Write(piece.box);
-  }
-  return encoded;
-}
-
 bool IsSound(const Box& box, std::size_t axes) {
   return geometry::Inside(box, std::vector<std::uint64_t>(axes, UINT64_MAX));
 }
@@ -51,7 +40,7 @@ bool IsRefusalForGood(const Error& error) {
 UnsavedPuts::Call::Call(UnsavedPuts& unsaved, Step step, const std::vector<Source>& pieces,
                         std::shared_ptr<const Notice> notice)
     : unsaved_(unsaved), step_(step), serial_(unsaved.puts_++), notice_(std::move(notice)) {
-  if (notice_) places_ = EncodePlaces(pieces);
+  if (notice_) places_ = PlacesOf(pieces);
 }
 
 UnsavedPuts::Call::~Call() {
@@ -65,17 +54,18 @@ UnsavedPuts::Call::~Call() {
 
 Status UnsavedPuts::Call::Begin(const std::vector<Source>& pieces, bool seals, Rank participant) {
   const auto [first, end] = unsaved_.failures_.equal_range(step_);
-  if (first != end && !notice_) places_ = EncodePlaces(pieces);
+  if (first != end && !notice_) places_ = PlacesOf(pieces);
   const auto would_be_hole = [this](const auto& entry) {
     const Failure& failure = entry.second;
     return serial_ < failure.notice->first_put_after &&
            !Without(failure.places, Decoded(places_)).empty();
   };
   if (!seals || std::none_of(first, end, would_be_hole)) return {};
-  return Fail(Code::kCancelled,
-              "rank {} did not seal, because an earlier non-blocking put of the step failed; "
-              "repeat that put first, or open the writer again to seal without it",
-              participant);
+  return Fail(
+      Code::kCancelled,
+      "rank {} did not seal, because an earlier non-blocking put of the step failed, or "
+      "an add to a draft; repeat that put first, or open the writer again to seal without it",
+      participant);
 }
 
 void UnsavedPuts::Call::End(const Status& outcome) {
@@ -84,6 +74,28 @@ void UnsavedPuts::Call::End(const Status& outcome) {
   if (!unsaved_.failures_.contains(step_)) return;
   const Places places = Decoded(encoded);
   outcome ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
+}
+
+Bytes UnsavedPuts::PlacesOf(const std::vector<Source>& pieces) {
+  constexpr std::size_t kUsualBytes = 64;
+  Bytes encoded;
+  encoded.reserve(kUsualBytes * pieces.size());
+  for (const Source& piece : pieces) {
+    codec::Writer(encoded).Write(piece.array);
+    codec::Writer(encoded).Write(piece.list ? std::pair(piece.list.sorted().name, piece.axis)
+                                            : std::pair(Digest{}, 0U));
+    codec::Writer(encoded).Write(piece.box);
+  }
+  return encoded;
+}
+
+void UnsavedPuts::NoteSaved(Step step, ByteView places) {
+  if (HasFailures(step)) Forget(step, Decoded(places));
+}
+
+void UnsavedPuts::NoteFailed(Step step, ByteView places) {
+  if (!places.empty())
+    failures_.emplace(step, Failure{Decoded(places), std::make_shared<Notice>()});
 }
 
 void UnsavedPuts::ForgetRepeated(Step step, const Places& places) {

@@ -45,6 +45,12 @@ class UnsavedPuts {
     Bytes places_;  // Encoded, since few puts will need them.
   };
 
+  // These are for puts that have no Call. The places of several may be joined.
+  [[nodiscard]] static Bytes PlacesOf(const std::vector<Source>& pieces);
+  void NoteSaved(Step step, ByteView places);
+  void NoteFailed(Step step, ByteView places);
+
+  [[nodiscard]] bool HasFailures(Step step) const { return failures_.contains(step); }
   // The put's caller has been given its error.
   void NoteSeen(Notice& notice, const Error& error) const;
 

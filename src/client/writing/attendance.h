@@ -64,6 +64,8 @@ class Attendance {
 
   void Add(Token writer, const std::string& stream, std::function<bool()> is_awaited);
   void Remove(Token writer);
+  // The writer has added to a draft, which counts as a put.
+  void NoteAdded(Token writer, Step step) { Note({Find(writer), step, loop_.Now()}); }
   void NoteProgramWaits() { program_waits_.store(true, std::memory_order_relaxed); }
   [[nodiscard]] wire::Ping TakePing(SessionId session);
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/periods.h"
+#include "client/writing/draft.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/turn.h"
 #include "client/writing/writing.h"
@@ -139,6 +140,13 @@ Steps<void> Writing::EndWriter(Tries& tries, WriterPtr writer, Attachment state)
                      writer->participant, *step);
     }
   }
+  for (const auto& [step, draft] : writer->drafts) {
+    if (!draft->HoldsUnawares()) continue;
+    co_return Fail(Code::kCancelled,
+                   "rank {} is still open, because its draft of step {} is not saved: seal that "
+                   "draft, or drop it",
+                   writer->participant, step);
+  }
   auto submitted = liaison_.Submit(tries, SetWriter(*writer, state));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome && outcome.error().code == Code::kConflict) {
@@ -170,6 +178,17 @@ void Writing::NoteEnded(WriterState& writer) {
   writer.ended = true;
   attendance_.Remove(writer.token);
   writers_.erase(writer.token);
+}
+
+wire::Ping Writing::TakePing() {
+  for (const auto& [token, held] : writers_) {
+    const WriterPtr writer = held.lock();
+    if (!writer) continue;
+    for (const auto& [step, draft] : writer->drafts) {
+      if (draft->TakeActivity()) attendance_.NoteAdded(token, step);
+    }
+  }
+  return attendance_.TakePing(liaison_.id());
 }
 
 // The leader takes a lost writer back by itself, unless its stream has gone dormant meanwhile.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/writing/draft.h"
+
 namespace sluice::client {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kWaitsAfter = 100ms;
 
 }  // namespace
 
-Turn::Turn(io::Loop& loop, WriterState& writer, const PutCall* put)
+Turn::Turn(io::Loop& loop, WriterState& writer, PutCall* put)
     : loop_(loop),
       writer_(writer),
       place_(writer.queue.insert(writer.queue.end(), {reached.Setter(), put})) {
@@ -19,6 +21,7 @@ Turn::Turn(io::Loop& loop, WriterState& writer, const PutCall* put)
     place_->wake(true);
   }
   if (put == nullptr) return;
+  if (!put->draft) put->serial = writer.puts_queued++;
   writer.highest_queued = std::max(writer.highest_queued, put->step);
   if (put->step < writer.highest_queued) PassWhenItMay();
 }
@@ -26,13 +29,42 @@ Turn::Turn(io::Loop& loop, WriterState& writer, const PutCall* put)
 Turn::~Turn() {
   const bool was_first = place_ == writer_.queue.begin();
   writer_.queue.erase(place_);
-  if (was_first && !writer_.queue.empty()) {
-    io::Survive([this] { loop_.Post([wake = writer_.queue.front().wake] { wake(true); }); });
+  if (!was_first || writer_.queue.empty()) return;
+  const Queued& next = writer_.queue.front();
+  if (next.put != nullptr && next.put->saved) return;  // It has been woken.
+  io::Survive([&] { loop_.Post([wake = next.wake] { wake(true); }); });
+}
+
+std::vector<PutCall*> Turn::Line(std::size_t most) const {
+  PutCall* const own = place_->put;
+  std::vector<PutCall*> line;
+  if (own->draft) {
+    if (place_->acting != own) line = own->draft->Unsaved(most);
+    if (line.size() < most && (own->seal || !own->pieces.empty())) line.push_back(own);
+    return line;
   }
+  for (auto next = place_; next != writer_.queue.end() && line.size() < most; ++next) {
+    PutCall* const put = next->put;
+    if (put == nullptr || put->step != own->step || put->draft || put->tries == nullptr) break;
+    if (!put->saved) line.push_back(put);
+  }
+  return line;
+}
+
+void Turn::WakeSaved() const {
+  std::vector<std::function<void(bool)>> wakes;
+  for (auto next = std::next(place_); next != writer_.queue.end(); ++next) {
+    if (next->put == nullptr || next->put->step != place_->put->step) break;
+    if (next->put->saved) wakes.push_back(next->wake);
+  }
+  if (wakes.empty()) return;
+  loop_.Post([wakes = std::move(wakes)] {
+    for (const auto& wake : wakes) wake(true);
+  });
 }
 
 bool Turn::MayPass() const {
-  const PutCall* first = writer_.queue.front().put;
+  const PutCall* first = writer_.queue.front().acting;
   const auto comes_before = [this](const Queued& other) {
     return other.put == nullptr || other.put->step <= place_->put->step;
   };

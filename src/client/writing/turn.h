@@ -12,10 +12,17 @@ namespace sluice::client {
 class Turn {
  public:
   // `put` outlives it.
-  Turn(io::Loop& loop, WriterState& writer, const PutCall* put = nullptr);
+  Turn(io::Loop& loop, WriterState& writer, PutCall* put = nullptr);
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn();
+
+  // It is saving this add of its draft. Null: it is back at its own put.
+  void ActFor(const PutCall* add) { place_->acting = add != nullptr ? add : place_->put; }
+  // The put that it acts for, and up to `most` in all that wait right behind that in its step.
+  [[nodiscard]] std::vector<PutCall*> Line(std::size_t most) const;
+  // Lets those end that a batch has saved.
+  void WakeSaved() const;
 
   io::Signal<bool> reached;
 

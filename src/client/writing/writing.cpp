@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/text.h"
 #include "client/lists/coverage.h"
 #include "client/pieces/shared_values.h"
+#include "client/writing/contents.h"
+#include "client/writing/draft.h"
 #include "client/writing/put_buffer.h"
-#include "client/writing/turn.h"
 #include "io/timeline.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
@@ -18,14 +18,15 @@
 namespace sluice::client {
 namespace {
 
-constexpr std::size_t kKnownLayouts = 32;
+// A model may put each of its variables by itself, and only a known layout can go as a parcel.
+constexpr std::size_t kKnownLayouts = 4096;
 
 // Among uneven nodes only narrow stripes may fit, and only once the wide ones have been dropped.
 // Elsewhere only wide ones may, which have less parity. Most refusals pass in the first second.
 bool IsTimeForNarrowStripes(Duration refused_for) { return refused_for / 1s % 3 != 0; }
 
 bool Knows(const WriterState& writer, const Digest& layout) {
-  return std::ranges::count(writer.known_layouts, layout) > 0;
+  return writer.known_layouts.contains(layout);
 }
 
 std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContents& sources,
@@ -53,42 +54,8 @@ Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
   });
 }
 
-// The nodes would say so only once all of the put has been read, to see whether it is a repeat.
-Status CheckBytes(const core::Layout& layout, const Declaration& declaration, Rank rank) {
-  const std::uint64_t bytes = core::BytesOf(layout);
-  if (bytes > kMaxPutBytes) {
-    return Fail(Code::kTooLarge, "a put of {} bytes passes the limit of {}: divide it", bytes,
-                FormatSize(kMaxPutBytes));
-  }
-  const std::uint64_t declared = declaration.expected_bytes.value_or(kMaxPutBytes);
-  if (bytes - core::TableBytesOf(layout) <= declared) return {};
-  return Fail(Code::kInvalidArgument, "rank {} takes it past the {} bytes declared", rank,
-              declared);
-}
-
 // A put with a buffer is checked while earlier ones run, so it shares nothing with them.
 bool UsesPastPut(const PutCall& call) { return !call.buffer && call.copies.empty(); }
-
-Status TakeFlaws(const PutCall& call) {
-  const Status own = call.contents->TakeFlaws();
-  return own && call.buffer ? call.buffer->TakeFlaws() : own;
-}
-
-// Adds what a seal lacks of the fixed arrays, once the call's schema is known.
-Status LoadFixed(const WriterState& writer, PutCall& call) {
-  if (call.fixed || !call.schema || !call.schema->has_fixed()) return {};
-  return writer.fixed->Complete(*call.schema, call.step, call.seal, call.pieces)
-      .map([&](FixedPieces::Load load) {
-        call.fixed = std::make_shared<const FixedPieces::Load>(std::move(load));
-      });
-}
-
-Status NoteFixed(const WriterState& writer, const PutCall& call, Status outcome) {
-  if (call.fixed && outcome) writer.fixed->NoteSaved(*call.fixed);
-  if (call.fixed && !outcome && IsRefusalForGood(outcome.error()))
-    writer.fixed->NoteRefused(call.step, *call.fixed);
-  return outcome;
-}
 
 // Sets the call's contents, if it has none and its schema is known.
 Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer, PutCall& call) {
@@ -100,20 +67,13 @@ Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer,
     std::ignore = TakeFlaws(call);  // Those of a put that failed in another way.
     co_return Status();
   }
-  Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
+  Result<PutContents> contents = ArrangePut(call, writer.participant);
   if (!contents) co_return Fail(contents.error());
-  for (transfer::PutJob::Part& part : contents->parts) {
-    const auto copy = call.copies.find(part.base);
-    if (copy != call.copies.end()) part.copy = copy->second;
-  }
-  contents->packed = core::Pack(contents->layout);
   if (contents->may_overlap && !Knows(writer, contents->packed.digest)) {
     auto checking = background.Run([&] { return CheckOwnLists(call, *contents); });
     const Status apart = co_await checking;
     if (!apart) co_return apart;
   }
-  const Status fits = CheckBytes(contents->layout, call.schema->declaration(), writer.participant);
-  if (!fits) co_return fits;
   call.contents = std::make_shared<const PutContents>(*std::move(contents));
   co_return Status();
 }
@@ -153,6 +113,23 @@ bool WentPacked(const wire::Commit& commit) {
   return 4 * std::ranges::count(lengths, std::byte{0}) < std::ssize(lengths);
 }
 
+// The adds of another's draft would become holes.
+Status CheckMaySeal(const WriterState& writer, const PutCall& call) {
+  if (call.draft) return call.draft->Standing();
+  if (!call.seal || !AwaitsDraft(writer, call.step)) return {};
+  return Fail(Code::kCancelled,
+              "rank {} did not seal, because its draft of the step has adds that failed or are not "
+              "saved yet: seal the draft instead",
+              writer.participant);
+}
+
+bool HasCompany(const Turn& turn) {
+  const std::vector<PutCall*> line = turn.Line(2);
+  return line.size() > 1 && std::ranges::all_of(line, [](const PutCall* call) {
+           return !call->alone && AreSmall(call->pieces);
+         });
+}
+
 void CompleteCommit(wire::Commit& commit, const PutCall& call, bool with_body) {
   if (with_body && commit.layout) commit.layout->body = call.contents->packed.body;
   commit.checked = call.checked_cut;
@@ -186,18 +163,43 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   }
   co_await turn.reached;
   tries.WaitBehind(nullptr);
+  if (writer->queue.size() == 1 && call.notice && !call.seal && !call.draft && !call.saved) {
+    // Puts that were started with it have yet to reach the queue.
+    io::Signal<bool> turned;
+    loop_.Post([wake = turned.Setter()] { wake(true); });
+    co_await turned;
+  }
   if (call.buffer && call.buffer->emptied()) co_return Status();  // An earlier retry succeeded.
-  Attendance::Call attending(attendance_, writer->token, call.step);
-  if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
+  if (writer->ended && !call.saved) co_return Fail(Code::kInvalidArgument, "the writer is closed");
+  if (call.draft) {
+    const Status held = co_await SaveHeld(tries, *writer, turn, *call.draft);
+    if (!held) co_return NoteFixed(*writer, call, held);
+    if (!call.seal && call.pieces.empty() && !call.contents) co_return Status();
+  }
+  const bool is_to_seal = call.seal && !call.saved;
+  if (Status may = saving.Begin(call.pieces, is_to_seal, writer->participant); !may) co_return may;
 
-  if (Status may = saving.Begin(call.pieces, call.seal, writer->participant); !may) co_return may;
+  Status stored = call.valid;  // A batch may have checked it meanwhile.
+  if (stored && !call.saved) {
+    if (Status may = CheckMaySeal(*writer, call); !may) co_return may;
+    stored = co_await Save(tries, *writer, turn, call);
+  }
+  saving.End(stored);
+  if (stored && call.draft) call.draft->Learn(call.schema);
+  if (stored && call.buffer) call.buffer->Empty();
+  if (stored && UsesPastPut(call))
+    writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
+  co_return NoteFixed(*writer, call, stored);
+}
 
+Steps<void> Writing::Save(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
+  Attendance::Call attending(attendance_, writer.token, call.step);
   Status stored;
   std::optional<Instant> redo_until;
-  TurnedAway::Place place(turned_away_, writer->stream, call.step);
+  TurnedAway::Place place(turned_away_, writer.stream, call.step);
   for (bool again = true; again;) {
     const LogIndex asked_at = gateway_.seen();
-    stored = co_await Store(tries, *writer, call);
+    stored = co_await Store(tries, writer, turn, call);
     if (stored) break;
     const bool is_refused = stored.error().code == Code::kBackpressure;
     if (is_refused) attending.NoteRefused();
@@ -209,15 +211,14 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
     if (again && news) co_await *news;
   }
   if (!stored && stored.error().code == Code::kFenced) {
-    auto told = TellAlive(tries, *writer);
+    auto told = TellAlive(tries, writer);
     co_await told;
   }
-  saving.End(stored);
-  if (stored) attending.NoteSaved();
-  if (stored && call.buffer) call.buffer->Empty();
-  if (stored && UsesPastPut(call))
-    writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
-  co_return NoteFixed(*writer, call, stored);
+  if (stored) {
+    attending.NoteSaved();
+    writer.batch_bytes = std::min(2 * writer.batch_bytes + kBlockBytes, kMostBatchBytes);
+  }
+  co_return stored;
 }
 
 Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
@@ -236,14 +237,17 @@ Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step)
   }
 }
 
-Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
+Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   const PutBuffer::Means means{loop_, liaison_.data(), packing_};
   Status checked = co_await SetContents(background_, means, writer, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
-  if (sources) parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
+  const bool is_alone = !HasCompany(turn);
+  if (sources && is_alone) {
+    parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
+  }
   const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
                          const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
@@ -261,7 +265,8 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
     parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
   }
-  auto encoded = parcel || !sources ? nullptr : liaison_.data().EncodeAhead(sources->parts);
+  auto encoded =
+      parcel || !sources || !is_alone ? nullptr : liaison_.data().EncodeAhead(sources->parts);
   auto begun = Begin(tries, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && call.offered &&
@@ -285,7 +290,12 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&
       core::BytesOf(sources->layout) > liaison_.max_parcel_bytes()) {
-    co_return co_await Store(tries, writer, call);
+    co_return co_await Store(tries, writer, turn, call);
+  }
+  if (HasCompany(turn)) {
+    const Status went = co_await TryBatch(tries, writer, turn, call, *grant);
+    if (!went || call.saved) co_return went;
+    if (call.alone) co_return co_await Store(tries, writer, turn, call);
   }
 
   wire::Commit commit{call.step, writer.participant, call.seal, grant->generation};
@@ -299,18 +309,10 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
   const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
   if (!sources->layout.empty()) {
     commit.layout = {sources->packed.digest};
-    const double home =
-        transfer::HomeOf(writer.participant, call.schema->declaration().participants);
-    const auto disown = std::bind_front(&Liaison::Disown, &liaison_, grant->generation);
-    transfer::PutJob job{grant->generation, sources->parts, home, disown};
-    job.errand = writer.errand;
-    job.cut_finely = grant->cut_finely;
-    job.use_shunned = grant->use_shunned;
-    job.narrow = call.refused_since && IsTimeForNarrowStripes(loop_.Now() - *call.refused_since);
+    transfer::PutJob job = JobOf(writer, call, *grant, sources->parts);
     if (!grant->repeat_only)
       writer.cut_short.Attach(job, commit, tries, loop_, liaison_.lifetime());
     job.encoded = std::move(encoded);
-    job.packing = for_room ? transfer::Packing::kForRoom : packing_;
     put.job = std::move(job);
   }
   put.on_stored = [&](const Status& sent) -> Status {
@@ -323,6 +325,21 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, PutCall& call) {
   };
   auto carrying = Carry(tries, writer, call, std::move(put));
   co_return co_await carrying;
+}
+
+transfer::PutJob Writing::JobOf(const WriterState& writer, const PutCall& call,
+                                const wire::Grant& grant,
+                                std::vector<transfer::PutJob::Part> parts) {
+  const double home = transfer::HomeOf(writer.participant, call.schema->declaration().participants);
+  const auto disown = std::bind_front(&Liaison::Disown, &liaison_, grant.generation);
+  transfer::PutJob job{grant.generation, std::move(parts), home, disown};
+  job.errand = writer.errand;
+  job.cut_finely = grant.cut_finely;
+  job.use_shunned = grant.use_shunned;
+  job.narrow = call.refused_since && IsTimeForNarrowStripes(loop_.Now() - *call.refused_since);
+  const bool for_room = grant.backlogged && packing_ == transfer::Packing::kForSpeed;
+  job.packing = for_room ? transfer::Packing::kForRoom : packing_;
+  return job;
 }
 
 Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& call,
@@ -384,9 +401,8 @@ Steps<void> Writing::Carry(Tries& tries, WriterState& writer, PutCall& call, Pre
   auto carrying = carrier_.Put(tries, std::move(put));
   const Status committed = co_await carrying;
   if (!committed) co_return committed;
-  std::vector<Digest>& known = writer.known_layouts;
-  if (is_new) known.push_back(commit.layout->digest);
-  if (known.size() > kKnownLayouts) known.erase(known.begin());
+  if (is_new && writer.known_layouts.size() >= kKnownLayouts) writer.known_layouts.clear();
+  if (is_new) writer.known_layouts.insert(commit.layout->digest);
   co_return Status();
 }
 

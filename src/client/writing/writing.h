@@ -11,6 +11,7 @@
 #include "client/states/states.h"
 #include "client/tables/step_lists.h"
 #include "client/writing/attendance.h"
+#include "client/writing/turn.h"
 #include "client/writing/turned_away.h"
 
 namespace sluice::client {
@@ -30,6 +31,16 @@ class Writing {
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
   Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
 
+  // drafting.cpp
+  // `call` is from DraftState::CallOf.
+  Steps<void> PutToDraft(Tries& tries, WriterPtr writer, PutCall call);
+  // Declares the step, as the draft's first add would. That add will meet any error again.
+  Steps<void> Announce(Tries& tries, WriterPtr writer, std::shared_ptr<DraftState> draft);
+  // From then on no other seal of the step passes the draft. Those two calls do this themselves.
+  static void Enrol(WriterState& writer, const std::shared_ptr<DraftState>& draft);
+  // For a draft that has ended. What it has not saved counts as a put that failed.
+  static void Retire(WriterState& writer, DraftState& draft);
+
   // leasing.cpp
   Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant,
                               WriterTerms terms);
@@ -45,7 +56,7 @@ class Writing {
 
  protected:
   // The next renewal of the lease, with what it says of each writer.
-  [[nodiscard]] wire::Ping TakePing() { return attendance_.TakePing(liaison_.id()); }
+  [[nodiscard]] wire::Ping TakePing();
   // The leader may have heard no renewal for that long.
   void OnHeardAgain(Duration silence);
 
@@ -61,11 +72,25 @@ class Writing {
   // writing.cpp
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
-  Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
+  // Tries for as long as it may. `call` is the one that `turn` acts for.
+  Steps<void> Save(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
+  Steps<void> Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
+  [[nodiscard]] transfer::PutJob JobOf(const WriterState& writer, const PutCall& call,
+                                       const wire::Grant& grant,
+                                       std::vector<transfer::PutJob::Part> parts);
   // Gives the put to the carrier, and adds to its commit what the ledger asks for.
   Steps<void> Carry(Tries& tries, WriterState& writer, PutCall& call, PreparedPut put);
   Steps<void> Amend(Tries& tries, const WriterState& writer, PutCall& call, wire::Commit& commit,
                     const wire::Outcome& asked);
+
+  // batching.cpp
+  // Marks the puts that it saves, and those that are to go alone. If it sends anything, `leader` is
+  // one or the other. Its error is one that may be retried.
+  Steps<void> TryBatch(Tries& tries, WriterState& writer, const Turn& turn, PutCall& leader,
+                       const wire::Grant& grant);
+
+  // drafting.cpp
+  Steps<void> SaveHeld(Tries& tries, WriterState& writer, Turn& turn, DraftState& draft);
 
   Liaison& liaison_;
   Carrier& carrier_;

@@ -1,0 +1,108 @@
+#include "client/writing/batch.h"
+
+#include <algorithm>
+
+#include "client/writing/contents.h"
+#include "transfer/memory/put_bytes.h"
+
+namespace sluice::client {
+namespace {
+
+// Shorter parts are packed as one anyway, and one part can be sent from where it is.
+constexpr std::uint64_t kShortPartBytes = 2 * kKiB;
+
+bool HasOneArray(const PutCall* call) {
+  const core::Layout& layout = call->contents->layout;
+  return !layout.empty() && !call->contents->head && layout.back().arrays == 1 &&
+         layout.front().first_array == layout.back().first_array;
+}
+
+// The ledger keeps puts of ascending arrays as one series. Puts of different arrays cannot meet, so
+// no outcome depends on their order.
+void SortByArray(std::span<PutCall*> calls) {
+  const auto sortable = [](const PutCall* call) { return !call->seal && HasOneArray(call); };
+  const auto array = [](const PutCall* call) { return call->contents->layout[0].first_array; };
+  for (auto first = calls.begin(); first != calls.end();) {
+    const auto end = std::find_if_not(first, calls.end(), sortable);
+    if (!std::ranges::is_sorted(first, end, {}, array))
+      std::ranges::stable_sort(first, end, {}, array);
+    first = std::find_if(end, calls.end(), sortable);
+  }
+}
+
+PutCall* FindCall(std::span<PutCall* const> line, std::uint64_t serial) {
+  const auto found = std::ranges::lower_bound(line, serial, {}, &PutCall::serial);
+  return found != line.end() && (*found)->serial == serial ? *found : nullptr;
+}
+
+}  // namespace
+
+Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Author& author) {
+  std::vector<PutCall*> sorted(calls.begin(), calls.end());
+  SortByArray(sorted);
+  std::uint64_t total = 0;
+  for (const PutCall* call : calls) total += core::BytesOf(call->contents->layout);
+  bytes_.resize(total);
+  seats_.reserve(calls.size());
+  std::uint64_t start = 0;
+  for (PutCall* const call : sorted) {
+    const PutContents& contents = *call->contents;
+    const ByteSpan own = ByteSpan(bytes_).subspan(start, core::BytesOf(contents.layout));
+    if (!CopyBytes(contents, own) || !TakeFlaws(*call)) {
+      call->alone = true;
+      break;
+    }
+    core::Member member{.participant = participant,
+                        .seal = call->seal,
+                        .start = start,
+                        .shared = call->shared,
+                        .author = author,
+                        .spent_ms = static_cast<std::uint32_t>(
+                            call->seal && call->tries ? call->tries->Spent().count() : 0),
+                        .fixed_sum = call->fixed_sum()};
+    if (!own.empty()) {
+      member.layout = contents.packed;
+      member.contents = transfer::Fragment(own).DigestAt(0);
+    }
+    seats_.push_back({call->serial, std::move(member)});
+    AddParts(contents, start);
+    start += own.size();
+  }
+  bytes_.resize(start);
+}
+
+void Batch::AddParts(const PutContents& contents, std::uint64_t start) {
+  for (const transfer::PutJob::Part& part : contents.parts) {
+    const std::uint64_t bytes = part.pattern.bytes();
+    const bool is_short = bytes < kShortPartBytes;
+    const packing::Grid grid = is_short ? packing::Grid{part.grid.dtype} : part.grid;
+    if (is_short && !parts_.empty() && parts_.back().grid.dtype == grid.dtype &&
+        parts_.back().grid.row == 0) {
+      parts_.back().pattern.run_bytes += bytes;
+    } else {
+      parts_.push_back(
+          {.base = bytes_.data() + start, .pattern = {.run_bytes = bytes}, .grid = grid});
+    }
+    start += bytes;
+  }
+}
+
+std::vector<core::Member> Batch::TakeMembers(std::span<PutCall* const> line, bool may_seal) {
+  const auto has_left = [&](const Seat& seat) { return FindCall(line, seat.call) == nullptr; };
+  if (std::erase_if(seats_, has_left) > 0 || !may_seal) {
+    std::erase_if(seats_, [](const Seat& seat) { return seat.member.seal; });
+  }
+  std::vector<core::Member> members;
+  members.reserve(seats_.size());
+  for (Seat& seat : seats_) members.push_back(std::move(seat.member));
+  return members;
+}
+
+std::vector<PutCall*> Batch::CallsOfMembers(std::span<PutCall* const> line) const {
+  std::vector<PutCall*> calls;
+  calls.reserve(seats_.size());
+  for (const Seat& seat : seats_) calls.push_back(FindCall(line, seat.call));
+  return calls;
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,206 @@
+#include "client/writing/draft.h"
+
+#include <algorithm>
+
+#include "client/writing/batch.h"
+#include "client/writing/contents.h"
+#include "client/writing/put_buffer.h"
+
+namespace sluice::client {
+namespace {
+
+constexpr std::uint64_t kBufferBytes = kMostBatchBytes;
+// About what describing a piece takes.
+constexpr std::uint64_t kBytesOfEachPart = kBufferBytes / kMostInBatch;
+
+// The writer keeps those, on the loop.
+bool HasFixed(const Schema& schema, std::span<const Source> pieces) {
+  return schema.has_fixed() && std::ranges::any_of(pieces, [&](const Source& piece) {
+           const Result<std::uint32_t> array = schema.Find(piece.array);
+           return array && schema.declaration().arrays[*array].fixed;
+         });
+}
+
+void PointAt(ByteView copy, PutContents& contents) {
+  for (transfer::PutJob::Part& part : contents.parts) {
+    part = {.base = copy.data(), .pattern = {.run_bytes = part.pattern.bytes()}, .grid = part.grid};
+    copy = copy.subspan(part.pattern.run_bytes);
+  }
+}
+
+}  // namespace
+
+std::uint64_t DraftState::Held::cost() const {
+  if (call.buffer) return 0;
+  return bytes.size() + kBytesOfEachPart * std::max<std::size_t>(call.contents->parts.size(), 1);
+}
+
+Result<DraftState::Next> DraftState::Hold(std::vector<Source>& pieces) {
+  const std::scoped_lock lock(mutex_);
+  if (has_ended()) return Fail(WhyEnded());
+  if (sealed_ || seals_running_ > 0) {
+    return Fail(Code::kInvalidArgument, "the draft of step {} {}, and takes no more", step_,
+                sealed_ ? "has sealed" : "is sealing");
+  }
+  active_ = true;
+  Result<Next> next = TryToHold(pieces);
+  if (!next) end_ = next.error();
+  if (next && *next == Next::kPut) announced_ = true;
+  return next;
+}
+
+Result<DraftState::Next> DraftState::TryToHold(std::vector<Source>& pieces) {
+  if (pieces.empty()) return Next::kNothing;
+  if (!schema_ || !AreSmall(pieces) || HasFixed(*schema_, pieces) ||
+      held_bytes_ + kMostSmallPutBytes + kBytesOfEachPart * pieces.size() > kBufferBytes) {
+    return Next::kPut;
+  }
+  Held held{{.step = step_, .schema = schema_, .seal = false}, UnsavedPuts::PlacesOf(pieces)};
+  // Its shared pieces are taken out of the call, and it may yet have to be put.
+  const bool lends = !schema_->has_shared();
+  lends ? void(held.call.pieces.swap(pieces)) : void(held.call.pieces = pieces);
+  Result<PutContents> contents = ArrangePut(held.call, participant_);
+  lends ? pieces.swap(held.call.pieces) : held.call.pieces.clear();
+  if (!contents) return Fail(std::move(contents.error()));
+  const std::uint64_t bytes = core::BytesOf(contents->layout);
+  if (contents->may_overlap || bytes > kMostSmallPutBytes) return Next::kPut;
+  held.bytes.resize(bytes);
+  if (Status sound = CopyBytes(*contents, held.bytes); !sound) return Fail(sound.error());
+  PointAt(held.bytes, *contents);
+  held.call.contents = std::make_shared<const PutContents>(*std::move(contents));
+  Append(std::move(held));
+  const bool is_first = !std::exchange(announced_, true);
+  if (unsent_bytes_ < kBufferBytes / 2) return is_first ? Next::kAnnounce : Next::kNothing;
+  unsent_bytes_ = 0;
+  return Next::kSend;
+}
+
+void DraftState::Append(Held held) {
+  held.call.serial = serial_++;
+  held_bytes_ += held.cost();
+  unsent_bytes_ += held.cost();
+  held_.push_back(std::move(held));
+}
+
+PutCall DraftState::CallOf(std::shared_ptr<DraftState> draft, std::vector<Source> pieces,
+                           bool seal) {
+  const std::scoped_lock lock(draft->mutex_);
+  return {.step = draft->step_,
+          .schema = draft->schema_,
+          .pieces = std::move(pieces),
+          .seal = seal,
+          .serial = UINT64_MAX,  // It follows all that are held.
+          .draft = draft};
+}
+
+void DraftState::End(Error why) {
+  const std::scoped_lock lock(mutex_);
+  if (!has_ended() && !sealed_) end_ = std::move(why);
+}
+
+void DraftState::Drop() noexcept {
+  const std::scoped_lock lock(mutex_);
+  dropped_ = true;
+}
+
+Error DraftState::WhyEnded() const {
+  if (end_) return *end_;
+  return {Code::kInvalidArgument,
+          fmt::format("the draft of step {} was dropped, or one of its adds had a wrong argument: "
+                      "begin the step again",
+                      step_)};
+}
+
+Status DraftState::Standing() const {
+  const std::scoped_lock lock(mutex_);
+  return has_ended() ? Status(Fail(WhyEnded())) : Status();
+}
+
+bool DraftState::sealed() const {
+  const std::scoped_lock lock(mutex_);
+  return sealed_;
+}
+
+bool DraftState::IsUnsettled() const {
+  const std::scoped_lock lock(mutex_);
+  return has_ended() || !held_.empty();
+}
+
+bool DraftState::HoldsUnawares() const {
+  const std::scoped_lock lock(mutex_);
+  return !held_.empty() && !has_ended() && !seal_failed_;
+}
+
+bool DraftState::TakeActivity() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(active_, false);
+}
+
+void DraftState::NoteBegun(const PutCall& call) {
+  const std::scoped_lock lock(mutex_);
+  unsent_bytes_ = 0;
+  if (call.seal) ++seals_running_;
+}
+
+void DraftState::NoteEnded(PutCall call, const std::optional<Status>& outcome) {
+  const std::scoped_lock lock(mutex_);
+  const bool saved = outcome && *outcome;
+  if (call.seal) {
+    --seals_running_;
+    (saved ? sealed_ : seal_failed_) = true;
+  }
+  if (saved || has_ended() || sealed_) return;
+  if (outcome && IsRefusalForGood(outcome->error())) {
+    end_ = outcome->error();
+  } else if (call.buffer && call.buffer->copied()) {
+    // Its caller has its arrays back, so it is for the draft to repeat it.
+    Bytes places = UnsavedPuts::PlacesOf(call.pieces);
+    call.draft = nullptr;
+    Append({std::move(call), std::move(places)});
+  }
+}
+
+void DraftState::Learn(std::shared_ptr<const Schema> schema) {
+  const std::scoped_lock lock(mutex_);
+  if (!schema_) schema_ = std::move(schema);
+}
+
+std::uint64_t DraftState::adds() const {
+  const std::scoped_lock lock(mutex_);
+  return serial_;
+}
+
+std::vector<PutCall*> DraftState::Unsaved(std::size_t most) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<PutCall*> calls;
+  for (auto held = held_.begin(); held != held_.end() && calls.size() < most; ++held) {
+    if (!held->call.saved) calls.push_back(&held->call);
+  }
+  return calls;
+}
+
+Bytes DraftState::TakeSaved() {
+  const std::scoped_lock lock(mutex_);
+  Bytes places;
+  for (; !held_.empty() && held_.front().call.saved; held_.pop_front()) {
+    const Held& held = held_.front();
+    places.insert(places.end(), held.places.begin(), held.places.end());
+    held_bytes_ -= held.cost();
+    if (held.call.buffer) held.call.buffer->Empty();
+  }
+  return places;
+}
+
+void DraftState::NoteUnsavedIn(UnsavedPuts& unsaved) const {
+  const std::scoped_lock lock(mutex_);
+  for (const Held& held : held_) {
+    if (!held.call.saved && held.call.valid) unsaved.NoteFailed(step_, held.places);
+  }
+}
+
+bool AwaitsDraft(const WriterState& writer, Step step) {
+  const auto draft = writer.drafts.find(step);
+  return draft != writer.drafts.end() && draft->second->IsUnsettled();
+}
+
+}  // namespace sluice::client

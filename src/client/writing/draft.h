@@ -1,0 +1,102 @@
+// What a draft has taken and not yet saved, and how it has fared. See journal/drafts.md.
+//
+// Small adds are checked and copied on the caller's thread, and never meet the loop one by one.
+// Each of the draft's other calls is a put, which first saves the adds that are held here.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "client/states/states.h"
+
+namespace sluice::client {
+
+// Any thread may use it, except where this says otherwise.
+class DraftState {
+ public:
+  enum class Next : std::uint8_t {
+    kNothing,
+    kAnnounce,  // It is the first add, so the step is to be declared in the background.
+    kSend,      // What is held is to be saved in the background.
+    kPut,       // It has not been taken, and is to be put.
+  };
+
+  // `schema` is null if somebody else declares the step.
+  DraftState(Step step, Rank participant, std::shared_ptr<const Schema> schema)
+      : step_(step), participant_(participant), schema_(std::move(schema)) {}
+
+  [[nodiscard]] Step step() const { return step_; }
+  // Takes a copy of an add, if it may.
+  [[nodiscard]] Result<Next> Hold(std::vector<Source>& pieces);
+  // For Writing::PutToDraft. With no pieces and no seal, it only saves what is held.
+  [[nodiscard]] static PutCall CallOf(std::shared_ptr<DraftState> draft, std::vector<Source> pieces,
+                                      bool seal);
+
+  // Only the first reason counts, and none once it has sealed.
+  void End(Error why);
+  void Drop() noexcept;
+  [[nodiscard]] Status Standing() const;
+  [[nodiscard]] bool sealed() const;
+  // Whether a seal from elsewhere would leave something out.
+  [[nodiscard]] bool IsUnsettled() const;
+  // Whether it holds adds, and its caller has no reason to doubt them.
+  [[nodiscard]] bool HoldsUnawares() const;
+  // Whether there has been an add since the last call of this.
+  [[nodiscard]] bool TakeActivity();
+
+  // The rest are for the loop, which alone may use the calls that they give.
+
+  void NoteBegun(const PutCall& call);
+  // `outcome` is empty if the call was cut short.
+  void NoteEnded(PutCall call, const std::optional<Status>& outcome);
+  void Learn(std::shared_ptr<const Schema> schema);
+  // How many it has held so far, and so the next one's serial.
+  [[nodiscard]] std::uint64_t adds() const;
+  // The oldest adds that are not saved.
+  [[nodiscard]] std::vector<PutCall*> Unsaved(std::size_t most);
+  // Frees the oldest adds, as far as they are saved, and gives their places.
+  [[nodiscard]] Bytes TakeSaved();
+  // Of each add that is not saved, unless it was refused for good.
+  void NoteUnsavedIn(UnsavedPuts& unsaved) const;
+
+  bool retired = false;  // Its writer has taken over what it left unsaved.
+
+ private:
+  struct Held {
+    PutCall call;
+    Bytes places;  // As UnsavedPuts encodes them.
+    Bytes bytes{};
+
+    // What it takes of the buffer.
+    [[nodiscard]] std::uint64_t cost() const;
+  };
+
+  [[nodiscard]] Result<Next> TryToHold(std::vector<Source>& pieces);
+  void Append(Held held);
+  // These two need the lock.
+  [[nodiscard]] bool has_ended() const { return end_ || dropped_; }
+  [[nodiscard]] Error WhyEnded() const;
+
+  const Step step_;
+  const Rank participant_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Schema> schema_;
+  std::deque<Held> held_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t held_bytes_ = 0;
+  std::uint64_t unsent_bytes_ = 0;  // Of those, since a call last began to save them.
+  std::optional<Error> end_;
+  std::size_t seals_running_ = 0;
+  bool dropped_ = false;
+  bool sealed_ = false;
+  bool seal_failed_ = false;
+  bool announced_ = false;
+  bool active_ = false;
+};
+
+// Whether a seal of the step that is not its draft's would leave something out.
+[[nodiscard]] bool AwaitsDraft(const WriterState& writer, Step step);
+
+}  // namespace sluice::client
