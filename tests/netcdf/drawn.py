@@ -216,9 +216,9 @@ class Program:
                 self.blunder()
             if self.chance(0.4, wild=True):
                 self.go_wild()
-            length = ctypes.c_size_t()
-            self.call("inq_dimlen", self.file, len(self.lengths), ctypes.byref(length))
-            self.log.append(length.value)
+            count = ctypes.c_size_t()
+            self.call("inq_dimlen", self.file, len(self.lengths), ctypes.byref(count))
+            self.log.append(count.value)
         self.call("close", self.file)
 
 

@@ -87,7 +87,7 @@ class Program:
             return owned
         most = {"one": 0, "blocks": 2, "scattered": 6 if IS_PNETCDF else 3}[style]
         cuts = [sorted({0, n, *self.draw.choices(range(n), k=most)}) for n in shape]
-        for ends in itertools.product(*map(itertools.pairwise, cuts)):
+        for ends in itertools.product(*(itertools.pairwise(each) for each in cuts)):
             box = ([first for first, _ in ends], [end - first for first, end in ends])
             self.draw.choice(owned).extend([box] * self.draw.choice([1, 1, 1, 1, 2]))
         for boxes in owned:

@@ -110,6 +110,7 @@ def test_a_rank_holds_two_records(client: sluice.Client) -> None:
     """
     said = launch(model(program))
     (records,) = (float(line) for line in said.splitlines() if line[0].isdigit())
+    print("records held:", records)
     assert records < 3.5  # The rest is the client's bytes in flight.
     assert len(series(client, "u")) == 6
     client.rewind(stream_of(), 0)

@@ -96,7 +96,11 @@ Result<Step> Outlet::Begin(const Start& start) {
   if (start.team != nullptr) return BeginTogether(start);
   if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
   // Other tiles may still be putting earlier steps, which a rewind would cut off.
-  if (writer_ && (HasFixed(start.note.fixed_values) || tiles_ > 1)) return Choose(start, notes_, 0);
+  if (has_opened_ && (HasFixed(start.note.fixed_values) || tiles_ > 1)) {
+    return Choose(start, notes_, 0).and_then([&](Step step) {
+      return (writer_ ? Status() : Open(step, start.archive)).map([&] { return step; });
+    });
+  }
   return (tiles_ > 1 ? DecideOnce(start) : Decide(start, notes_)).and_then([&](Step step) {
     return Open(step, start.archive).map([&] { return step; });
   });
@@ -201,6 +205,7 @@ Status Outlet::Open(Step step, const std::string& archive) {
   Result<Writer> writer = client_.OpenWriter(stream_, tile_, {process_.settings().run}, patience_);
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
+  has_opened_ = true;
   notes_.DropFrom(step);
   if (follows_) return {};
   return Image()

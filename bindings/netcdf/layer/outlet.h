@@ -69,6 +69,7 @@ class Outlet {
   Timeout patience_;
   Notes notes_;
   bool follows_ = false;
+  bool has_opened_ = false;
   core::Epoch epoch_ = 0;
   std::optional<Writer> writer_;
   std::optional<Pending<void>> put_;
