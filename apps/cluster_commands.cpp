@@ -52,6 +52,9 @@ class Up {
     app.add_option("--hosts", options_.hosts, "Pretend host names, dealt to the nodes in turn")
         ->delimiter(',')
         ->transform([](const std::string& name) { return boost::algorithm::trim_copy(name); });
+    app.add_option("--racks", options_.racks, "Pretend racks, dealt to the hosts in turn")
+        ->delimiter(',')
+        ->transform([](const std::string& name) { return boost::algorithm::trim_copy(name); });
     AddPort(app, "--metrics-port", options_.metrics_port, "Node i serves metrics on this port + i");
     AddStartTimeout(app, wait_);
     AddDiscard(app, leftovers_,
@@ -89,6 +92,8 @@ class Up {
   // A turn needs the folder, and a cluster that cannot be should not leave one behind.
   Status PrepareToFound() {
     RequireUsage(wire::CheckFounding(options_.nodes, options_.policy));
+    if (options_.policy.survive_rack && options_.racks.empty())
+      throw CLI::RequiresError("--survive rack", "--racks");
     if (options_.metrics_port + options_.nodes - 1 > UINT16_MAX) {
       throw CLI::ValidationError("--metrics-port", "the last node's port would be past 65535");
     }
@@ -132,6 +137,8 @@ class Up {
     const std::initializer_list<std::pair<const char*, bool>> unchanged{
         {"--nodes", now.nodes >= old.nodes},
         {"--hosts", now.hosts == old.hosts},
+        {"--racks", now.racks == old.racks},
+        {"--survive", now.policy.survive_rack == old.policy.survive_rack},
         {"--metrics-port", now.metrics_port == old.metrics_port},
         {"--memory", now.memory == old.memory},
         {"--ledger-memory", now.ledger_memory == old.ledger_memory},

@@ -72,6 +72,18 @@ ClientOptions Connection::Start() {
           }};
 }
 
+Result<Client> Connection::ConnectPastSilentNodes() {
+  constexpr Timeout kHastyTry = 400ms;
+  ClientOptions options = Start();
+  const Timeout patience = std::exchange(options.connect_timeout, kHastyTry);
+  if (patience > 2 * kHastyTry) {
+    Result<Client> client = Client::Connect(options);
+    if (client || !IsRetryable(client.error().code)) return client;
+  }
+  options.connect_timeout = patience;
+  return Client::Connect(options);
+}
+
 Timeout Connection::Remaining(std::uint64_t bytes) const {
   if (bytes > 0 && wait_ == kDefaultTimeout) return wait_;
   constexpr std::uint64_t kSlowBytesPerMillisecond = 100'000;

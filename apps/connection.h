@@ -24,6 +24,8 @@ class Connection {
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
   [[nodiscard]] ClientOptions Start();
   [[nodiscard]] Result<Client> Connect() { return Client::Connect(Start()); }
+  // Without the patience that a job's ranks need when they all connect at once, unless that fails.
+  [[nodiscard]] Result<Client> ConnectPastSilentNodes();
   // Leaves out a wait that was not for the cluster.
   void Excuse(Duration waited) { start_ += waited; }
   // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.

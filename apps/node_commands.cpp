@@ -46,6 +46,9 @@ class Node {
     app.add_option("--advertise", options_.advertise,
                    "The name or address at which others reach it, if it is behind NAT");
     app.add_option("--host", options_.host, "Its failure domain [default: the host's name]");
+    rack_ = app.add_option(
+        "--rack", options_.rack,
+        "Its rack, chassis or switch [default: from the hosts file, or Slurm's topology]");
     AddPort(app, "--control-port", options_.control_port,
             "Where the cluster file gives none [default: a free one, kept over restarts]");
     AddPort(app, "--data-port", options_.data_port, "[default: a free one]");
@@ -64,6 +67,7 @@ class Node {
   }
 
   Status Run() {
+    if (rack_->count() > 0) RequireUsage(wire::CheckRackName(options_.rack));
     if (!options_.advertise.empty() &&
         !wire::ParseAddress(FormatAddress({options_.advertise, 1}))) {
       throw CLI::ValidationError("--advertise", "give one name or address");
@@ -103,6 +107,7 @@ class Node {
   }
 
   launch::NodeOptions options_;
+  const CLI::Option* rack_ = nullptr;
 };
 
 class DiscardOnExit {
@@ -170,7 +175,8 @@ class Init {
  public:
   void Define(CLI::App& app) {
     auto* const addresses = app.add_option("ADDRESS", addresses_, "HOST:PORT of node 0, 1, ...");
-    app.add_option("--hosts-file", hosts_file_, "Or a file of them")->excludes(addresses);
+    app.add_option("--hosts-file", hosts_file_, "Or a file of them, each perhaps with rack=NAME")
+        ->excludes(addresses);
     AddPort(app, "--port", port_, "The port of hosts that are listed without one");
     app.add_option("--dir", folder_, "Where to write cluster.json and cluster.key")
         ->capture_default_str()
@@ -185,18 +191,21 @@ class Init {
   Status Run() {
     const auto founders = Founders();
     if (!founders) return Fail(Code::kSystem, "{}", founders.error().message);
-    RequireUsage(wire::CheckFounding(founders->size(), policy_));
+    RequireUsage(wire::CheckFounding(founders->addresses.size(), policy_));
+    if (!founders->racks.empty()) RequireUsage(wire::CheckRacks(founders->racks, policy_));
     const fs::path path = fs::path(folder_) / launch::kClusterFileName;
     if (Status free = CheckReplaceable(path); !free) return free;
     const wire::ClusterFile file{.credentials = wire::NewCredentials(),
                                  .policy = policy_,
-                                 .founders = *founders,
-                                 .accept_loss_after = accept_loss_after_};
+                                 .founders = founders->addresses,
+                                 .accept_loss_after = accept_loss_after_,
+                                 .racks = founders->racks};
     return launch::CreateFolders(folder_)
         .and_then([&] { return wire::WriteClusterFile(path, file); })
         .map([&] {
           for (std::size_t node = 0; node < file.founders.size(); ++node) {
-            fmt::print("node {}: {}\n", node, FormatAddress(file.founders[node]));
+            fmt::print("node {}: {}{}\n", node, FormatAddress(file.founders[node]),
+                       file.racks.empty() ? "" : " in rack " + Escaped(file.racks[node]));
           }
           fmt::print("Copy {} and {} to every node and client\n", Escaped(path.native()),
                      Escaped(wire::KeyFileFor(path).native()));
@@ -217,7 +226,7 @@ class Init {
                 wire::ReadOwnClusterFile(path).error().message);
   }
 
-  [[nodiscard]] Result<std::vector<Address>> Founders() const {
+  [[nodiscard]] Result<launch::HostList> Founders() const {
     if (hosts_file_.empty()) {
       auto founders = launch::ParseHostList(fmt::to_string(fmt::join(addresses_, " ")), port_);
       if (!founders) RequireUsage(Fail(founders.error()));

@@ -32,12 +32,10 @@ inline void AddAcceptLossAfter(CLI::App& app, std::optional<Timeout>& patience) 
 }
 
 inline std::vector<CLI::Option*> AddStripeFlags(CLI::App& app, StripePolicy& policy) {
+  static constexpr const char* kGroup = "Stripes, fixed when the cluster is founded";
   const auto add = [&](const char* flag, std::uint32_t& value, const CLI::Validator& type,
                        const char* help) {
-    return app.add_option(flag, value, help)
-        ->transform(type)
-        ->capture_default_str()
-        ->group("Stripes, fixed when the cluster is founded");
+    return app.add_option(flag, value, help)->transform(type)->capture_default_str()->group(kGroup);
   };
   const CLI::Validator fragment = Size(kBlockBytes, kMaxFragmentBytes);
   return {
@@ -45,7 +43,13 @@ inline std::vector<CLI::Option*> AddStripeFlags(CLI::App& app, StripePolicy& pol
       add("--data-fragments", policy.data, Number(1, kMaxDataFragments), "The most in one stripe"),
       add("--min-fragment", policy.min_fragment_bytes, fragment,
           "Smaller puts use fewer fragments"),
-      add("--max-fragment", policy.max_fragment_bytes, fragment, "Larger puts use more stripes")};
+      add("--max-fragment", policy.max_fragment_bytes, fragment, "Larger puts use more stripes"),
+      app.add_option_function<std::string>(
+             "--survive",
+             [&policy](const std::string& loss) { policy.survive_rack = loss == "rack"; },
+             "`rack` also covers the loss of any one rack, of three or more [default: host]")
+          ->transform(CLI::IsMember({"host", "rack"}, CLI::ignore_case))
+          ->group(kGroup)};
 }
 
 // For launch::LocalOptions and launch::NodeOptions.

@@ -28,7 +28,7 @@ class ShowStatus {
   }
 
   Status Run() {
-    return connection_.Connect()
+    return connection_.ConnectPastSilentNodes()
         .and_then([&](const Client& client) { return client.GetStatus(connection_.Rest()); })
         .map([&](const ClusterStatus& status) {
           fmt::print("{}", json_ ? wire::StatusJson(status) + "\n" : StatusText(status));

@@ -149,6 +149,18 @@ std::string WhatRepairAwaits(const ClusterStatus& status) {
       largest->step, Quoted(largest->stream), FormatSize(largest->memory_bytes));
 }
 
+std::string Racks(const ClusterStatus& status) {
+  if (!status.survives_rack) return "";
+  std::string text = fmt::format(
+      "The loss of a rack is {}{}.\n", status.is_rack_protected ? "covered" : "NOT covered",
+      status.rack_exposure.empty() ? "" : ": " + Escaped(status.rack_exposure));
+  if (status.uneven_rack_bytes == 0) return text;
+  return text + fmt::format(
+                    "The racks are unequal, so full stripes leave {} of memory unused: add nodes "
+                    "to the smallest.\n",
+                    FormatSize(status.uneven_rack_bytes));
+}
+
 std::string Health(const ClusterStatus& status) {
   NodeUsage total;
   for (const NodeStatus& node : status.nodes) {
@@ -177,7 +189,7 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format("Node {} on {} protects nothing: {}.\n", node.id, Escaped(node.host),
                         Escaped(node.folder_trouble));
   }
-  text += WhatRepairAwaits(status);
+  text += Racks(status) + WhatRepairAwaits(status);
   if (!status.host_exposure.empty()) {
     text += fmt::format("The loss of a host is not covered: {}.\n", Escaped(status.host_exposure));
   }
@@ -276,12 +288,15 @@ Row Traffic(const NodeStatus& node, const EarlierStatus& earlier) {
 
 std::string NodeTable(const std::vector<NodeStatus>& nodes, const EarlierStatus* earlier) {
   std::vector<Row> rows;
-  const auto add = [&](Row row, const Row& more) {
+  const bool has_racks =
+      std::ranges::any_of(nodes, [](const NodeStatus& node) { return !node.rack.empty(); });
+  const auto add = [&](Row row, const Row& more, const std::string& rack) {
+    if (has_racks) row.insert(row.begin() + 2, rack.empty() ? "-" : Escaped(rack));
     row.insert(row.end(), more.begin(), more.end());
     rows.push_back(std::move(row));
   };
   add({"NODE", "HOST", "STATE", "ROLE", "MEMORY", "FLASH"},
-      earlier != nullptr ? Row{"IN", "OUT", "SPILL", "REPAIR"} : Row{"ADDRESS", "PID"});
+      earlier != nullptr ? Row{"IN", "OUT", "SPILL", "REPAIR"} : Row{"ADDRESS", "PID"}, "RACK");
   for (const NodeStatus& node : nodes) {
     const bool silent = !node.up && node.state != NodeState::kDead;
     const char* const role = node.voter ? "voter" : "-";
@@ -290,7 +305,8 @@ std::string NodeTable(const std::vector<NodeStatus>& nodes, const EarlierStatus*
          node.up ? Share(node.usage.memory_used, node.usage.memory_capacity) : "-",
          node.up ? Share(node.usage.flash_used, node.usage.flash_capacity) : "-"},
         earlier != nullptr ? Traffic(node, *earlier)
-                           : Row{Escaped(node.address), std::to_string(node.pid)});
+                           : Row{Escaped(node.address), std::to_string(node.pid)},
+        node.rack);
   }
   return Table(rows);
 }

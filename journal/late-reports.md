@@ -37,6 +37,14 @@ ends sooner is no longer reported at all.
 In the namespaces, three runs of five had a false spell before, of 4.0, 3.9 and 3.3 s. None of ten had one after.
 `status_test.cpp` holds one node's traffic up for 3.5 s, and failed before.
 
+## Within a second after all
+
+Five seconds is long for an operator who is looking at a fault. A survey now also ends its wait for a node that the node's own watchers have found silent
+for 0.3 s on end, which is a judgement that already allows for load. An answer that is only late is still waited for. At first a silence of 0.1 s was reported too,
+since the verdict outlasts it, so a node that has answered gets 0.6 s more. With hosts switched off under full traffic, `sluice status` took [0.5 to 0.7 s](racks.md#faults). So a pause of over half a second shows again. The runs on crowded links were not repeated.
+
+The command gives its first node 0.2 s, not the second that a job's ranks need, and is patient only if that fails.
+
 ## What is left
 
 The barrier still has 2 s, and in that run one took 2,020 ms. A client that hears "no quorum" asks up to two more nodes,

@@ -77,6 +77,7 @@ struct NodeStatus {
   // In words, if its state or flash folder is not where it should be. It then protects nothing.
   std::string folder_trouble{};
   std::vector<std::string> cards{};  // The addresses of the network cards that it offers.
+  std::string rack{};                // Empty if none is named.
 };
 
 // Lists of ranks in a status stop at this many; the counts beside them are exact.
@@ -202,6 +203,13 @@ struct ClusterStatus {
   std::string host_exposure{};
   // In words, if no step can be durable just now.
   std::string not_durable{};
+  bool survives_rack = false;  // It was founded with `--survive rack`.
+  // As `is_protected`, and for the loss of any one rack too.
+  bool is_rack_protected = false;
+  // In words, if a rack's loss is not covered for a reason that no node's state shows.
+  std::string rack_exposure{};
+  // Memory that stripes of the usual width cannot use, because some racks are larger than the rest.
+  std::uint64_t uneven_rack_bytes = 0;
 };
 
 }  // namespace sluice

@@ -11,7 +11,7 @@ constexpr std::uint32_t kLengthSteps = 256;
 
 std::uint32_t DataFragmentsFor(const StripePolicy& policy, std::size_t domains) {
   if (domains <= policy.parity) return 0;
-  const std::size_t spare = domains >= policy.parity + 3 ? 1 : 0;
+  const std::size_t spare = !policy.survive_rack && domains >= policy.parity + 3 ? 1 : 0;
   return std::min<std::size_t>(policy.data, domains - policy.parity - spare);
 }
 

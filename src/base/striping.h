@@ -24,18 +24,30 @@ inline constexpr std::uint64_t kMaxPutBytes = std::uint64_t{1}
                                               << 42U;  // Fragment numbers fit 32 bits.
 
 // A cluster's choice of stripes, fixed when it is founded.
+//
+// On 19 hosts or more, 16+2 survives two in the same memory. It is no default, since puts under
+// 1 MiB stall up to 14% longer: choose it where puts are larger. See journal/racks.md.
 struct StripePolicy {
   std::uint32_t data = 8;    // The most data fragments in a stripe. 1 is a mirror.
   std::uint32_t parity = 1;  // Losses survived. 0 is only for measuring what protection costs.
   std::uint32_t min_fragment_bytes = 64 * kKiB;   // A small put gets fewer fragments instead.
   std::uint32_t max_fragment_bytes = 256 * kKiB;  // A large put gets more stripes instead.
+  // No rack has more of a stripe than its parity. In a ClusterMap: that holds for puts just now.
+  bool survive_rack = false;
 
   bool operator==(const StripePolicy&) const = default;
 };
 
-// Data fragments in a full stripe over `domains` failure domains; 0 if no put can be protected.
-// Where it can, it leaves one domain out, so that repair has somewhere to go.
+inline constexpr std::size_t kMinRacks = 3;  // A quorum must outlast one.
+
+// Data fragments in a full stripe over `domains`, as base/spread.h counts them; 0 if no put can be
+// protected. Where it can, it leaves one domain out, so that repair has somewhere to go. It leaves
+// out no rack, which has other hosts for that.
 [[nodiscard]] std::uint32_t DataFragmentsFor(const StripePolicy& policy, std::size_t domains);
+// How many of those go with one host, or with one rack.
+[[nodiscard]] inline std::uint32_t DomainsInALoss(const StripePolicy& policy) {
+  return policy.survive_rack ? policy.parity : 1;
+}
 
 struct Striping {
   std::uint64_t bytes = 0;
@@ -102,7 +114,7 @@ constexpr std::uint64_t StoredBytes(std::uint64_t length) {
   return RoundUp(kRecordHeaderBytes + length + ChecksumBytes(length), kArenaGranuleBytes);
 }
 
-// A stored put. No two fragments of a stripe are in one failure domain.
+// A stored put. The fragments of a stripe stand apart: see base/spread.h.
 struct Placement {
   PutId put{};
   Striping striping;
@@ -160,6 +172,7 @@ struct ClusterMap {
     NodeState state = NodeState::kRemoved;  // Also for ids that were never used.
     Ailment ailment = Ailment::kNone;       // Not the ledger's word: see wire/shunning.h.
     std::vector<Card> cards{};
+    NodeId rack = kNoNode;
   };
   std::uint64_t version = 0;  // Grows with every change.
   StripePolicy policy;

@@ -38,10 +38,13 @@ std::vector<Seat> Balance::Spread(std::vector<Candidate> eligible, std::size_t s
   const std::size_t limit = MostInADomain(seats);
   std::vector<Seat> chosen;
   DomainCounts used;
+  DomainCounts groups;
   while (chosen.size() < seats && !eligible.empty()) {
-    const auto next = std::ranges::min_element(
-        eligible, {}, [&](const Candidate& node) { return used[node.domain]; });
+    const auto next = std::ranges::min_element(eligible, {}, [&](const Candidate& node) {
+      return std::pair(used[node.domain], groups[node.group]);
+    });
     if (++used[next->domain] > limit) break;
+    ++groups[next->group];
     chosen.push_back(next->seat);
     eligible.erase(next);
   }

@@ -24,6 +24,7 @@ struct Candidate {
   // A salvage would ask it. Nodes that it would not must never have a majority of the votes, or
   // they could go on beside it.
   bool listed = true;
+  NodeId group = kNoNode;  // Among domains with equally many votes, it is spread over these.
 
   [[nodiscard]] bool available() const { return fit && responsive && listed && seat.id != 0; }
   [[nodiscard]] bool leaving() const { return removed || (!fit && responsive); }
@@ -45,7 +46,7 @@ class Balance {
   [[nodiscard]] std::size_t SeatsFor(const DomainCounts& nodes) const;
   // With fewer, an entry could be committed on no more domains than may be lost.
   [[nodiscard]] std::size_t FewestSeats() const { return std::max(2 * losses_, kSmallSet); }
-  // Fills up to `seats`, from the least used domain each time, and otherwise in the order given.
+  // Fills up to `seats`, from the least used domain and then group, and otherwise in order.
   [[nodiscard]] std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats) const;
 
  private:

@@ -108,9 +108,16 @@ ClusterStatus StatusOf(const State& state) {
                             .data_dirs = info.data_dirs,
                             .state = node.removed ? StateUntilGone(node) : node.state(),
                             .times_declared_dead = node.times_declared_dead});
+    status.nodes.back().rack = RackNameOf(state, node);
     for (const Card& card : info.cards) status.nodes.back().cards.push_back(card.host);
   }
   status.host_exposure = WhyHostsAreExposed(state);
+  status.survives_rack = state.policy.survive_rack;
+  if (status.survives_rack && LiveRacks(state) < kMinRacks) {
+    status.rack_exposure =
+        "fewer than three racks have a node that takes puts; start one in another";
+  }
+  status.uneven_rack_bytes = RoomThatRacksLeave(state);
   if (state.flash_spread != 0) status.not_durable = WhyNoDiskIsSpare(state);
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);

@@ -1,8 +1,10 @@
 #include "launch/host_list.h"
 
 #include <algorithm>
+#include <map>
 
 #include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/split.hpp>
 
 #include "base/text.h"
@@ -23,24 +25,62 @@ Result<Address> ParseHost(const std::string& word, std::uint16_t default_port) {
   if (std::ranges::all_of(word, boost::is_digit())) {
     return Fail(Code::kInvalidArgument, "{} is not a host: write a port as HOST:PORT", word);
   }
+  if (word.find('=') != std::string::npos) {
+    return Fail(Code::kInvalidArgument, "{} is not a host, and only rack=NAME may stand beside one",
+                Quoted(word));
+  }
   if (word.find(':') != std::string::npos && !word.ends_with(']')) return wire::ParseAddress(word);
   if (default_port != 0) return wire::ParseAddress(fmt::format("{}:{}", word, default_port));
   return Fail(Code::kInvalidArgument, "{} has no port: write HOST:PORT, or give --port",
               Quoted(word));
 }
 
-}  // namespace
-
-Result<std::vector<Address>> ParseHostList(const std::string& text, std::uint16_t default_port) {
-  std::vector<Address> addresses;
-  for (const std::string& line : Split(text, "\r\n")) {
-    for (const std::string& word : Split(line.substr(0, line.find('#')), " \t,;\"'")) {
-      auto address = ParseHost(word, default_port);
-      if (!address) return Fail(address.error());
-      addresses.push_back(std::move(*address));
+Result<HostList> CheckRacks(HostList list) {
+  if (std::ranges::all_of(list.racks, &std::string::empty)) list.racks.clear();
+  std::map<std::string_view, std::string_view> by_host;
+  for (std::size_t node = 0; node < list.racks.size(); ++node) {
+    const std::string& host = list.addresses[node].host;
+    if (list.racks[node].empty()) {
+      return Fail(Code::kInvalidArgument, "{} has no rack, though others have: add rack=NAME",
+                  Quoted(host));
+    }
+    if (const auto first = by_host.try_emplace(host, list.racks[node]).first->second;
+        first != list.racks[node]) {
+      return Fail(Code::kInvalidArgument, "{} is in two racks, {} and {}", Quoted(host),
+                  Quoted(first), Quoted(list.racks[node]));
     }
   }
-  return addresses;
+  return list;
+}
+
+}  // namespace
+
+Result<HostList> ParseHostList(const std::string& text, std::uint16_t default_port) {
+  constexpr std::string_view kRack = "rack=";
+  HostList list;
+  std::string heading;
+  for (const std::string& line : Split(text, "\r\n")) {
+    std::size_t unnamed_from = list.addresses.size();
+    bool is_headed = false;
+    for (const std::string& word : Split(line.substr(0, line.find('#')), " \t,;\"'")) {
+      if (boost::istarts_with(word, kRack)) {
+        const std::string rack = word.substr(kRack.size());
+        if (rack.empty())
+          return Fail(Code::kInvalidArgument, "write rack=NAME, with no blank or quote");
+        if (Status named = wire::CheckRackName(rack); !named) return Fail(named.error());
+        is_headed = is_headed || unnamed_from == list.addresses.size();
+        if (is_headed) heading = rack;
+        for (; !is_headed && unnamed_from < list.racks.size(); ++unnamed_from)
+          list.racks[unnamed_from] = rack;
+        continue;
+      }
+      auto address = ParseHost(word, default_port);
+      if (!address) return Fail(address.error());
+      list.addresses.push_back(std::move(*address));
+      list.racks.push_back(heading);
+    }
+  }
+  return CheckRacks(std::move(list));
 }
 
 }  // namespace sluice::launch

@@ -63,6 +63,11 @@ std::string LastWords(std::string output) {
   return boost::erase_first_copy(output.substr(output.rfind('\n') + 1), "sluice: ");
 }
 
+const std::string& RackOf(const LocalOptions& options, NodeId node) {
+  const std::size_t host = options.hosts.empty() ? node : node % options.hosts.size();
+  return options.racks[host % options.racks.size()];
+}
+
 // Each node sees room for itself, and they allocate at the same moment.
 Status CheckArenasFit(const LocalOptions& options, const MemoryRoom& room) {
   const auto fixed =
@@ -81,6 +86,13 @@ Status CheckArenasFit(const LocalOptions& options, const MemoryRoom& room) {
 }  // namespace
 
 Status CheckPossible(const LocalOptions& options) {
+  std::vector<std::string> racks;
+  for (NodeId node = 0; !options.racks.empty() && node < options.nodes; ++node)
+    racks.push_back(RackOf(options, node));
+  for (const std::string& rack : options.racks) {
+    if (Status named = wire::CheckRackName(rack); !named) return named;
+  }
+  if (Status enough = wire::CheckRacks(racks, options.policy); !enough) return enough;
   return wire::CheckFounding(options.nodes, options.policy).and_then([&] {
     const std::uint64_t memory = options.memory != 0 ? options.memory : node::kMinMemoryBytes;
     return CheckMemory(memory, options.nodes, FindMemoryLimit());
@@ -132,6 +144,8 @@ Result<LocalCluster> LocalCluster::Open(const fs::path& program, const fs::path&
   const auto interpret = [&](const nlohmann::json& document) {
     LocalCluster cluster(program, folder);
     document.at("options").get_to(cluster.options_);
+    cluster.options_.racks = document.value("racks", std::vector<std::string>());
+    cluster.options_.policy.survive_rack = document.value("survive_rack", false);
     document.at("address").get_to(cluster.address_);
     document.at("ports").get_to(cluster.ports_);
     return cluster.AllotPorts().map([&] { return cluster; });
@@ -317,7 +331,11 @@ Status LocalCluster::AllotPorts() {
 
 Status LocalCluster::Save() const {
   return wire::WriteJson(folder_ / kLocalFileName,
-                         {{"options", options_}, {"address", address_}, {"ports", ports_}});
+                         {{"options", options_},
+                          {"address", address_},
+                          {"ports", ports_},
+                          {"racks", options_.racks},
+                          {"survive_rack", options_.policy.survive_rack}});
 }
 
 std::vector<std::string> LocalCluster::CommandLine(NodeId node) const {
@@ -337,6 +355,7 @@ std::vector<std::string> LocalCluster::CommandLine(NodeId node) const {
   if (options_.flash_bytes_per_s != 0) add("--flash-rate", options_.flash_bytes_per_s);
   if (options_.threads != 0) add("--threads", options_.threads);
   if (!options_.hosts.empty()) add("--host", options_.hosts[node % options_.hosts.size()]);
+  if (!options_.racks.empty()) add("--rack", RackOf(options_, node));
   if (!options_.flash_dir.empty()) add("--flash-dir", options_.flash_dir.native());
   if (!options_.memory_dir.empty()) add("--memory-dir", options_.memory_dir.native());
   if (options_.metrics_port != 0) add("--metrics-port", options_.metrics_port + node);

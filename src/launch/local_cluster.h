@@ -26,6 +26,7 @@ struct LocalOptions {
   StripePolicy policy{};
   std::uint32_t threads = 0;           // Data threads. 0: a share of this machine's cores.
   std::vector<std::string> hosts{};    // Pretend host names, dealt to the nodes in turn.
+  std::vector<std::string> racks{};    // Pretend racks, dealt to the hosts in turn.
   std::filesystem::path flash_dir{};   // Empty: inside the cluster's folder.
   std::filesystem::path memory_dir{};  // Empty: /dev/shm.
   std::uint16_t metrics_port = 0;      // Node i serves metrics on this port + i. 0: none.

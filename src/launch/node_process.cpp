@@ -34,6 +34,7 @@
 #include "launch/spill_files.h"
 #include "launch/succession.h"
 #include "launch/take_down.h"
+#include "launch/task_number.h"
 #include "launch/turn.h"
 #include "node/arena_file.h"
 #include "node/daemon.h"
@@ -117,9 +118,22 @@ class NodeProcess {
   }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
 
+  [[nodiscard]] std::string Rack() const {
+    if (!options_.rack.empty()) return options_.rack;
+    return options_.id < cluster_.racks.size() ? cluster_.racks[options_.id] : RackOfSlurmTask();
+  }
+  [[nodiscard]] Status CheckRack() const {
+    if (!Rack().empty() || !(cluster_.policy.survive_rack || options_.policy.survive_rack))
+      return {};
+    return Fail(Code::kInvalidArgument,
+                "the cluster is to survive a rack's loss, so node {} needs --rack", options_.id);
+  }
+
   Status ReadCluster() {
     if (Meets()) {
-      Status possible = wire::CheckFounding(options_.founders, options_.policy);
+      Status possible = wire::CheckFounding(options_.founders, options_.policy).and_then([&] {
+        return CheckRack();
+      });
       if (!possible) return possible;
     }
     auto cluster = Meets() ? Meeting(options_.shared_dir, options_.run).Founded()
@@ -127,7 +141,7 @@ class NodeProcess {
     if (!cluster && Meets() && IsRetryable(cluster.error().code)) return {};
     if (!cluster) return Fail(Code::kSystem, "{}", cluster.error().message);
     founded_ = cluster_ = std::move(*cluster);
-    return {};
+    return CheckRack();
   }
 
   void StartLogging() const {
@@ -273,7 +287,7 @@ class NodeProcess {
                   Quoted(options_.run), cluster->policy.data, cluster->policy.parity);
     }
     cluster_ = std::move(*cluster);
-    if (!replaces_run_) return {};
+    if (Status placed = CheckRack(); !placed || !replaces_run_) return placed;
     return folder_.RemoveData().and_then([&] { return folder_.Write(record_); }).map([&] {
       folder_.ForgetArrival();
     });
@@ -520,6 +534,7 @@ class NodeProcess {
     node::NodeConfig config{.id = options_.id,
                             .cluster = cluster_,
                             .host = options_.host.empty() ? HostName() : options_.host,
+                            .rack = Rack(),
                             .control = record_.control,
                             .data = record_.control,
                             .pid = ::getpid(),

@@ -29,6 +29,7 @@ struct NodeOptions {
   std::string interface;           // See GivenCards. Empty: all, reached as in addresses.h.
   std::string advertise;           // The host at which others reach it, if it cannot tell.
   std::string host;                // The failure domain. Empty: the host's name.
+  std::string rack;                // Empty: the cluster file's, or else Slurm's, if any.
   std::uint16_t control_port = 0;  // 0: the cluster file's, else the last run's, else a free one.
   std::uint16_t data_port = 0;     // 0: a free one.
   std::uint16_t metrics_port = 0;  // 0: none.

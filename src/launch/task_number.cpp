@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
 #include <initializer_list>
@@ -48,6 +49,19 @@ const char* TaskNumberVariable() {
     if (std::getenv(name) != nullptr) return name;
   }
   return kSlurm;
+}
+
+// The pattern has a word for each part of the address, whose last may have dots of its own.
+std::string RackOfSlurmTask() {
+  const char* const address = std::getenv("SLURM_TOPOLOGY_ADDR");
+  const char* const pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  if (address == nullptr || pattern == nullptr ||
+      std::string_view(TaskNumberVariable()) != "SLURM_PROCID")
+    return "";
+  auto levels = std::ranges::count(std::string_view(pattern), '.');
+  const std::string_view path = address;
+  const auto end = std::ranges::find_if(path, [&](char c) { return c == '.' && --levels == 0; });
+  return end != path.end() ? std::string(path.begin(), end) : "";
 }
 
 }  // namespace sluice::launch

@@ -15,12 +15,20 @@ namespace {
 // Unpacking a placement takes about as long as looking at so many fragments.
 constexpr std::size_t kFragmentsPerPlacement = 8;
 
-// Without its catalog, any of its holders may share a stripe, unless they share a domain.
+bool MayCrowdARack(const core::State& state, const core::PlacementSummary& summary) {
+  return state.by_racks &&
+         (summary.narrowest_crowded != 0 || summary.racks_changed_at != state.racks_changed_at);
+}
+
+// Without its catalog, any of its holders may share a stripe, unless they stood apart.
 bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummary& summary,
                            const std::vector<bool>& present) {
-  std::set<NodeId> lacking;
+  const bool by_racks = !summary.any_misplaced && !MayCrowdARack(state, summary);
+  Spread lacking(state.policy.parity);
   for (const auto& [node, part] : summary.parts) {
-    if (!present[node]) lacking.insert(summary.any_misplaced ? node : part.domain);
+    if (present[node]) continue;
+    lacking.Add({summary.any_misplaced ? node : part.domain,
+                 by_racks ? core::SiteOf(state, state.nodes[node]).rack : kNoNode});
   }
   return lacking.size() > state.policy.parity;
 }
@@ -68,10 +76,14 @@ Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<
   }
 }
 
-void Absences::DoubtPlacements() {
+// Every put was judged by the racks of its day, so only a move or a change can crowd one.
+void Absences::DoubtPlacements(bool all_sound) {
   for (BufferStatus& step : status_.buffers) {
     const core::StagedStep& staged = *state_.FindLive(*state_.FindStream(step.stream), step.step);
-    if (step.absent_nodes.empty() && HoldersShareADomain(state_, staged)) {
+    const bool may_crowd = state_.by_racks && (staged.storage.moved_at != 0 ||
+                                               staged.declared_at <= state_.racks_changed_at);
+    if (step.absent_nodes.empty() &&
+        (may_crowd || (!all_sound && HoldersShareADomain(state_, staged)))) {
       doubts_.push_back({&step, staged.generation});
     }
   }
@@ -93,13 +105,16 @@ bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
     const core::PlacementSummary& summary = state_.catalogs.Find(doubt.generation)->summary;
     found = lacks_nodes ? MayLackMoreThanParity(state_, summary, present_)
                         : MayBeMisplaced(state_, summary);
+    if (!lacks_nodes && MayCrowdARack(state_, summary)) NoteCrowded(step);
   }
   for (; !found && staged->catalog.present() && doubt.next_put < staged->contents.placements.size();
        ++doubt.next_put) {
     if (fragments == 0) return false;
     const core::PlacementView placement = staged->contents.placements[doubt.next_put];
+    const Company worst = lacks_nodes ? Company::kApart : core::WorstCompany(state_, placement);
     found = lacks_nodes ? core::LacksMoreThanParity(placement, present_)
-                        : core::SharesADomain(state_, placement);
+                        : worst == Company::kSharesDomain;
+    if (worst == Company::kCrowdsRack) NoteCrowded(step);
     fragments -= std::min(fragments, kFragmentsPerPlacement + placement.nodes.size());
   }
   if (found && lacks_nodes) step.stranded = true;
@@ -107,8 +122,17 @@ bool Absences::Settle(Doubt& doubt, std::size_t& fragments) const {
   return true;
 }
 
+void Absences::NoteCrowded(const BufferStatus& step) const {
+  status_.is_rack_protected = false;
+  if (!status_.rack_exposure.empty()) return;
+  status_.rack_exposure = fmt::format(
+      "step {} of {} has more of a stripe in one rack than its parity covers, until it is released "
+      "or another rack has taken a part",
+      step.step, Quoted(step.stream));
+}
+
 void Absences::NoteMisplaced(BufferStatus& step) const {
-  step.durable = status_.is_protected = false;
+  step.durable = status_.is_protected = status_.is_rack_protected = false;
   if (!status_.host_exposure.empty()) return;
   status_.host_exposure = fmt::format(
       "step {} of {} has two parts of a stripe on one host, until it is released or another host "

@@ -1,5 +1,5 @@
-// Tells a status which steps lack nodes, whether their parity covers that, and which have two parts
-// of a stripe in one failure domain.
+// Tells a status which steps lack nodes, whether their parity covers that, and which have too
+// much of a stripe in one failure domain or rack.
 //
 // The last two may take a walk over every stripe, which is spread over many turns.
 #pragma once
@@ -15,8 +15,8 @@ class Absences {
   // Sets each step's `absent_nodes`. `status` describes the state as it is now.
   Absences(const core::State& state, ClusterStatus& status, std::vector<bool> present);
 
-  // For when some node knows of fragments that should move, or has yet to look.
-  void DoubtPlacements();
+  // `all_sound`: every node has looked, and knows of no fragment that should move.
+  void DoubtPlacements(bool all_sound);
   // Looks at about so many fragments. Returns whether each step's `stranded` and `durable` are set.
   [[nodiscard]] bool Settle(std::size_t fragments);
 
@@ -29,6 +29,7 @@ class Absences {
   };
 
   [[nodiscard]] bool Settle(Doubt& doubt, std::size_t& fragments) const;
+  void NoteCrowded(const BufferStatus& step) const;
   void NoteMisplaced(BufferStatus& step) const;
 
   const core::State& state_;

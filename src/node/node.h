@@ -35,6 +35,7 @@ struct NodeConfig {
   NodeId id = 0;  // Any id past the founders' joins the running cluster.
   wire::ClusterFile cluster;
   std::string host;        // Nodes with the same one fail together.
+  std::string rack{};      // Likewise, if any.
   std::uint64_t boot = 0;  // These two as in core::NodeInfo.
   std::vector<std::string> addresses{};
   // False if nothing could tell a later start that its state folder has replaced another.

@@ -36,6 +36,8 @@ struct Timeouts {
   // or asks everyone itself for a survey that it had sent down the tree.
   Duration relayed_survey = upstream;
   Duration survey = relayed_survey + 750ms;
+  // Until a survey does without a node that its watchers find silent.
+  Duration survey_of_silent = relayed_survey + 50ms;
   // Until a catalog that nobody has wanted again counts as idle.
   Duration catalog_lease = 3 * kCatalogRenewalPeriod + slack;
   // Until a node stops feeding one that has not renewed its subscription.

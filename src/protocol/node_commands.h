@@ -31,6 +31,7 @@ struct NodeInfo {
   // Nodes that have the same one, and share an address, are on one host whatever their `host` says.
   std::uint64_t boot = 0;                // 0 if an operator has named the host.
   std::vector<std::string> addresses{};  // Of that host, as numbers, since `control` may be a name.
+  std::string rack{};
 };
 
 // A node has started, or is back after being declared dead.

@@ -23,6 +23,8 @@ constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMaxIdBytes = 64;
 constexpr std::size_t kMaxHostBytes = 253;
 constexpr const char* kAcceptLossKey = "accept_loss_after";
+constexpr const char* kRacksKey = "racks";
+constexpr const char* kSurviveKey = "survive";
 constexpr const char* kCardsKey = "cards";
 
 std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -46,6 +48,11 @@ Result<StripePolicy> PolicyFrom(const json& stripes) {
     }
     value.get_to(*field);
   }
+  const std::string survives = stripes.value(kSurviveKey, "host");
+  if (survives != "host" && survives != "rack") {
+    return Fail(Code::kInvalidArgument, R"(stripes.survive must be "host" or "rack")");
+  }
+  policy.survive_rack = survives == "rack";
   return policy;
 }
 
@@ -157,6 +164,12 @@ Status Validate(const ClusterFile& file) {
       return Fail(Code::kInvalidArgument, "{} is listed twice", FormatAddress(founder));
     }
   }
+  if (!file.racks.empty() && file.racks.size() != file.founders.size()) {
+    return Fail(Code::kInvalidArgument, "racks must name one for each founder");
+  }
+  for (const std::string& rack : file.racks) {
+    if (Status named = CheckRackName(rack); !named) return named;
+  }
   return CheckFounding(file.founders.size(), file.policy);
 }
 
@@ -194,6 +207,7 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
                      .founders = std::move(*founders),
                      .nodes = std::move(*nodes),
                      .listed_at = ListedAtFrom(document)};
+    file.racks = document.value(kRacksKey, file.racks);
     if (document.contains(kAcceptLossKey)) {
       const Result<Timeout> patience =
           ParseDuration(document.at(kAcceptLossKey).get<std::string>());
@@ -254,6 +268,9 @@ Status CheckFounding(std::size_t nodes, const StripePolicy& policy) {
                 "a stripe has 1 to {} data fragments and up to {} of parity, not {}+{}",
                 kMaxDataFragments, kMaxParityFragments, policy.data, policy.parity);
   }
+  if (policy.survive_rack && policy.parity == 0) {
+    return Fail(Code::kInvalidArgument, "--survive rack needs parity: leave out --parity 0");
+  }
   const std::uint32_t low = policy.min_fragment_bytes;
   const std::uint32_t high = policy.max_fragment_bytes;
   if (low < kBlockBytes || low > high || high > kMaxFragmentBytes || low % kBlockBytes != 0 ||
@@ -264,6 +281,21 @@ Status CheckFounding(std::size_t nodes, const StripePolicy& policy) {
                 FormatSize(kBlockBytes), FormatSize(kMaxFragmentBytes), low, high);
   }
   return {};
+}
+
+Status CheckRackName(std::string_view name) {
+  const auto is_control = [](char c) { return std::iscntrl(c, std::locale::classic()); };
+  if (!name.empty() && name.size() <= kMaxHostBytes && std::ranges::none_of(name, is_control))
+    return {};
+  return Fail(Code::kInvalidArgument, "a rack's name is one line of 1 to {} bytes, and {} is not",
+              kMaxHostBytes, Quoted(name.substr(0, kMaxHostBytes)));
+}
+
+Status CheckRacks(std::span<const std::string> racks, const StripePolicy& policy) {
+  const std::set<std::string_view> names(racks.begin(), racks.end());
+  if (!policy.survive_rack || names.size() >= kMinRacks) return {};
+  return Fail(Code::kInvalidArgument, "--survive rack needs hosts in three racks, not {}",
+              names.size());
 }
 
 Credentials NewCredentials(std::string_view id_prefix) {
@@ -332,6 +364,8 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"parity", file.policy.parity},
                   {"min_fragment_bytes", file.policy.min_fragment_bytes},
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
+  if (file.policy.survive_rack) document["stripes"][kSurviveKey] = "rack";
+  if (!file.racks.empty()) document[kRacksKey] = file.racks;
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
   AddNodes(file.nodes, file.listed_at, document);
   for (const auto& [host, cards] : file.cards) SetCards(host, cards, document);

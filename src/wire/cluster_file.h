@@ -39,6 +39,8 @@ struct ClusterFile {
   std::optional<Timeout> accept_loss_after{};
   // Of the hosts above that have several, for callers that have yet to hear from the ledger.
   std::map<std::string, std::vector<Card>> cards{};
+  // Of the founders, by NodeId, for those that are started without one. Empty if none is named.
+  std::vector<std::string> racks{};
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
@@ -52,6 +54,9 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 
 // Whether `nodes` founders can form a cluster that stripes its puts so.
 [[nodiscard]] Status CheckFounding(std::size_t nodes, const StripePolicy& policy);
+[[nodiscard]] Status CheckRackName(std::string_view name);
+// Whether founders in these racks are in enough of them.
+[[nodiscard]] Status CheckRacks(std::span<const std::string> racks, const StripePolicy& policy);
 // A random key, and a random id that starts with `id_prefix`.
 [[nodiscard]] Credentials NewCredentials(std::string_view id_prefix = "");
 // A folder stands for the cluster file in it.

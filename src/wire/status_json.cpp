@@ -29,6 +29,7 @@ Json GroupJson(const LaggingGroup& group) {
 Json NodeJson(const NodeStatus& node) {
   return {{"id", node.id},
           {"host", node.host},
+          {"rack", node.rack},
           {"address", node.address},
           {"cards", node.cards},
           {"pid", node.pid},
@@ -119,6 +120,10 @@ Json QuotaJson(const QuotaStatus& status) {
 std::string StatusJson(const ClusterStatus& status) {
   const Json document{{"protected", status.is_protected},
                       {"losses_covered", status.losses_covered},
+                      {"survives", status.survives_rack ? "rack" : "host"},
+                      {"rack_protected", status.is_rack_protected},
+                      {"rack_exposure", status.rack_exposure},
+                      {"uneven_rack_bytes", status.uneven_rack_bytes},
                       {"quorum", status.has_quorum},
                       {"awaiting", status.awaiting},
                       {"network_troubles", status.network_troubles},

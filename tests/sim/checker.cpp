@@ -330,8 +330,24 @@ void Checker::CheckStriping(const core::StagedStep& staged, const core::Placemen
                         cluster_.machines()[neighbour].host != cluster_.machines()[node].host);
     }
   }
-  if (sound) return;
-  report_.Require(false, "promise 2: a put of {} would not survive a host's loss", staged.Name());
+  if (!sound) {
+    report_.Require(false, "promise 2: a put of {} would not survive a host's loss", staged.Name());
+  }
+  if (plan_.policy.survive_rack) CheckRacks(staged, placement);
+}
+
+// Only repair may crowd a rack.
+void Checker::CheckRacks(const core::StagedStep& staged, const core::PlacementView& placement) {
+  for (std::uint64_t index = 0; index < placement.striping.stripes(); ++index) {
+    std::map<std::string_view, std::uint32_t> by_rack;
+    for (const NodeId node : placement.StripeAt(index)) {
+      if (node == kNoNode || ++by_rack[cluster_.machines()[node].rack] <= plan_.policy.parity)
+        continue;
+      report_.Require(staged.storage.moved_at != 0, "a put of {} would not survive a rack's loss",
+                      staged.Name());
+      ++report_.counts["reached: repair crowds a rack"];
+    }
+  }
 }
 
 void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restarted) {

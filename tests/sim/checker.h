@@ -77,6 +77,7 @@ class Checker {
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::StagedStep& before, const core::StagedStep& after,
                      bool next_entry);
+  void CheckRacks(const core::StagedStep& staged, const core::PlacementView& placement);
   void CheckStriping(const core::StagedStep& staged, const core::PlacementView& placement);
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
   void CheckFragments();

@@ -74,6 +74,7 @@ Machine& Cluster::Add(std::string host) {
                                                     .disk = BlankDisk(),
                                                     .flash_bytes = plan_.flash_bytes,
                                                     .flash_bytes_per_s = plan_.flash_bytes_per_s});
+  machine.rack = plan_.RackOf(machine.host);
   if (plan_.odd_flash && world_.rng().Percent(20)) {
     machine.flash_bytes = plan_.arena_bytes * world_.rng().OneOf({0U, 1U, 20U});
     machine.flash_bytes_per_s = plan_.arena_bytes * world_.rng().OneOf({0U, 1U});
@@ -111,6 +112,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
       .id = machine.id,
       .cluster = file_,
       .host = machine.host,
+      .rack = machine.rack,
       .boot = machine.boot,
       .control = {machine.address, kControlPort},
       .data = {machine.address, kDataPort},

@@ -32,6 +32,7 @@ struct Machine {
   NodeId id = 0;
   std::string address;  // Each has its own, so that it can be cut off alone.
   std::string host;     // Its failure domain.
+  std::string rack{};   // For its next start.
   Disk disk;
   std::uint64_t boot = 0;         // As in core::NodeInfo.
   std::uint64_t flash_bytes = 0;  // For its next start.

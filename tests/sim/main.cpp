@@ -23,8 +23,7 @@ struct Options {
   std::size_t jobs = std::thread::hardware_concurrency();
   std::uint64_t replay_every = 20;
   std::size_t max_failures = 20;
-  std::size_t cards = 1;
-  bool small_steps = false;
+  Variant variant;
   bool only_recovery = false;
   bool only_mounts = false;
   bool verbose = false;
@@ -62,9 +61,9 @@ bool DrawsMounts(std::uint64_t seed) {
 }
 
 Report RunSeed(std::uint64_t seed, const Options& options) {
-  Report report = Simulate(seed, options.verbose, options.cards, options.small_steps);
+  Report report = Simulate(seed, options.verbose, options.variant);
   if (seed % options.replay_every == 0 && report.failure.empty()) {
-    report.Require(Simulate(seed, false, options.cards, options.small_steps).trace == report.trace,
+    report.Require(Simulate(seed, false, options.variant).trace == report.trace,
                    "the seed does not replay exactly");
     ++report.counts["checked: replay"];
   }
@@ -148,10 +147,13 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Start no seed after this many failures")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  app.add_option("--cards", options.cards, "Give each host so many network cards, which fail too")
+  app.add_option("--cards", options.variant.cards,
+                 "Give each host so many network cards, which fail too")
       ->check(CLI::Range(std::size_t{1}, sluice::kMaxCards));
-  app.add_flag("--small-steps", options.small_steps,
+  app.add_flag("--small-steps", options.variant.small_steps,
                "Make the steps many and small, with room to spare");
+  app.add_flag("--racks", options.variant.racks,
+               "Put the hosts in racks, whose loss is to be survived");
   app.add_flag("--only-recovery", options.only_recovery,
                "Skip the seeds in which few faults reboot hosts or wipe them");
   app.add_flag("--only-mounts", options.only_mounts, "Skip the seeds that mount no device late");

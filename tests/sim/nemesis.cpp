@@ -108,6 +108,10 @@ Script Nemesis::Inject(Fault fault) {
       return Destroy(CoverFolders());
     case Fault::kBootBeforeMounts:
       return Destroy(BootBeforeMounts());
+    case Fault::kLoseRack:
+      return WithStepsHeld(Destroy(LoseRack()));
+    case Fault::kCutOffRack:
+      return CutOffRack();
     case Fault::kKillRank:
       return KillRank();
     case Fault::kPauseRank:
@@ -286,6 +290,7 @@ Script Nemesis::Drain() {
 Script Nemesis::AddReplacement(const Machine& leaving, const std::string& host) {
   draining_ = true;
   Machine& replacement = cluster_.Add(host);
+  replacement.rack = leaving.rack;
   cluster_.Start(replacement);
   co_await operator_.AwaitUp(replacement.id);
   cluster_.ListInstead(leaving, replacement);

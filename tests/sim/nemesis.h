@@ -18,6 +18,9 @@ class Nemesis {
 
   void Start() { Launch(Storm()); }
   void AwaitProtection() { Launch(operator_.AwaitProtection()); }
+  void AwaitRackProtection() {
+    Launch(operator_.AwaitStatus("racks", &ClusterStatus::is_rack_protected));
+  }
   void ForgetLostFiles() { Launch(operator_.Forget()); }
   // The storm is over, every fault has been undone, and any wait for protection has ended.
   [[nodiscard]] bool Calm() const { return active_ == 0; }
@@ -100,6 +103,13 @@ class Nemesis {
   DiskLoss AnyLossOfDisks();
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);
+
+  Script LoseRack();
+  Script LoseHostsOnceProtected();
+  Script CutOffRack();
+  Victims InRackOf(const Machine& machine);
+  // The most that such a status says may be lost.
+  Victims WorstCovered(const ClusterStatus& status);
 
   Script UnmountForAWhile();
   Script CoverFolders();

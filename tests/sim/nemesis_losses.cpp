@@ -146,13 +146,15 @@ Script Nemesis::LoseNode() {
   Stop(lost, true);
   ++lost.data_losses;
   lost.gone = true;
-  const bool spare_domain = plan_.nodes_per_host == 1 && plan_.nodes >= 2 * plan_.policy.parity + 2;
+  const bool spare_domain = plan_.racks.empty() && plan_.nodes_per_host == 1 &&
+                            plan_.nodes >= 2 * plan_.policy.parity + 2;
   if (spare_domain && rng_.Percent(50)) {
     co_await operator_.AwaitProtection();
     report_.Count("reached: protected without the lost node");
   }
   co_await AWhile();
   Machine& replacement = cluster_.Add(lost.host);
+  replacement.rack = lost.rack;
   cluster_.Start(replacement);
   co_await operator_.AwaitUp(replacement.id);
   cluster_.ListInstead(lost, replacement);

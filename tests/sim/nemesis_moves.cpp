@@ -91,7 +91,7 @@ Script Nemesis::RebootOnceProtected() {
   co_await operator_.AwaitStatus("protection", is_protected);
   history_.holding = false;
   const Victims all = Present();
-  const Victims spoilt = rng_.Percent(50) ? OnHosts(plan_.policy.parity) : Victims();
+  const Victims spoilt = rng_.Percent(50) ? WorstCovered(promised) : Victims();
   std::vector<Disk> older;
   for (const Machine* machine : spoilt) older.push_back(machine->disk);
   co_return co_await Reboot(all, spoilt, older, promised);

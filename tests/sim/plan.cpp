@@ -83,8 +83,9 @@ std::uint64_t ArenaFor(const Plan& plan, std::int64_t steps) {
     std::vector<core::NodeInfo> founders;
     for (NodeId id = 0; id < plan.nodes; ++id) {
       founders.push_back({.id = id,
-                          .host = std::to_string(id / plan.nodes_per_host),
+                          .host = fmt::format("host{}", id / plan.nodes_per_host),
                           .memory_bytes = store::Store::Capacity(arena)});
+      founders.back().rack = plan.RackOf(founders.back().host);
     }
     const core::State state = core::Genesis(plan.policy, founders);
     const auto fits = [&](const StreamPlan& stream) {
@@ -170,6 +171,34 @@ void Plan::ShrinkSteps(Rng& rng) {
   }
 }
 
+void Plan::PutInRacks(Rng& rng) {
+  const bool even = rng.Percent(60);
+  const std::uint32_t usual = rng.OneOf({1U, 2U, 2U, 3U});
+  const std::uint32_t count = rng.OneOf({3U, 3U, 4U, 4U, 5U});
+  std::uint32_t breadth_for_two = 0;
+  for (std::uint32_t rack = 0; rack < count; ++rack) {
+    const std::uint32_t hosts = even ? usual : rng.Between(1, 4);
+    racks.insert(racks.end(), hosts, rack);
+    breadth_for_two += std::min(hosts, 2U);
+  }
+  nodes_per_host = racks.size() <= 6 && rng.Percent(30) ? 2 : 1;
+  nodes = racks.size() * nodes_per_host;
+  policy.parity = breadth_for_two >= 5 && rng.Percent(40) ? 2 : 1;
+  policy.survive_rack = true;
+  const std::uint64_t drawn = std::exchange(arena_bytes, ArenaFor(*this, rng.OneOf({2, 3, 8})));
+  flash_bytes = flash_bytes / drawn * arena_bytes;
+  flash_bytes_per_s = flash_bytes_per_s / drawn * arena_bytes;
+  for (std::size_t more = 1 + faults.size() / 8; more > 0; --more) {
+    faults.insert(faults.end(), {Fault::kLoseRack, Fault::kLoseRack, Fault::kCutOffRack});
+  }
+}
+
+std::string Plan::RackOf(const std::string& host) const {
+  if (racks.empty()) return "";
+  return fmt::format(
+      "rack{}", racks[std::stoul(host.substr(host.find_first_of("0123456789"))) % racks.size()]);
+}
+
 std::string Plan::Describe() const {
   using std::chrono::duration_cast;
   std::string text = fmt::format(
@@ -180,6 +209,7 @@ std::string Plan::Describe() const {
       nodes, nodes_per_host, tree.fan_out, policy.data, policy.parity, arena_bytes, ledger_bytes,
       flash_bytes, flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
       duration_cast<Timeout>(storm), call_timeout);
+  if (!racks.empty()) text += fmt::format("; hosts in racks {}", fmt::join(racks, " "));
   if (upkeep.fragments_for_help == 1)
     text += fmt::format("; {} fragments a turn", upkeep.fragments_a_turn);
   if (catalogs.longest_stay) {

@@ -69,12 +69,16 @@ enum class Fault : std::uint8_t {
   kUnmount,  // Likewise, these only with `mounts`.
   kCoverFolders,
   kBootBeforeMounts,
+  kLoseRack,  // Only with racks.
+  kCutOffRack,
 };
 inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPauseRank) + 1;
 
 struct Plan {
   std::uint32_t nodes = 0;
   std::uint32_t nodes_per_host = 1;
+  // Each host's rack, by the host's number. Later hosts go round the list again. Empty: none.
+  std::vector<std::uint32_t> racks{};
   node::TreeShape tree{};
   StripePolicy policy;
   std::uint64_t arena_bytes = 0;
@@ -111,6 +115,10 @@ struct Plan {
   [[nodiscard]] static Plan Draw(Rng& rng);
   // Makes the puts parcels, and leaves the room that their short cuts need (docs/coupling.md).
   void ShrinkSteps(Rng& rng);
+  // Draws another cluster, which is to survive a rack's loss.
+  void PutInRacks(Rng& rng);
+  // For a host that is named "hostN".
+  [[nodiscard]] std::string RackOf(const std::string& host) const;
   [[nodiscard]] std::string Describe() const;
 };
 

@@ -69,6 +69,10 @@ class Simulation {
     AwaitOperator();
     if (std::ranges::any_of(cluster_.machines(), KeepsLostFiles)) ForgetLostFiles();
     AwaitEmpty();
+    if (stage_.plan.policy.survive_rack) {
+      nemesis_.AwaitRackProtection();
+      AwaitOperator();
+    }
     OrphanAStep();
     AwaitEmpty();
   }
@@ -152,10 +156,12 @@ void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
 
 }  // namespace
 
-Report Simulate(std::uint64_t seed, bool verbose, std::size_t cards, bool small_steps) {
+Report Simulate(std::uint64_t seed, bool verbose, const Variant& variant) {
+  const auto [cards, small_steps, racks] = variant;
   Rng rng(seed);
   Plan plan = Plan::Draw(rng);
   plan.cards = cards;
+  if (racks) plan.PutInRacks(rng);
   if (small_steps) plan.ShrinkSteps(rng);
   World world(rng.Next(), plan.link);
   world.SetPostJitter(plan.post_jitter);

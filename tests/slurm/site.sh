@@ -39,6 +39,7 @@ SlurmdParameters=config_overrides
 NodeName=host[1-$1] CPUs=16
 PartitionName=all Nodes=ALL Default=YES
 CONF
+if [[ -e topology.conf ]]; then echo TopologyPlugin=topology/tree >>slurm.conf; fi
 export SLURM_CONF=$PWD/slurm.conf
 
 mungekey --create --keyfile=/run/munge.key

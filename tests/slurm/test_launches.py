@@ -1,7 +1,9 @@
 """`sluice run` makes one run of a launch on several hosts, whichever launcher starts it."""
 
+import json
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import BUILD
@@ -134,3 +136,18 @@ def test_a_requeued_job_is_another_run(
     assert ["sluice run --name" in refusal for refusal in refusals("s")] == [True] * 3
     assert not Path("mixed").exists()
     assert site.run("sluice", "get", "s", 0, "--consumer", 0, "-o", "-") == "\2" * 4
+
+
+def test_nodes_take_their_racks_from_the_topology(request: pytest.FixtureRequest) -> None:
+    leaves = [f"SwitchName=s{n} Nodes=host[{2 * n - 1}-{2 * n}]" for n in (1, 2, 3)]
+    Path("topology.conf").write_text("\n".join([*leaves, "SwitchName=top Switches=s[1-3]\n"]))
+    site: Site = request.getfixturevalue("site")
+    site.submit("-N6", write_script("nodes", NODES.replace("3", "6") + " --survive rack"))
+    site.run("sluice", "wait", "--dir", "staging", "--run", "site")
+
+    def status() -> Any:
+        return json.loads(site.run("sluice", "status", "--json", "--cluster", "staging"))
+
+    await_that("protection", lambda: status()["rack_protected"])
+    racks = {node["host"]: node["rack"] for node in status()["nodes"]}
+    assert racks == {f"host{n}": f"top.s{(n + 1) // 2}" for n in range(1, 7)}

@@ -44,6 +44,7 @@ class NodeStatus:
     peers_answer_us: int
     folder_trouble: str
     cards: list[str]
+    rack: str
 
 
 @dataclass(frozen=True)
@@ -177,3 +178,7 @@ class ClusterStatus:
     loss_at_stake: Literal["nothing", "steps_in_memory", "every_step"]
     host_exposure: str
     not_durable: str
+    survives_rack: bool
+    is_rack_protected: bool
+    rack_exposure: str
+    uneven_rack_bytes: int

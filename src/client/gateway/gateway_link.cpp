@@ -238,14 +238,20 @@ Address GatewayLink::Choose() {
       address_ == silent_.back() && address_ != silent_.front()) {
     return silent_.front();
   }
+  // A silent gateway's whole rack may have gone.
+  const auto last = std::ranges::find(map_.nodes, address_, &ClusterMap::Node::control);
+  const NodeId doubted = silences_ > 0 && last != map_.nodes.end() ? last->rack : kNoNode;
   std::vector<const Address*> choices;
+  std::vector<const Address*> in_that_rack;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     const ClusterMap::Node& node = map_.nodes[id];
     if (TakesPuts(node.state) && node.ailment == Ailment::kNone && node.control != address_ &&
         !hooks_.suspected(id)) {
-      choices.push_back(&node.control);
+      (doubted != kNoNode && node.rack == doubted ? in_that_rack : choices)
+          .push_back(&node.control);
     }
   }
+  if (choices.empty()) choices = std::move(in_that_rack);
   wire::NodeAddresses contacts;
   if (choices.empty() || failures_ >= kFailuresBeforeRereading) {
     contacts = cluster_.Contacts();

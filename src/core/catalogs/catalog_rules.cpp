@@ -10,6 +10,7 @@
 #include "core/catalogs/contents.h"
 #include "core/catalogs/edition.h"
 #include "core/catalogs/recall_room.h"
+#include "core/cluster/domains.h"
 #include "core/records/metadata.h"
 
 namespace sluice::core {
@@ -231,6 +232,11 @@ bool MayNeedMoves(const State& state, const StagedStep& staged) {
     return !TakesPuts(node.state()) || node.domain != part.second.domain ||
            Sheds(staged, part.first);
   };
+  const std::size_t crowded = record.summary.narrowest_crowded;
+  if (state.by_racks && (record.summary.racks_changed_at != state.racks_changed_at ||
+                         (crowded != 0 && RacksCanHold(state, crowded)))) {
+    return true;
+  }
   return record.summary.any_misplaced || std::ranges::any_of(record.summary.parts, has_changed) ||
          !IsWellPlaced(state, record.edition.value());
 }

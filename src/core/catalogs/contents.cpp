@@ -93,7 +93,8 @@ Bytes EncodeCatalog(const StagedStep& staged) {
 bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSummary& summary) {
   constexpr std::uint64_t kFragmentsAnEntry = 1U << 18U;
   if (summary.map_version != state.map_version)
-    summary = {.parts = {}, .map_version = state.map_version};
+    summary = {
+        .parts = {}, .map_version = state.map_version, .racks_changed_at = state.racks_changed_at};
   std::vector<PlacementSummary::Part> parts(state.nodes.size());
   for (const auto& [node, part] : summary.parts) parts[node] = part;
   for (std::uint64_t seen = 0;
@@ -103,7 +104,11 @@ bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSum
     const bool in_place = SurelyInPlace(state, placement);
     for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
       const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
-      const std::uint8_t width = stripe.size() - std::ranges::count(stripe, kNoNode);
+      const std::uint8_t width = WidthOf(stripe);
+      if (std::uint8_t& least = summary.narrowest_crowded;
+          !in_place && CrowdsARack(state, stripe)) {
+        least = least == 0 ? width : std::min(least, width);
+      }
       for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
         if (stripe[column] == kNoNode) continue;
         summary.any_misplaced |= !in_place && Misplaced(state, stripe, column);

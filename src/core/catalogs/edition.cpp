@@ -4,8 +4,6 @@
 #include <iterator>
 #include <ranges>
 
-#include <boost/container/flat_set.hpp>
-
 #include "core/cluster/disk_copies.h"
 
 namespace sluice::core {
@@ -23,10 +21,14 @@ std::vector<NodeId> PossibleHolders(const Overview& state, std::span<const NodeI
   return nodes;
 }
 
+DiskSpread SpreadOf(const Overview& state, std::span<const NodeId> nodes) {
+  DiskSpread spread(state);
+  for (const NodeId node : nodes) spread.Add(state.nodes[node]);
+  return spread;
+}
+
 std::size_t DomainsAmong(const Overview& state, std::span<const NodeId> nodes) {
-  boost::container::flat_set<NodeId> domains;
-  for (const NodeId node : nodes) domains.insert(state.nodes[node].domain);
-  return domains.size();
+  return SpreadOf(state, nodes).size();
 }
 
 // A page outlasts one more loss than the data does, wherever there are domains enough.
@@ -37,13 +39,12 @@ std::size_t LeastPageCopies(const Overview& state) {
 
 void DrawMoreHolders(const Overview& state, std::vector<NodeId> nodes, std::uint64_t seed,
                      std::vector<NodeId>& holders) {
-  const auto domain_of = [&](NodeId node) { return state.nodes[node].domain; };
+  DiskSpread spread = SpreadOf(state, holders);
   while (holders.size() < kPageCopies) {
-    std::erase_if(nodes, [&](NodeId node) {
-      return std::ranges::count(holders, domain_of(node), domain_of) > 0;
-    });
+    std::erase_if(nodes, [&](NodeId node) { return !spread.WouldGrow(state.nodes[node]); });
     if (nodes.empty()) break;
     holders.push_back(nodes[HashOf(seed, holders.size()) % nodes.size()]);
+    spread.Add(state.nodes[holders.back()]);
   }
   holders.shrink_to_fit();
 }
@@ -91,7 +92,9 @@ std::uint64_t PagesOfFullestHolder(const Overview& state, const Edition& edition
                                    std::span<const NodeId> spared) {
   const std::vector<NodeId> nodes = PossibleHolders(state, spared);
   boost::container::flat_map<NodeId, std::size_t> by_id;
-  for (const NodeId node : nodes) ++by_id[state.nodes[node].domain];
+  for (const NodeId node : nodes) {
+    ++by_id[state.by_racks ? state.nodes[node].rack : state.nodes[node].domain];
+  }
   const auto sizes = std::views::values(by_id);
   std::vector<std::size_t> domains(sizes.begin(), sizes.end());
   std::ranges::sort(domains, std::greater());
@@ -99,7 +102,7 @@ std::uint64_t PagesOfFullestHolder(const Overview& state, const Edition& edition
   std::uint64_t due = 0;
   std::size_t left = nodes.size();
   for (std::size_t copy = 0; copy < kPageCopies && left > 0; left -= domains[copy++]) {
-    due += DivideUp(all, left);
+    due += DivideUp(all, left) * (state.by_racks ? DisksThatMayBeLost(state) : 1);
   }
   return edition.makeshift ? all : std::min(all, 2 * due);
 }

@@ -16,16 +16,18 @@ bool IsOneOf(const StreamCommand::Action& action) {
 
 // The last entry that so many domains have on disk, among the nodes that count.
 LogIndex OnDiskIn(std::size_t domains, const Overview& state, const auto& counts) {
-  std::map<NodeId, LogIndex> by_domain;
+  std::vector<const Node*> ahead;
   for (const Node& node : state.nodes) {
-    if (node.on_disk <= state.on_disk || !counts(node)) continue;
-    by_domain[node.domain] = std::max(by_domain[node.domain], node.on_disk);
+    if (node.on_disk > state.on_disk && counts(node)) ahead.push_back(&node);
   }
-  if (by_domain.size() < domains) return 0;
-  std::vector<LogIndex> furthest;
-  std::ranges::copy(std::views::values(by_domain), std::back_inserter(furthest));
-  std::ranges::sort(furthest, std::greater());
-  return furthest[domains - 1];
+  if (ahead.size() < domains) return 0;
+  std::ranges::sort(ahead, std::greater(), &Node::on_disk);
+  DiskSpread have_it(state);
+  for (const Node* node : ahead) {
+    have_it.Add(*node);
+    if (have_it.size() >= domains) return node->on_disk;
+  }
+  return 0;
 }
 
 // A disk that has replaced another is news too, and the old one may only be unmounted. If that
@@ -39,12 +41,9 @@ LogIndex OnKnownDisksIn(std::size_t domains, const Overview& state, const auto& 
     return may_count(node) && !replaced(node) && node.joined_at <= state.on_disk;
   };
   if (std::ranges::none_of(state.nodes, replaced)) return state.index;
-  std::set<NodeId> there_are;
-  for (const Node& node : state.nodes) {
-    if (known(node)) there_are.insert(node.domain);
-  }
-  if (there_are.empty()) return state.index;
-  return OnDiskIn(std::min(domains, there_are.size()), state,
+  const std::size_t there_are = DiskSpread(state, known).size();
+  if (there_are == 0) return state.index;
+  return OnDiskIn(std::min(domains, there_are), state,
                   [&](const Node& node) { return !node.dead && known(node); });
 }
 
@@ -54,12 +53,12 @@ LogIndex OnKnownDisksIn(std::size_t domains, const Overview& state, const auto& 
 // only if the disks know that they are so few, so a removal spares none until they do.
 LogIndex OnDiskOfTheAwaited(const Overview& state) {
   const auto awaited = [&](const Node& node) { return !node.dead && Awaited(state, node); };
-  std::set<NodeId> domains;
-  std::set<NodeId> with_leavers;
+  DiskSpread domains(state);
+  DiskSpread with_leavers(state);
   for (const Node& node : state.nodes) {
     const bool just_left = node.removed_at > state.on_disk && !LongDead(state, node);
-    if (Awaited(state, node)) domains.insert(node.domain);
-    if (Awaited(state, node) || just_left) with_leavers.insert(node.domain);
+    if (Awaited(state, node)) domains.Add(node);
+    if (Awaited(state, node) || just_left) with_leavers.Add(node);
   }
   const std::size_t needed =
       std::clamp<std::size_t>(domains.size(), 1, DisksNeeded(state, with_leavers.size()));
@@ -185,6 +184,15 @@ bool MayAcknowledge(const Overview& state, LogIndex entry) {
 
 std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
 
+// The disks go by racks until they know that too few are left.
+DiskSpread::DiskSpread(const Overview& state)
+    : by_racks_(state.policy.survive_rack && CountRacks(state,
+                                                        [&](const Node& node) {
+                                                          return !node.removed ||
+                                                                 node.removed_at > state.on_disk;
+                                                        }) >= kMinRacks),
+      spread_(by_racks_ ? DisksThatMayBeLost(state) : 1) {}
+
 bool LongDead(const Overview& state, const Node& node) {
   return node.dead && node.listed_at <= state.on_disk;
 }
@@ -210,10 +218,7 @@ bool OnlyNoteShowsNewDisk(const Overview& state, const Node& node) {
            one.info.disk != one.counted_disk;
   };
   if (!replaced(node)) return false;
-  std::set<NodeId> others;
-  for (const Node& other : state.nodes) {
-    if (!other.removed && !replaced(other)) others.insert(other.domain);
-  }
+  const DiskSpread others(state, [&](const Node& one) { return !one.removed && !replaced(one); });
   return others.size() <= DisksThatMayBeLost(state);
 }
 
@@ -222,10 +227,8 @@ bool Listed(const Overview& state, const Node& node) {
 }
 
 bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes) {
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (nodes.contains(node.info.id) && Listed(state, node)) domains.insert(node.domain);
-  }
+  const DiskSpread domains(
+      state, [&](const Node& node) { return nodes.contains(node.info.id) && Listed(state, node); });
   return domains.size() > DisksThatMayBeLost(state);
 }
 

@@ -23,6 +23,7 @@
 #include <optional>
 #include <set>
 
+#include "base/spread.h"
 #include "core/records/state.h"
 
 namespace sluice::core {
@@ -60,6 +61,31 @@ enum class Awaits : std::uint8_t {
 
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 [[nodiscard]] std::size_t DisksThatMayBeLost(const Overview& state);
+// Counts the domains of nodes' disks, in which a rack stands for no more than may be lost.
+class DiskSpread {
+ public:
+  explicit DiskSpread(const Overview& state);
+  DiskSpread(const Overview& state, const auto& counts) : DiskSpread(state) {
+    for (const Node& node : state.nodes) {
+      if (counts(node)) Add(node);
+    }
+  }
+
+  void Add(const Node& node) { spread_.Add(SiteOf(node)); }
+  [[nodiscard]] bool WouldGrow(const Node& node) const { return spread_.WouldGrow(SiteOf(node)); }
+  [[nodiscard]] std::size_t size() const { return spread_.size(); }
+  [[nodiscard]] std::size_t Without(const DiskSpread& lost) const {
+    return spread_.Without(lost.spread_);
+  }
+
+ private:
+  [[nodiscard]] Site SiteOf(const Node& node) const {
+    return {node.domain, by_racks_ ? node.rack : kNoNode};
+  }
+
+  bool by_racks_;
+  Spread spread_;
+};
 // How many of so many awaited domains must have an entry. One is spared, if any can be.
 [[nodiscard]] std::size_t DisksNeeded(const Overview& state, std::size_t awaited);
 // Its death is on disk.

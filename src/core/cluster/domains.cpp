@@ -1,7 +1,5 @@
 #include "core/cluster/domains.h"
 
-#include <set>
-
 #include "base/coverage.h"
 
 namespace sluice::core {
@@ -9,24 +7,34 @@ namespace {
 
 bool IsMember(const Node& node) { return !node.removed; }
 
-std::size_t CountDomains(const Overview& state, const auto& counts) {
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (counts(node)) domains.insert(node.domain);
-  }
-  return domains.size();
+bool MayLackFragments(const Node& node) {
+  return node.dead || node.removed || node.recovering || node.repair.lacking;
 }
 
 }  // namespace
 
 std::uint32_t LossesCovered(const Overview& state) {
-  return LossesCoveredBy(state.policy, CountDomains(state, IsMember));
+  return LossesCoveredBy(state.policy, Breadth(state, IsMember));
 }
 
 bool PutsDoubleUp(const Overview& state) {
   if (state.policy.parity < 2) return false;
   const auto live = [](const Node& node) { return TakesPuts(node.state()); };
-  return DoublesUp(state.policy, CountDomains(state, live), CountDomains(state, IsMember));
+  return DoublesUp(state.policy, Breadth(state, live), Breadth(state, IsMember));
+}
+
+Company CompanyOf(const Overview& state, const PlacementView& placement, std::size_t fragment,
+                  NodeId node) {
+  Stripe others = placement.StripeAt(fragment / placement.striping.width());
+  others[fragment % others.size()] = kNoNode;
+  return CompanyOf(state, state.nodes[node], {others.data(), others.size()});
+}
+
+bool CrowdsARack(const Overview& state, const Stripe& stripe) {
+  for (std::size_t column = 0; state.by_racks && column < stripe.size(); ++column) {
+    if (CompanyOf(state, stripe, column) == Company::kCrowdsRack) return true;
+  }
+  return false;
 }
 
 bool Misplaced(const Overview& state, const PlacementView& placement, std::size_t fragment) {
@@ -41,7 +49,7 @@ bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
   if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
   for (std::size_t place = 0; place < packed.choices(); ++place) {
     choices.push_back(packed.Choice(place));
-    if (Misplaced(state, choices, place)) return false;
+    if (!WellPlaced(state, choices, place)) return false;
   }
   return true;
 }
@@ -58,20 +66,41 @@ std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementV
   return misplaced;
 }
 
-bool SharesADomain(const Overview& state, const PlacementView& placement) {
-  const std::size_t width = placement.striping.width();
-  return std::ranges::any_of(FindMisplaced(state, placement), [&](std::uint32_t fragment) {
-    const Stripe stripe = placement.StripeAt(fragment / width);
-    return !StandsApart(state, state.nodes[stripe[fragment % width]],
-                        {stripe.data(), fragment % width});
-  });
+Company WorstCompany(const Overview& state, const PlacementView& placement) {
+  Company worst = Company::kApart;
+  if (SurelyInPlace(state, placement)) return worst;
+  for (std::uint64_t index = 0; index < placement.striping.stripes(); ++index) {
+    const Stripe stripe = placement.StripeAt(index);
+    for (std::size_t column = 0; column < stripe.size(); ++column) {
+      worst = std::max(worst, CompanyOf(state, stripe, column));
+    }
+  }
+  return worst;
 }
 
 bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t fragment,
               NodeId node) {
-  Stripe others = placement.StripeAt(fragment / placement.striping.width());
-  others[fragment % others.size()] = kNoNode;
-  return MayHold(state, state.nodes[node], {others.data(), others.size()});
+  if (!TakesPuts(state.nodes[node].state())) return false;
+  const Company company = CompanyOf(state, placement, fragment, node);
+  if (company != Company::kCrowdsRack) return company == Company::kApart;
+  const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
+  const std::size_t column = fragment % stripe.size();
+  const Node& holder = state.nodes[stripe[column]];
+  const Company present = CompanyOf(state, stripe, column);
+  const bool can_hold = RacksCanHold(state, WidthOf(stripe));
+  // Or a fragment could go from one crowded rack to the next for ever.
+  if (TakesPuts(holder.state()) && present == Company::kCrowdsRack && can_hold) return false;
+  return MayLackFragments(holder) || present == Company::kSharesDomain ||
+         (!can_hold && CrowdsARack(state, stripe));
+}
+
+bool OutlastsOneLoss(const Overview& state, const Stripe& stripe) {
+  Spread spread(1);
+  for (const NodeId id : stripe) {
+    if (id == kNoNode || !TakesPuts(state.nodes[id].state())) return false;
+    spread.Add(SiteOf(state, state.nodes[id]));
+  }
+  return spread.size() > 1;
 }
 
 }  // namespace sluice::core

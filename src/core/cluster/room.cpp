@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <ranges>
 
@@ -29,7 +30,31 @@ struct Domain {
   std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
   std::int64_t nodes = 0;
   std::int64_t size = 0;
+  NodeId rack = kNoNode;
 };
+
+// A rack stands for as many domains as it may have fragments of a stripe, or for its hosts if those
+// are fewer. They are alike, unless one host outweighs the rest.
+void AddRack(std::span<const Domain> hosts, std::size_t parity, std::vector<Domain>& domains) {
+  if (hosts.size() <= parity)
+    return void(domains.insert(domains.end(), hosts.begin(), hosts.end()));
+  Domain rest;
+  for (const Domain& host : hosts) {
+    rest = {rest.free + host.free, rest.resident + host.resident, rest.nodes + host.nodes,
+            rest.size + host.size};
+  }
+  if (parity > 1) {
+    const Domain largest = std::ranges::max(hosts, {}, &Domain::free);
+    const Domain half{rest.free / 2, rest.resident / 2, rest.nodes / 2, rest.size / 2};
+    domains.push_back(largest.free > half.free ? largest : half);
+    const Domain& first = domains.back();
+    rest = {rest.free - first.free, rest.resident - first.resident, rest.nodes - first.nodes,
+            rest.size - first.size};
+    // Clients deal to the two parts alike, however many nodes each has.
+    if (largest.free <= half.free) domains.back().nodes = rest.nodes;
+  }
+  domains.push_back(rest);
+}
 
 // The roomiest first.
 template <class Counts>
@@ -45,12 +70,15 @@ std::vector<Domain> Domains(const Overview& state, Counts counts, bool empty) {
     domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
     ++domain.nodes;
     domain.size += static_cast<std::int64_t>(usable);
+    domain.rack = SiteOf(state, node).rack;
     by_id[node.domain] = domain;
   }
   std::vector<Domain> domains;
+  std::map<NodeId, std::vector<Domain>> racks;
   for (const std::optional<Domain>& domain : by_id) {
-    if (domain) domains.push_back(*domain);
+    if (domain) (domain->rack == kNoNode ? domains : racks[domain->rack]).push_back(*domain);
   }
+  for (const auto& [rack, hosts] : racks) AddRack(hosts, state.policy.parity, domains);
   std::ranges::sort(domains, std::greater(), &Domain::free);
   return domains;
 }
@@ -60,7 +88,8 @@ bool Live(const Node& node) { return TakesPuts(node.state()); }
 bool Staying(const Node& node) { return !node.removed && !node.draining; }
 
 std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
-  return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
+  const std::uint32_t lost = DomainsInALoss(policy);
+  return std::max(DataFragmentsFor(policy, domains), lost + 1) - lost;
 }
 
 std::uint32_t WideData(const StripePolicy& policy, std::size_t domains) {
@@ -95,20 +124,38 @@ std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
   return std::min(rest / columns * width, DealtEvenly(domains, width));
 }
 
-StripePolicy PolicyFor(StripePolicy policy, std::vector<Domain> staying) {
-  const std::uint32_t widest = DataFragmentsFor(policy, staying.size());
-  if (policy.parity == 0 || staying.size() <= widest + policy.parity) return policy;
+// How many data fragments, up to `widest`, make the most of all domains but the `lost` largest.
+std::uint32_t RoomiestData(std::vector<Domain> staying, std::uint32_t widest, std::uint32_t parity,
+                           std::size_t lost) {
   for (Domain& domain : staying) domain.free = domain.size;  // Only that is fixed for a map.
   std::ranges::sort(staying, std::greater(), &Domain::free);
-  const auto after_a_loss = [&](std::uint32_t data) {
-    const std::int64_t width = data + policy.parity;
-    return Usable(std::span(staying).subspan(1), width) / width * data;
+  const auto held = [&](std::uint32_t data) {
+    const std::int64_t width = data + parity;
+    return Usable(std::span(staying).subspan(lost), width) / width * data;
   };
   std::int64_t most = 0;
-  for (std::uint32_t data = 1; data <= widest; ++data) most = std::max(most, after_a_loss(data));
-  for (std::uint32_t data = widest; after_a_loss(data) < most - most / kGainWorthNarrowing;) {
-    policy.data = --data;
+  for (std::uint32_t data = 1; data <= widest; ++data) most = std::max(most, held(data));
+  std::uint32_t data = widest;
+  while (held(data) < most - most / kGainWorthNarrowing) --data;
+  return data;
+}
+
+StripePolicy PolicyFor(const Overview& state, const std::vector<Domain>& staying) {
+  StripePolicy policy = state.policy;
+  policy.survive_rack = false;
+  if (state.by_racks) {
+    std::set<NodeId> hosts;
+    for (const Node& node : state.nodes) {
+      if (Staying(node)) hosts.insert(node.domain);
+    }
+    policy.data = WideData(policy, hosts.size());  // One host is still left out.
+    policy.survive_rack = true;
   }
+  const std::uint32_t widest = DataFragmentsFor(policy, staying.size());
+  const std::size_t lost = state.by_racks ? 0 : 1;  // Any host may take what a rack had.
+  if (policy.parity == 0 || staying.size() < widest + policy.parity + lost) return policy;
+  const std::uint32_t data = RoomiestData(staying, widest, policy.parity, lost);
+  if (data < widest) policy.data = data;
   return policy;
 }
 
@@ -122,8 +169,10 @@ Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Doma
             .wide = Usable(domains, WideData(policy, domains.size()) + policy.parity)};
   room.safe = room.all;
   if (policy.parity > 0 && std::ssize(domains) > width) {
-    room.safe = Usable(domains.subspan(1), width) -
-                std::ranges::max(domains, {}, &Domain::resident).resident;
+    const std::size_t lost = std::min<std::size_t>(DomainsInALoss(policy), domains.size() - width);
+    room.safe =
+        Usable(domains.subspan(lost), width) -
+        static_cast<std::int64_t>(lost) * std::ranges::max(domains, {}, &Domain::resident).resident;
   }
   return room;
 }
@@ -134,11 +183,11 @@ Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Doma
 std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
                             std::span<const Domain> empty) {
   const std::int64_t width = DataFragmentsFor(policy, empty.size()) + policy.parity;
-  if (policy.parity == 0 || std::ssize(empty) <= width) {
+  if (policy.parity == 0 || state.by_racks || std::ssize(empty) <= width) {
     return std::numeric_limits<std::int64_t>::max();
   }
   std::int64_t room = Usable(empty.subspan(1), width);
-  if (policy != state.policy && empty[width].free < empty[1].free) {
+  if (policy.data != state.policy.data && empty[width].free < empty[1].free) {
     // A stripe may lie on all the large domains, and then only the smallest can take its fragment.
     std::int64_t all = 0;
     std::int64_t smallest = 0;
@@ -207,7 +256,7 @@ std::uint64_t PutsOf(const Declaration& declaration) {
 }  // namespace
 
 StripePolicy PolicyInUse(const Overview& state) {
-  return PolicyFor(state.policy, Domains(state, Staying, true));
+  return PolicyFor(state, Domains(state, Staying, true));
 }
 
 std::int64_t BytesToBringOver(const State& state) {
@@ -231,7 +280,7 @@ std::int64_t LackingToBringOver(const State& state) {
 
 Room FreeRoom(const State& state) {
   const std::vector<Domain> empty = Domains(state, Staying, true);
-  const StripePolicy policy = PolicyFor(state.policy, empty);
+  const StripePolicy policy = PolicyFor(state, empty);
   const Room room = RoomIn(state, policy, Domains(state, Live, false));
   const auto promised = static_cast<std::int64_t>(state.promised_bytes);
   const std::int64_t spoken_for = promised + BytesToBringOver(state);
@@ -314,8 +363,9 @@ bool PutsAreCramped(const State& state) {
       const StagedStep& staged = state.steps.at(stream.steps.live.at(step));
       if (!staged.room.reservation || staged.room.promised_bytes == 0) continue;
       const Load load = LoadOf(staged);
-      const std::int64_t need = std::min(static_cast<std::int64_t>(staged.room.promised_bytes),
-                                         ReservationFor(policy, domains.size() + 1, load));
+      const std::int64_t need =
+          std::min(static_cast<std::int64_t>(staged.room.promised_bytes),
+                   ReservationFor(policy, domains.size() + DomainsInALoss(policy), load));
       wide_need += need;
       one_put_each += need / std::max<std::int64_t>(static_cast<std::int64_t>(load.puts), 1);
       unreserved += static_cast<std::int64_t>(
@@ -369,6 +419,14 @@ bool RepairIsCramped(const State& state) {
   return std::ranges::any_of(state.nodes, [&](const Node& node) {
     return (any_unsound || node.repair.lacking) && cramped(node);
   });
+}
+
+std::uint64_t RoomThatRacksLeave(const State& state) {
+  if (!state.by_racks) return 0;
+  std::int64_t all = 0;
+  for (const Domain& domain : Domains(state, Staying, true)) all += domain.free;
+  const std::int64_t left = all - EmptyRoom(state).wide;
+  return left > all / static_cast<std::int64_t>(kSlack) ? left : 0;
 }
 
 std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }

@@ -6,8 +6,8 @@
 namespace sluice::core {
 
 struct Room {
-  // Leaves enough to lose any one failure domain, rebuild what it held, and still fill every
-  // admitted step.
+  // Leaves enough to lose any one failure domain or rack, rebuild what it held, and still fill
+  // every admitted step.
   std::int64_t safe = 0;
   // Leaves nothing over. Only steps that readers cannot do without may count on this.
   std::int64_t all = 0;
@@ -79,7 +79,10 @@ struct Room {
   return node.flash_bytes_due.value + bytes <= UsableFlash(node);
 }
 
-// Failure domains with a node that takes puts,
+// What stripes of the usual width cannot reach, because some racks are larger than the rest.
+[[nodiscard]] std::uint64_t RoomThatRacksLeave(const State& state);
+
+// Failure domains, as base/spread.h counts them, with a node that takes puts,
 [[nodiscard]] std::size_t LiveDomains(const State& state);
 // and with one that will, once all are up.
 [[nodiscard]] std::size_t StayingDomains(const State& state);

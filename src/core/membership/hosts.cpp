@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/cluster/racks.h"
 #include "core/cluster/room.h"
 #include "core/windows/window.h"
 
@@ -73,6 +74,7 @@ std::vector<NodeId> NumberDomains(Overview& state, bool by_host) {
     node.domain =
         by_host ? numbers.try_emplace(node.host(), numbers.size()).first->second : node.info.id;
   }
+  ReviewRacks(state);
   return before;
 }
 
@@ -86,6 +88,7 @@ bool ChangeDomainsIf(State& state, const auto& holds) {
   }
   state.domains_are_hosts = !state.domains_are_hosts;
   for (std::size_t node = 0; node < before.size(); ++node) state.nodes[node].domain = before[node];
+  ReviewRacks(state);
   return false;
 }
 

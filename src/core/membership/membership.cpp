@@ -8,6 +8,7 @@
 #include "core/budget/loan.h"
 #include "core/budget/reckoning.h"
 #include "core/cluster/disk_copies.h"
+#include "core/cluster/racks.h"
 #include "core/cluster/room.h"
 #include "core/membership/hosts.h"
 #include "core/records/metadata.h"
@@ -34,6 +35,7 @@ void MapChanged(State& state) {
     has_flash = has_flash || node.info.flash_bytes > 0;
   }
   state.flash_spread = has_flash ? Members(state) : 0;
+  ReviewRacks(state);
   state.changes->nodes = true;
   state.changes->room = true;
 }
@@ -108,6 +110,15 @@ Status CheckCanDrain(State& state, NodeId leaving) {
                 "draining node {} would leave {} nodes in {} failure domains, and protection "
                 "needs {}; add a node first",
                 leaving, staying, domains.size(), kMinNodes);
+  }
+  const auto stays = [&](const Node& node) {
+    return node.info.id != leaving && !node.removed && !node.draining;
+  };
+  if (state.by_racks && CountRacks(state, stays) < kMinRacks) {
+    return Fail(Code::kInvalidArgument,
+                "draining node {} would leave two racks, and surviving one's loss needs three; add "
+                "a node in another rack first",
+                leaving);
   }
   return CheckCanEmpty(state, leaving).and_then([&] {
     return CheckMemoryWithout(state, state.nodes[leaving]);
@@ -223,7 +234,7 @@ ClusterMap MapOf(const Overview& state) {
                  .era = state.era};
   for (const Node& node : state.nodes) {
     map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state(),
-                         Ailment::kNone, node.info.cards});
+                         Ailment::kNone, node.info.cards, node.rack});
   }
   return map;
 }

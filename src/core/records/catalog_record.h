@@ -55,6 +55,8 @@ struct PlacementSummary {
   // While it is being made: how many puts it covers, and the map by which they were judged.
   std::uint32_t puts = 0;
   std::uint64_t map_version = 0;
+  std::uint8_t narrowest_crowded = 0;  // Of the stripes that crowded a rack. 0 if none did.
+  LogIndex racks_changed_at = 0;       // The state's, at the time.
 
   [[nodiscard]] Part PartOf(NodeId node) const {
     const auto found = parts.find(node);

@@ -9,6 +9,7 @@ namespace sluice::core {
 // What a commit reads comes first, and so shares a cache line.
 struct Node {
   NodeId domain = kNoNode;
+  NodeId rack = kNoNode;  // See cluster/racks.h.
   bool recovering = false;
   bool draining = false;
   bool dead = false;

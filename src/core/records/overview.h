@@ -52,6 +52,10 @@ struct Overview {
   StripePolicy policy;
   bool domains_are_hosts = false;
   bool began_on_few_hosts = false;  // Its domains have changed from nodes to hosts.
+  // See cluster/racks.h for these three.
+  bool by_racks = false;
+  std::uint32_t live_breadth = 0;  // 0 unless it goes by racks.
+  LogIndex racks_changed_at = 0;   // What was placed before may crowd one.
   std::uint64_t map_version = 0;
   std::vector<Node> nodes;    // By NodeId.
   std::uint32_t members = 0;  // Those that are not removed. 0 in an earlier release's ledger.

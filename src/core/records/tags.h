@@ -79,6 +79,9 @@ struct Tags<core::State> {
     field(800, state.recall_loan_bytes);
     field(801, state.refused);
     field(830, state.quotas_sized_for);
+    field(1190, state.by_racks);
+    field(1191, state.live_breadth);
+    field(1192, state.racks_changed_at);
   }
 };
 
@@ -106,6 +109,7 @@ struct Tags<core::Node> {
     field(600, node.host_alias);
     field(603, node.runs_without_disk);
     field(604, node.counted_disk);
+    field(1190, node.rack);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cluster/disk_copies.h"
+#include "core/cluster/racks.h"
 
 namespace sluice::core {
 namespace {
@@ -25,10 +26,8 @@ bool ShowsItsDisk(const Overview& state, const Node& node, const DiskIds& disks)
 // A node's disk counts only once so many others know that it has joined, or more. A death may be
 // on disk without the state's knowing it.
 std::size_t DisksThatKnowOfAJoin(const Overview& state) {
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (!node.dead && Awaited(state, node)) domains.insert(node.domain);
-  }
+  const DiskSpread domains(state,
+                           [&](const Node& node) { return !node.dead && Awaited(state, node); });
   return DisksNeeded(state, domains.size());
 }
 
@@ -38,11 +37,11 @@ struct SpreadOfNodes {
 };
 
 SpreadOfNodes SpreadOf(const Overview& state, const std::set<NodeId>& nodes) {
-  std::set<NodeId> domains;
+  DiskSpread domains(state);
   std::size_t strangers = 0;
   for (const NodeId id : nodes) {
     if (id < state.nodes.size() && !state.nodes[id].removed) {
-      domains.insert(state.nodes[id].domain);
+      domains.Add(state.nodes[id]);
     } else {
       ++strangers;
     }
@@ -54,15 +53,14 @@ SpreadOfNodes SpreadOf(const Overview& state, const std::set<NodeId>& nodes) {
 
 // Another salvage misses at most so many of the awaited domains, so it has one of any more.
 bool MayHaveBeenLeftBehind(const Overview& state, const DiskIds& disks) {
-  std::set<NodeId> intact;
-  std::set<NodeId> lost;
+  DiskSpread awaited(state);
+  DiskSpread lost(state);
   for (const Node& node : state.nodes) {
     if (node.removed || LongDead(state, node)) continue;
-    if (!ShowsItsDisk(state, node, disks)) lost.insert(node.domain);
-    if (Awaited(state, node)) intact.insert(node.domain);
+    if (!ShowsItsDisk(state, node, disks)) lost.Add(node);
+    if (Awaited(state, node)) awaited.Add(node);
   }
-  for (const NodeId domain : lost) intact.erase(domain);
-  return !lost.empty() && intact.size() <= DisksThatMayBeLost(state);
+  return lost.size() > 0 && awaited.Without(lost) <= DisksThatMayBeLost(state);
 }
 
 std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks) {
@@ -94,18 +92,26 @@ std::string WhyNoDiskIsSpare(const Overview& state, const std::set<NodeId>& trou
   const auto is_absent = [&](const Node& node) {
     return node.dead || node.runs_without_disk || troubled.contains(node.info.id);
   };
+  const auto is_unsure = [&](const Node& node) {
+    return is_absent(node) || !HasItsDisk(state, node.info.id, node.info.disk);
+  };
   std::set<NodeId> unsure;
   for (const Node& node : state.nodes) {
-    if (!node.removed && (is_absent(node) || !HasItsDisk(state, node.info.id, node.info.disk)))
-      unsure.insert(node.domain);
+    if (!node.removed && is_unsure(node)) unsure.insert(node.domain);
   }
+  // The worst loss is in other racks than the disks that are missing already.
+  DiskSpread missing(state, [&](const Node& node) {
+    return !node.removed && !LongDead(state, node) && is_unsure(node);
+  });
   std::set<NodeId> lost;
   DiskIds disks;
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
     if (lost.size() < DisksThatMayBeLost(state) && Awaited(state, node) &&
-        !unsure.contains(node.domain))
+        !unsure.contains(node.domain) && missing.WouldGrow(node)) {
       lost.insert(node.domain);
+      missing.Add(node);
+    }
     disks[node.info.id] = is_absent(node) || lost.contains(node.domain) ? kNoDisk : node.info.disk;
   }
   if (DisksVouch(state, Forgetful(state, disks))) return {};
@@ -136,6 +142,7 @@ void GiveUpDisks(Overview& state, const AcceptedLoss& loss) {
     // No disk that counts lists the silent as alive any more.
     node.listed_at = node.dead ? 0 : state.index;
   }
+  ReviewRacks(state);
 }
 
 }  // namespace sluice::core

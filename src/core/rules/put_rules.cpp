@@ -108,15 +108,6 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
   return {};
 }
 
-// Whether its nodes take puts, and are in more than one failure domain.
-bool OutlastsOneLoss(const State& state, const Stripe& stripe) {
-  const auto live = [&](NodeId id) { return id != kNoNode && TakesPuts(state.nodes[id].state()); };
-  const auto apart = [&](NodeId id) {
-    return state.nodes[id].domain != state.nodes[stripe.front()].domain;
-  };
-  return std::ranges::all_of(stripe, live) && std::ranges::any_of(stripe, apart);
-}
-
 // The first of the placement's nodes that may not hold what it was given.
 std::optional<NodeId> FindUnsound(const State& state, const PlacementView& placement,
                                   const std::vector<Receipt>& receipts) {
@@ -135,7 +126,7 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
     for (std::size_t column = 0; column < stripe.size(); ++column) {
       const bool empty = index + 1 == stripes && striping.Span(index, column) == 0;
       if ((stripe[column] == kNoNode) != empty) return stripe[column];
-      if (!Misplaced(state, stripe, column)) continue;
+      if (WellPlaced(state, stripe, column)) continue;
       doubles_up = doubles_up || (MayHaveDoubledUp(striping) && PutsDoubleUp(state));
       if (!doubles_up || !OutlastsOneLoss(state, stripe)) return stripe[column];
     }

@@ -65,7 +65,7 @@ std::size_t WidestStripeOn(const State& state, const StagedStep& staged, NodeId 
     for (std::uint64_t index = 0; index < placement.striping.stripes(); ++index) {
       const Stripe stripe = placement.StripeAt(index);
       if (std::ranges::count(stripe, node) == 0) continue;
-      widest = std::max<std::size_t>(widest, stripe.size() - std::ranges::count(stripe, kNoNode));
+      widest = std::max<std::size_t>(widest, WidthOf(stripe));
       if (widest == placement.striping.width()) break;
     }
   }
@@ -173,6 +173,9 @@ NodeId AdopterOf(const Overview& state, const StagedStep& staged, const Placemen
   // may have less room than the ledger knows, so later rounds begin at each node in turn.
   const std::uint64_t guesses = round == 0 ? 32 : 1;
   const std::uint64_t bytes = StoredBytes(placement.Length(fragment));
+  const bool racks_may_do =
+      RacksCanHold(state, WidthOf(placement.StripeAt(fragment / placement.striping.width())));
+  NodeId crowding = kNoNode;
   std::uint64_t place = 0;
   for (std::uint64_t tries = 0; tries < guesses + state.nodes.size(); ++tries) {
     const std::uint64_t guess = HashOf(placement.put, std::size_t{fragment}, tries);
@@ -181,10 +184,15 @@ NodeId AdopterOf(const Overview& state, const StagedStep& staged, const Placemen
     if (node.memory_used() + bytes <= node.info.memory_bytes &&
         (!onto_flash || HasFlashFor(node, bytes)) &&
         CanTake(state, staged, placement, fragment, place)) {
-      return place;
+      if (!racks_may_do || CompanyOf(state, placement, fragment, place) == Company::kApart) {
+        return place;
+      }
+      if (crowding == kNoNode) crowding = place;
+      // A rack's only choice may be cut off, so every other round takes any.
+      if (round % 2 == 1) break;
     }
   }
-  return kNoNode;
+  return crowding;
 }
 
 bool KeptOnFlash(const StagedStep& staged, NodeId node) {
@@ -217,9 +225,8 @@ bool IsCrowdedOut(const Overview& state, const StagedStep& staged, const Placeme
                   std::uint32_t fragment, NodeId node) {
   if (staged.flash.needs_left_copies() || !staged.flash.owed.contains(placement.nodes[fragment]))
     return false;
-  Stripe others = placement.StripeAt(fragment / placement.striping.width());
-  others[fragment % others.size()] = kNoNode;
-  return !StandsApart(state, state.nodes[node], {others.data(), others.size()});
+  const Company company = CompanyOf(state, placement, fragment, node);
+  return company != Company::kApart;
 }
 
 bool NeedsOldCopies(const Overview& state, const StagedStep& staged, NodeId holder) {
@@ -252,7 +259,8 @@ void Apply(State& state, StagedStep& staged, const Adopt& adopt) {
 }
 
 Status CheckCanEmpty(const State& state, NodeId node) {
-  const NodeId own_domain = state.nodes[node].domain;
+  const Site own = SiteOf(state, state.nodes[node]);
+  bool has_home = false;
   std::map<NodeId, FlashNeed> domains;
   std::uint64_t stripes_left = kMostStripesCounted;
   FlashNeed anywhere;
@@ -265,13 +273,18 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     const std::uint64_t room = size - std::min(size, other.flash_bytes_due.value);
     anywhere.room += room;
     domains[other.domain].room += room;
-    if (other.domain == own_domain) at_home.room += room;
+    const Site site = SiteOf(state, other);
+    if (site.domain != own.domain && (site.rack == kNoNode || site.rack != own.rack)) continue;
+    has_home = true;
+    at_home.room += room;
   }
+  const std::size_t breadth = Breadth(state, [&](const Node& other) {
+    return other.info.id != node && !other.removed && !other.draining;
+  });
   // While new steps are striped too widely as well, waiting for releases would never end. Then the
   // node begins to leave, which narrows them, and it keeps the older ones until they are released.
   const bool new_steps_fit =
-      DataFragmentsFor(PolicyInUse(state), LiveDomains(state)) + state.policy.parity <=
-      domains.size();
+      DataFragmentsFor(PolicyInUse(state), LiveDomains(state)) + state.policy.parity <= breadth;
   for (const StagedStep& staged : std::views::values(state.steps)) {
     if (state.nodes[node].dead || staged.flash.copies_left_on.contains(node)) {
       Status possible = CheckCanSync(state, staged, state.nodes[node]);
@@ -279,12 +292,12 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     }
     if (staged.ShareOf(node).bytes == 0) continue;
     const std::size_t width = WidestStripeOn(state, staged, node);
-    if (width > domains.size()) {
+    if (width > breadth) {
       if (!new_steps_fit) continue;
       return Fail(Code::kBackpressure,
                   "draining node {} would leave {} failure domains, and {} is striped over {}; add "
                   "a node first, or release such steps",
-                  node, domains.size(), staged.Name(), width);
+                  node, breadth, staged.Name(), width);
     }
     for (const auto& [holder, share] : staged.storage.shares) {
       const bool leaves = holder == node || state.nodes[holder].draining;
@@ -292,7 +305,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
       if (!leaves || !has_flash || !KeptOnFlash(staged, holder)) continue;
       anywhere.bytes += share.bytes;
       if (holder != node) continue;
-      if (width == domains.size() && domains.contains(own_domain)) at_home.bytes += share.bytes;
+      if (width == breadth && has_home) at_home.bytes += share.bytes;
       CountForcedMoves(state, staged, node, domains, nowhere, stripes_left);
     }
   }

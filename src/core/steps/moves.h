@@ -40,7 +40,8 @@ namespace sluice::core {
 // Whether `node`, which has a copy of the fragment on flash, may take it back from its holder.
 [[nodiscard]] bool MayTakeBack(const Overview& state, const StagedStep& staged,
                                const PlacementView& placement, std::uint32_t fragment, NodeId node);
-// Whether it may not only because repair has since put another of the stripe into its domain.
+// Whether it may not only because repair has since put another of the stripe into its domain, or
+// filled its rack.
 [[nodiscard]] bool IsCrowdedOut(const Overview& state, const StagedStep& staged,
                                 const PlacementView& placement, std::uint32_t fragment,
                                 NodeId node);

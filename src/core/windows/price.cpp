@@ -41,7 +41,7 @@ Price Prices::Of(const Stream& stream, const Load& sure, const Load& likely, std
   // A declared window or a cap was judged with the margin for one loss, so it holds no second one.
   const bool judged = stream.room.open_steps > 0 || cap != kNoCap;
   const std::size_t domains =
-      judged ? std::min(live_domains_ + 1, staying_domains_) : live_domains_;
+      judged ? std::min(live_domains_ + DomainsInALoss(policy_), staying_domains_) : live_domains_;
   Price price{std::max(ReservationFor(policy_, domains, likely), taken),
               ReservationFor(policy_, live_domains_, sure),
               LeastRoomFor(policy_, live_domains_, sure)};

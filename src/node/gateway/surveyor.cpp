@@ -66,11 +66,12 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
 
   const auto reports = std::make_shared<Reports>();
   std::erase_if(surveys_, [](const auto& survey) { return survey.second.expired(); });
+  Silences silences;
   const std::uint64_t survey = ++serial_;
   surveys_[survey] = reports;
   if (has_quorum && !feed_.tree().flat()) {
     peers_.Send(feed_.leader(), wire::Probe{self_.id(), survey, true});
-    co_await Await(*reports, timeouts.relayed_survey);
+    co_await Await(*reports, silences, timeouts.relayed_survey);
   }
   // On a crowded link a healthy node's answer can take seconds, or go with a replaced connection.
   // Without a quorum no answer would change the verdict, and the client has other nodes to try.
@@ -79,7 +80,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
   for (Duration round = timeouts.survey; round > 0s;
        round = std::min(timeouts.survey, give_up - self_.loop.Now())) {
     AskTheRest(*reports, survey);
-    const bool all_in = co_await Await(*reports, round);
+    const bool all_in = co_await Await(*reports, silences, round);
     if (all_in) break;
   }
   if (!has_quorum && accepted) PassOnConsent(*reports, *accepted);
@@ -87,7 +88,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
   const bool all_sound = std::ranges::all_of(std::views::values(*reports), &wire::Report::sound) &&
                          state_.on_disk >= state_.rearranged_at;
   Absences absences = steps_.NoteAbsences(status, Serving(*reports));
-  if (!all_sound) absences.DoubtPlacements();
+  absences.DoubtPlacements(all_sound);
   while (!absences.Settle(kPlacedPerHeld * self_.upkeep.fragments_a_turn)) {
     auto woken = io::Sleep(self_.loop, kPauseInAWalk);
     co_await woken;
@@ -127,9 +128,9 @@ void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {
   }
 }
 
-io::Coroutine<bool> Surveyor::Await(const Reports& reports, Duration patience) {
+io::Coroutine<bool> Surveyor::Await(const Reports& reports, Silences& silences, Duration patience) {
   const Instant asked_at = self_.loop.Now();
-  while (!AllIn(reports, asked_at)) {
+  for (NoteSilences(silences); !AllIn(reports, silences, asked_at); NoteSilences(silences)) {
     if (self_.loop.Now() - asked_at >= patience) co_return false;
     auto woken = io::Sleep(self_.loop, kPollPeriod);
     co_await woken;
@@ -137,13 +138,25 @@ io::Coroutine<bool> Surveyor::Await(const Reports& reports, Duration patience) {
   co_return true;
 }
 
-bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
+void Surveyor::NoteSilences(Silences& silences) const {
+  std::erase_if(silences, [&](const auto& entry) { return !feed_.shunning().Silent(entry.first); });
+  for (const wire::Verdict& verdict : feed_.shunning().verdicts) {
+    if (verdict.ailment == Ailment::kSilent)
+      silences.try_emplace(verdict.node.node, self_.loop.Now());
+  }
+}
+
+bool Surveyor::AllIn(const Reports& reports, const Silences& silences, Instant asked_at) const {
+  const Duration patience = Timeouts(state_).survey_of_silent;
   const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
   for (NodeId node = 0; node < nodes; ++node) {
     const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
-    // One whose data port is silent will soon answer there, or be declared dead.
-    const bool unsettled =
-        reports.contains(node) ? feed_.shunning().Silent(node) : !peers_.BrokeSince(node, asked_at);
+    const auto silence = silences.find(node);
+    const bool silent = silence != silences.end();
+    const bool may_answer = reports.contains(node) ? silent : !peers_.BrokeSince(node, asked_at);
+    // The verdict outlasts a short silence, so one that has answered is given time to lose it.
+    const Duration limit = patience + (reports.contains(node) ? kComplaintLasts : 0s);
+    const bool unsettled = may_answer && !(silent && self_.loop.Now() - silence->second >= limit);
     if (!gone && unsettled) return false;
     // With no leader nobody can rejoin, so one that is listed as dead may coordinate a salvage.
     const bool may_be_back = gone && !state_.nodes[node].removed && !feed_.InTouch();
@@ -177,14 +190,20 @@ bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& servin
     if (!serving[id] || !reports.at(id).sound || !core::Listed(state_, node)) return false;
     if (!reports.at(id).memory_trouble.empty()) return false;
   }
+  return state_.policy.parity > 0 &&
+         QuorumOutlasts(reports, &core::Node::domain, core::LossesCovered(state_));
+}
+
+bool Surveyor::QuorumOutlasts(const Reports& reports, NodeId core::Node::*unit,
+                              std::size_t losses) const {
   const auto leader = reports.find(feed_.leader());
-  if (leader == reports.end() || state_.policy.parity == 0) return false;
+  if (leader == reports.end()) return false;
   const auto& voters = leader->second.voters;
-  std::map<NodeId, std::size_t> seated;  // By domain.
+  std::map<NodeId, std::size_t> seated;  // By unit.
   for (const auto& [node, report] : reports) {
-    if (node < state_.nodes.size() && Seated(report, voters)) ++seated[state_.nodes[node].domain];
+    if (node < state_.nodes.size() && Seated(report, voters)) ++seated[state_.nodes[node].*unit];
   }
-  return VotersAfterLosses(std::move(seated), core::LossesCovered(state_)) > voters.size() / 2;
+  return VotersAfterLosses(std::move(seated), losses) > voters.size() / 2;
 }
 
 // A folder that every reboot empties has spent the parity before any disk is lost.
@@ -220,6 +239,9 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
                         std::ranges::none_of(status.buffers, [](const BufferStatus& step) {
                           return step.state == BufferState::kLost && !IsOnlyKept(step);
                         });
+  status.is_rack_protected = status.is_protected && state_.by_racks &&
+                             status.rack_exposure.empty() &&
+                             QuorumOutlasts(reports, &core::Node::rack, 1);
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   std::map<NodeId, std::string> network_troubles;
   for (const auto& [node, report] : reports) {

@@ -16,26 +16,33 @@ class Surveyor {
   Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
            Proposer& proposer);
 
-  // A node that is merely silent is waited for as long as the leader would wait, or until
-  // `deadline`. Every node gets one full round, however early that is. A node that waits for
-  // nothing but what is `accepted` is told to go on.
+  // A node that is late is waited for as long as the leader would wait, or until `deadline`, unless
+  // its watchers find it silent too. Every other node gets one full round, however early that is. A
+  // node that waits for nothing but what is `accepted` is told to go on.
   io::Coroutine<wire::Reply::What> Serve(Instant deadline,
                                          std::optional<wire::AcceptLoss> accepted = {});
   void Receive(wire::Report report);
 
  private:
   using Reports = std::map<NodeId, wire::Report>;
+  // Since when a survey has known that the node's watchers find it silent.
+  using Silences = std::map<NodeId, Instant>;
 
   // On a node with no ledger: the others, beyond the founders, that have called it.
   [[nodiscard]] std::set<NodeId> Unlisted() const;
   void PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted);
   void AskTheRest(const Reports& reports, std::uint64_t survey);
   // Returns whether all came in before `patience` had passed.
-  io::Coroutine<bool> Await(const Reports& reports, Duration patience);
-  [[nodiscard]] bool AllIn(const Reports& reports, Instant asked_at) const;
+  io::Coroutine<bool> Await(const Reports& reports, Silences& silences, Duration patience);
+  void NoteSilences(Silences& silences) const;
+  [[nodiscard]] bool AllIn(const Reports& reports, const Silences& silences,
+                           Instant asked_at) const;
   // By node: whether every fragment that is placed on it could be read from it just now.
   [[nodiscard]] std::vector<bool> Serving(const Reports& reports) const;
   [[nodiscard]] bool Protected(const Reports& reports, const std::vector<bool>& serving) const;
+  // `unit` is the domain or the rack.
+  [[nodiscard]] bool QuorumOutlasts(const Reports& reports, NodeId core::Node::*unit,
+                                    std::size_t losses) const;
   void DoubtDurability(const Reports& reports, ClusterStatus& status) const;
   [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;
 

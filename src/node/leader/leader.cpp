@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "core/cluster/domains.h"
+#include "core/cluster/voter_sites.h"
 
 namespace sluice::node {
 namespace {
@@ -202,7 +202,7 @@ void Leader::Steer() {
     node.slow =
         heir ? node.seat.node != heir : !sending && slow_nodes_.shunning().Has(node.seat.node);
   }
-  member_.Steer(candidates, core::LossesCovered(state_), self_.loop.Now());
+  member_.Steer(candidates, core::VoterLosses(state_), self_.loop.Now());
 }
 
 }  // namespace sluice::node

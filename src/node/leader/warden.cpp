@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/cluster/disk_copies.h"
+#include "core/cluster/voter_sites.h"
 #include "core/steps/moves.h"
 
 namespace sluice::node {
@@ -122,17 +123,19 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
 }
 
 std::vector<consensus::Candidate> Warden::Candidates() const {
+  const core::VoterSites sites = core::SitesForVoters(state_);
   std::vector<consensus::Candidate> candidates;
   for (const core::Node& node : state_.nodes) {
     const NodeId id = node.info.id;
     if (id == kNoNode) continue;
     const auto watch = nodes_.find(id);
     candidates.push_back({.seat = {id, watch != nodes_.end() ? watch->second.seat : 0},
-                          .domain = node.domain,
+                          .domain = sites.places[id].domain,
                           .fit = TakesPuts(node.state()),
                           .responsive = !node.dead && HeardWithin(id, Timeouts(state_).in_touch),
                           .removed = node.removed,
-                          .listed = core::Listed(state_, node)});
+                          .listed = core::Listed(state_, node),
+                          .group = sites.places[id].group});
   }
   return candidates;
 }

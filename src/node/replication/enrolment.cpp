@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
+#include "core/cluster/voter_sites.h"
 #include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/recovery/lineage.h"
@@ -92,6 +94,7 @@ std::string Enrolment::Awaiting() const {
         NameFolders({self_.info}));
   }
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore()) return "";
+  if (std::string why = WhyTooFewRacks(); !why.empty()) return why;
   if (const consensus::Lack lack = Lacking(); !lack.empty()) {
     std::vector<core::NodeInfo> nodes;
     for (const NodeId node : lack.disks) {
@@ -197,6 +200,10 @@ void Enrolment::ConsiderFounding() {
   all_blank_since_ = all_blank_since_.value_or(now);
   const Duration unrecalled = past_.known ? 0s : kHearOutStrangers;
   if (now - *all_blank_since_ < (Recalled().empty() ? unrecalled : kHearOutSurvivors)) return;
+  if (const std::string why = WhyTooFewRacks(); !why.empty()) {
+    if (warnings_.Due(now, kWarningPeriod)) spdlog::error("{}", why);
+    return;
+  }
   if (const consensus::Lack lack = Lacking(); lack.empty() || impasse_.Accepts(lack)) Found();
 }
 
@@ -244,6 +251,19 @@ void Enrolment::MeetForeigners() {
   }
 }
 
+std::string Enrolment::WhyTooFewRacks() const {
+  if (!self_.cluster.policy.survive_rack || !Absent().empty()) return "";
+  std::set<std::string> names;
+  for (const NodeId id : contacts_) {
+    names.insert(Quoted(seekers_.at(id).seek.node.rack));
+    if (names.size() == kMinRacks) return "";
+  }
+  return fmt::format(
+      "--survive rack needs hosts in three racks, and they are only in {}: start the nodes with "
+      "their --rack, or found the cluster without that option",
+      fmt::join(names, " and "));
+}
+
 void Enrolment::Found() {
   std::set<FoundingId> earlier = Recalled();
   const bool may_lack_streams =
@@ -262,8 +282,13 @@ void Enrolment::Found() {
   genesis.other_foundings = std::move(earlier);
   std::vector<consensus::Candidate> candidates;
   candidates.reserve(contacts_.size());
+  const core::VoterSites sites = core::SitesForVoters(genesis);
   for (const NodeId id : contacts_) {
-    candidates.push_back({{id, founders.at(id).seek.seat}, genesis.nodes[id].domain, true, true});
+    candidates.push_back({.seat = {id, founders.at(id).seek.seat},
+                          .domain = sites.places[id].domain,
+                          .fit = true,
+                          .responsive = true,
+                          .group = sites.places[id].group});
   }
   spdlog::info("founding a cluster of {} nodes", nodes.size());
   if (genesis.may_lack_streams) {

@@ -46,6 +46,7 @@ class Enrolment {
   [[nodiscard]] std::set<FoundingId> Recalled() const;
   [[nodiscard]] std::set<NodeId> SilentJoiners() const;
   [[nodiscard]] bool CannotTell() const;  // Whether the cluster is new.
+  [[nodiscard]] std::string WhyTooFewRacks() const;
   void ConsiderFounding();
   void Found();
 

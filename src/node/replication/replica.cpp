@@ -225,7 +225,7 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
       roster.living.erase(id);
       (node.removed ? roster.others : roster.dead).insert(id);
     } else {
-      roster.living[id] = node.domain;
+      roster.living[id] = state().by_racks ? node.rack : node.domain;
     }
   }
   return roster;

@@ -76,7 +76,7 @@ std::uint64_t RepairPlanner::HomelessBytes() const {
 // memory takes a moment, and must not wait for what has to come from flash. Steps that are stuck
 // come last, by turns, or their sweeps could use up all the time.
 void RepairPlanner::BeginTurn() {
-  std::array<std::deque<Generation>, 2> lines;  // From flash, and from memory.
+  std::array<std::deque<Generation>, 3> lines;  // For racks alone, from flash, and from memory.
   queue_.clear();
   for (const auto& [generation, plan] : plans_) {
     const core::StagedStep* staged = steps_.Find(generation);
@@ -85,7 +85,9 @@ void RepairPlanner::BeginTurn() {
       queue_.push_back(generation);
       continue;
     }
-    std::deque<Generation>& line = lines[plan.from_flash ? 0 : 1];
+    std::deque<Generation>& line = lines[OnlyCrowdsRacks(*staged, plan) ? 0
+                                         : plan.from_flash              ? 1
+                                                                        : 2];
     MeetsAdopters(*staged, plan) ? line.push_front(generation) : line.push_back(generation);
   }
   std::ranges::stable_sort(queue_, std::greater(),
@@ -99,6 +101,13 @@ bool RepairPlanner::IsDue(const core::StagedStep& staged, const Plan& plan) cons
   const std::size_t sharing = staged.storage.moved_at == plan.round.moved_at ? plans_.size() : 1;
   const Duration rest = kRestPerCost * plan.last.cost * sharing;
   return plan.sweep || self_.loop.Now() >= plan.last.ended_at + std::min(rest, kLongestSweepRest);
+}
+
+bool RepairPlanner::OnlyCrowdsRacks(const core::StagedStep& staged, const Plan& plan) const {
+  return state_.by_racks && plan.own == Own::kNotSought &&
+         std::ranges::all_of(staged.storage.shares, [&](const auto& share) {
+           return share.second.bytes == 0 || state_.nodes[share.first].state() == NodeState::kUp;
+         });
 }
 
 bool RepairPlanner::MeetsAdopters(const core::StagedStep& staged, const Plan& plan) const {

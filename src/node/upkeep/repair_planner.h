@@ -101,6 +101,8 @@ class RepairPlanner {
 
   Plan& PlanFor(const core::StagedStep& staged);
   [[nodiscard]] bool IsDue(const core::StagedStep& staged, const Plan& plan) const;
+  // Then it waits for the steps that a host's loss could cost.
+  [[nodiscard]] bool OnlyCrowdsRacks(const core::StagedStep& staged, const Plan& plan) const;
   // Then it takes the oldest step first, since they take the newest.
   [[nodiscard]] bool MeetsAdopters(const core::StagedStep& staged, const Plan& plan) const;
   [[nodiscard]] bool MayGoOn() const { return left_ > 0 && rebuilds_.MayStartMore(); }

@@ -1,8 +1,8 @@
 #include "transfer/links/links.h"
 
 #include <algorithm>
-
-#include <boost/container/flat_set.hpp>
+#include <map>
+#include <set>
 
 #include "base/periods.h"
 #include "base/recent_peak.h"
@@ -74,6 +74,7 @@ void Links::SetMap(const ClusterMap& map) {
       loop_.Post(lifetime_.Guard([&link = peer->link] { link.Shun(); }));
     }
   }
+  FindDarkRacks();
 }
 
 Standing Links::StandingOf(NodeId node) const {
@@ -91,11 +92,15 @@ Standing Links::StandingOf(NodeId node) const {
 
 bool Links::Prompt(NodeId node) const {
   return StandingOf(node) == Standing::kGood && map_.nodes[node].ailment == Ailment::kNone &&
-         (!peers_[node] || peers_[node]->silence < kPingAfter);
+         !InDarkRack(node) && (!peers_[node] || peers_[node]->silence < kPingAfter);
 }
 
 std::optional<NodeId> Links::WitnessTo(NodeId node) const {
-  const auto fit = [&](NodeId other) { return Prompt(other) && DomainOf(other) != DomainOf(node); };
+  const auto fit = [&](NodeId other) {
+    const NodeId rack = SiteOf(node).rack;
+    return Prompt(other) && DomainOf(other) != DomainOf(node) &&
+           (rack == kNoNode || map_.nodes[other].rack != rack);
+  };
   const Peer* latest = nullptr;
   for (const Peer* peer : open_) {
     if (fit(peer->node) && (latest == nullptr || peer->last_use > latest->last_use)) latest = peer;
@@ -110,6 +115,32 @@ std::optional<NodeId> Links::WitnessTo(NodeId node) const {
 
 NodeId Links::DomainOf(NodeId node) const {
   return node < map_.nodes.size() ? map_.nodes[node].domain : kNoNode;
+}
+
+Site Links::SiteOf(NodeId node) const {
+  if (node >= map_.nodes.size()) return {};
+  return {map_.nodes[node].domain, map_.policy.survive_rack ? map_.nodes[node].rack : kNoNode};
+}
+
+bool Links::InDarkRack(NodeId node) const {
+  return !dark_racks_.empty() && std::ranges::count(dark_racks_, SiteOf(node).rack) > 0;
+}
+
+// To find out host by host would take a rack of forty some seconds.
+void Links::FindDarkRacks() {
+  dark_racks_.clear();
+  if (!map_.policy.survive_rack) return;
+  std::map<NodeId, std::set<NodeId>> silent_hosts;  // By rack.
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    const Standing standing = StandingOf(node);
+    if (TakesPuts(map_.nodes[node].state) &&
+        (standing == Standing::kSilent || standing == Standing::kSuspect)) {
+      silent_hosts[map_.nodes[node].rack].insert(map_.nodes[node].domain);
+    }
+  }
+  for (const auto& [rack, hosts] : silent_hosts) {
+    if (rack != kNoNode && hosts.size() > 1) dark_racks_.push_back(rack);
+  }
 }
 
 bool Links::OutOfReach(NodeId node) const {
@@ -133,7 +164,7 @@ void Links::Suspect(NodeId node) {
 }
 
 void Links::OnReply(NodeId node) {
-  peers_[node]->suspected_for.reset();
+  if (std::exchange(peers_[node]->suspected_for, std::nullopt)) FindDarkRacks();
   peers_[node]->replied = peers_[node]->ever_replied = true;
   NoteLife(*peers_[node]);
 }
@@ -146,7 +177,7 @@ void Links::NoteLife(Peer& peer) {
 
 void Links::OnFailure(NodeId node, const std::string& why) {
   Peer& peer = *peers_[node];
-  peer.suspected_for = why;
+  if (!std::exchange(peer.suspected_for, why)) FindDarkRacks();
   peer.silence = {};
   peer.pinged = false;
   if (!peer.probing) ProbeLater(node, kFirstProbeDelay);
@@ -225,11 +256,11 @@ Duration Links::PatienceWith(const Peer& peer) const {
   if (StandingOf(peer.node) > Standing::kSilent) return kLastResortPatience;
   const Instant now = loop_.Now();
   Duration patience = std::max(kLinkPatience, 2 * peer.cut.At(now));
-  boost::container::flat_set<NodeId> silent_domains;
+  Spread silent_domains(map_.policy.parity);
   for (const Peer* other : open_) {
     if (StandingOf(other->node) != Standing::kGood) continue;
     if (other != &peer) patience = std::max(patience, kLullFactor * other->lull.At(now));
-    if (other->silence >= kLinkPatience / 2) silent_domains.insert(DomainOf(other->node));
+    if (other->silence >= kLinkPatience / 2) silent_domains.Add(SiteOf(other->node));
   }
   if (silent_domains.size() > map_.policy.parity) patience = std::max(patience, kCrowdPatience);
   return std::min(patience, kLastResortPatience);

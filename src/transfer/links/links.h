@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/spread.h"
 #include "transfer/flow/flow.h"
 #include "transfer/links/bond.h"
 #include "transfer/links/link.h"
@@ -37,6 +38,9 @@ class Links final : Link::Observer {
 
   [[nodiscard]] Standing StandingOf(NodeId node) const;
   [[nodiscard]] NodeId DomainOf(NodeId node) const;
+  [[nodiscard]] Site SiteOf(NodeId node) const;
+  // Whether stripes go by racks, and so many hosts of its rack are silent that all may be.
+  [[nodiscard]] bool InDarkRack(NodeId node) const;
   // Whether it is neither shunned, nor keeping this client waiting.
   [[nodiscard]] bool Prompt(NodeId node) const;
   // A prompt node in another failure domain: the one used last, or else any.
@@ -68,6 +72,7 @@ class Links final : Link::Observer {
   void Listen(Peer& peer, Duration elapsed);
   void NoteLife(Peer& peer);
   [[nodiscard]] Duration PatienceWith(const Peer& peer) const;
+  void FindDarkRacks();
   void ProbeLater(NodeId node, Duration delay);
 
   io::Loop& loop_;
@@ -77,6 +82,7 @@ class Links final : Link::Observer {
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.
+  std::vector<NodeId> dark_racks_;
   std::uint64_t uses_ = 0;
   bool ticking_ = false;
   Instant last_tick_;

@@ -5,9 +5,6 @@
 #include <map>
 #include <numbers>
 #include <numeric>
-#include <set>
-
-#include <boost/container/small_vector.hpp>
 
 #include "base/coverage.h"
 #include "base/small_puts.h"
@@ -32,20 +29,15 @@ constexpr std::size_t kSpareNodes = 3;
 // Below this, differences between nodes are chance, and heeding them would only skew the load.
 constexpr Duration kReadyWithin = 15ms;
 
-using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
-
-bool Has(const Domains& domains, NodeId domain) {
-  return std::ranges::find(domains, domain) != domains.end();
-}
-
-// Counts the domains that have an eligible node, but no further than `enough`.
+// Counts the domains that have an eligible node, as base/spread.h does, but no further than
+// `enough`.
 template <class Eligible>
 std::size_t CountDomains(const Links& links, std::span<const NodeId> nodes, std::size_t enough,
                          Eligible eligible) {
-  Domains found;
+  Spread found(links.map().policy.parity);
   for (const NodeId node : nodes) {
     if (found.size() == enough) break;
-    if (eligible(node) && !Has(found, links.DomainOf(node))) found.push_back(links.DomainOf(node));
+    if (eligible(node)) found.Add(links.SiteOf(node));
   }
   return found.size();
 }
@@ -74,6 +66,20 @@ std::vector<NodeId> RingOf(std::span<const NodesOfDomain> domains) {
   return ring;
 }
 
+// The same for each rack's nodes, if stripes go by racks.
+std::vector<NodeId> RingOf(std::span<const NodesOfDomain> domains, const Links& links) {
+  std::vector<NodeId> ring = RingOf(domains);
+  if (!links.map().policy.survive_rack) return ring;
+  std::vector<NodesOfDomain> racks;
+  for (const NodeId node : ring) {
+    const NodeId rack = links.SiteOf(node).rack;
+    auto found = std::ranges::find(racks, rack, &NodesOfDomain::first);
+    if (found == racks.end()) found = racks.insert(found, {rack, {}});
+    found->second.push_back(node);
+  }
+  return RingOf(racks);
+}
+
 // Where the fractional part of `turns` falls among `size` places.
 std::size_t PlaceOf(double turns, std::size_t size) {
   constexpr double kRoundingSlack = 1e-9;  // So that rank r of n is at place r of n.
@@ -94,15 +100,15 @@ Placer::Placer(io::Loop& loop, const Links& links, const Flow& flow)
 void Placer::OnNewMap() {
   const ClusterMap& map = links_.map();
   std::map<NodeId, std::vector<NodeId>> by_domain;
-  std::set<NodeId> members;
+  Spread members(map.policy.parity);
   for (std::size_t node = 0; node < map.nodes.size(); ++node) {
-    if (map.nodes[node].state != NodeState::kRemoved) members.insert(map.nodes[node].domain);
+    if (map.nodes[node].state != NodeState::kRemoved) members.Add(links_.SiteOf(node));
     if (TakesPuts(map.nodes[node].state)) by_domain[map.nodes[node].domain].push_back(node);
   }
   by_domain_.assign(by_domain.begin(), by_domain.end());
-  ring_ = RingOf(by_domain_);
+  ring_ = RingOf(by_domain_, links_);
   Shuffle();
-  domains_ = by_domain.size();
+  domains_ = CountDomains(links_, ring_, ring_.size(), [](NodeId) { return true; });
   spans_hosts_ = std::ranges::any_of(ring_, [&](NodeId node) {
     return map.nodes[node].data.host != map.nodes[ring_.front()].data.host;
   });
@@ -117,7 +123,7 @@ void Placer::Shuffle() {
     return std::pair(domain.first / kShuffledDomains,
                      HashOf(shuffle_ + lap, std::size_t{domain.first}));
   });
-  shuffled_ring_ = RingOf(by_domain_);
+  shuffled_ring_ = RingOf(by_domain_, links_);
 }
 
 void Placer::NoteFull(NodeId node) { full_until_[node] = loop_.Now() + kAvoidFullFor; }
@@ -143,7 +149,8 @@ Result<Striping> Placer::Plan(std::uint64_t bytes, const PutJob& job) const {
   const std::size_t unshunned = job.narrow ? 0 : columns([&](NodeId node) {
     return Reachable(node) && !Full(node) && !Avoided(node, job.use_shunned);
   });
-  const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
+  const std::size_t reserved_width =
+      std::max<std::size_t>(widest - DomainsInALoss(policy), policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
   Striping striping = Cut(bytes, width, unshunned);
   if (const std::size_t most = std::min(width, usable); job.cut_finely && most > striping.width()) {
@@ -239,17 +246,33 @@ Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::ui
   return {home, ring_.size(), start};
 }
 
-bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
-  const auto domain_of = [this](NodeId member) { return links_.DomainOf(member); };
-  const auto in_domain = std::ranges::count(stripe, domain_of(node), domain_of);
-  const bool last_of_three = stripe.size() == 3 && std::ranges::count(stripe, kNoNode) == 1;
-  return (in_domain == 0 || (doubles_up_ && last_of_three && in_domain == 1)) &&
-         TakesPuts(links_.map().nodes[node].state) && Reachable(node) && !Full(node);
+bool Placer::Fits(NodeId node, std::span<const NodeId> stripe, NodeId leaving) const {
+  const auto site_of = [&](NodeId member) {
+    return member == leaving ? Site{links_.DomainOf(member)} : links_.SiteOf(member);
+  };
+  return CompanyAt(links_.SiteOf(node), stripe, links_.map().policy.parity, site_of) ==
+         Company::kApart;
 }
 
-std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
+bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe, NodeId leaving) const {
+  const auto domain_of = [this](NodeId member) { return links_.DomainOf(member); };
+  const bool doubles = doubles_up_ && stripe.size() == 3 &&
+                       std::ranges::count(stripe, kNoNode) == 1 &&
+                       std::ranges::count(stripe, domain_of(node), domain_of) == 1;
+  return (doubles || Fits(node, stripe, leaving)) && TakesPuts(links_.map().nodes[node].state) &&
+         Reachable(node) && !Full(node);
+}
+
+bool Placer::IsBetterReplanned(NodeId node, const PutJob& job, const Striping& striping) const {
+  if (!links_.InDarkRack(node)) return false;
+  const Result<Striping> anew = Plan(striping.bytes, job);
+  return anew && anew->width() < striping.width();
+}
+
+std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe,
+                                   NodeId leaving) const {
   if (const NodeId first = route.first_choice;
-      first < links_.map().nodes.size() && CanJoin(first, stripe) && !Shunned(first)) {
+      first < links_.map().nodes.size() && CanJoin(first, stripe, leaving) && !Shunned(first)) {
     return first;
   }
   const std::size_t arc_size = std::min(route.arc_size, ring_.size());
@@ -259,7 +282,7 @@ std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> s
   for (std::size_t i = 0; i < (best ? arc_size : ring_.size()); ++i) {
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
     const NodeId node = NodeAlong(route, along);
-    if (!CanJoin(node, stripe)) continue;
+    if (!CanJoin(node, stripe, leaving)) continue;
     if (Avoided(node, route.evenly)) {
       last_resort = last_resort.value_or(node);
       continue;
@@ -278,11 +301,12 @@ std::vector<NodeId> Placer::Suspects() const {
 bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) <= Standing::kSilent; }
 
 bool Placer::Shunned(NodeId node) const {
-  return links_.map().nodes[node].ailment != Ailment::kNone;
+  return links_.map().nodes[node].ailment != Ailment::kNone || links_.InDarkRack(node);
 }
 
 bool Placer::Avoided(NodeId node, bool use_shunned) const {
-  return use_shunned ? links_.map().nodes[node].ailment == Ailment::kSilent : Shunned(node);
+  if (!use_shunned) return Shunned(node);
+  return links_.map().nodes[node].ailment == Ailment::kSilent || links_.InDarkRack(node);
 }
 
 bool Placer::Full(NodeId node) const {
@@ -291,8 +315,12 @@ bool Placer::Full(NodeId node) const {
 
 std::size_t Placer::StickyArcSize(bool heavy) const {
   if (ring_.size() <= kSmallRing) return ring_.size();
-  return std::min<std::size_t>(ring_.size(),
-                               max_data_ + links_.map().policy.parity + (heavy ? kSpareNodes : 1));
+  const StripePolicy& policy = links_.map().policy;
+  const std::size_t width = max_data_ + policy.parity;
+  // If a stripe needs every rack, only another node of the same one can stand in for a slow one.
+  const bool needs_all = policy.survive_rack && width == domains_;
+  const std::size_t spare = needs_all ? width / std::max(policy.parity, 1U) : kSpareNodes;
+  return std::min(ring_.size(), width + (heavy ? spare : 1));
 }
 
 }  // namespace sluice::transfer

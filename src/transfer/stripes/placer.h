@@ -10,8 +10,9 @@
 
 namespace sluice::transfer {
 
-// Nodes that take puts stand in a ring, with their failure domains interleaved. A put uses an arc
-// of the ring, and goes past the arc's end only to get around full, shunned and suspect nodes.
+// Nodes that take puts stand in a ring, with their failure domains and racks interleaved. A put
+// uses an arc of the ring, and goes past the arc's end only to get around full, shunned and suspect
+// nodes.
 //
 // For heavy puts each client shuffles the ring in its own way. Otherwise a node would share nearly
 // every stripe with the next one, whose one link would then set the pace of its repair. It does
@@ -35,17 +36,25 @@ class Placer {
   void NoteFull(NodeId node);
 
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
-  // way: they and shunned ones narrow a stripe by one fragment at most, since the ledger has
+  // way: they and shunned ones narrow a stripe by one host or rack at most, since the ledger has
   // reserved no more. Of the job it heeds only how that is to be striped.
   [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes, const PutJob& job = {}) const;
   // The nodes that the first stripes of such a put will choose from. None for a light put.
   [[nodiscard]] std::vector<NodeId> LikelyNodes(const PutJob& job, std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
   [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
-  // A usable node in a domain that `stripe` does not use: the first of the arc that is ready, or
-  // else the one that will be soonest. A shunned node only if there is no other.
-  [[nodiscard]] std::optional<NodeId> Pick(const Route& route,
-                                           std::span<const NodeId> stripe) const;
+  // Whether the node stands apart from those of `stripe`. One that is `leaving` the stripe makes
+  // way in its rack, but not on its host.
+  [[nodiscard]] bool Fits(NodeId node, std::span<const NodeId> stripe,
+                          NodeId leaving = kNoNode) const;
+  // A usable node that fits: the first of the arc that is ready, or else the one that will be
+  // soonest. A shunned node only if there is no other.
+  [[nodiscard]] std::optional<NodeId> Pick(const Route& route, std::span<const NodeId> stripe,
+                                           NodeId leaving = kNoNode) const;
+  // Whether the node that was picked is in a rack that seems lost, which a new try would do
+  // without.
+  [[nodiscard]] bool IsBetterReplanned(NodeId node, const PutJob& job,
+                                       const Striping& striping) const;
 
   // Nodes that would take puts, but for having failed us.
   [[nodiscard]] std::vector<NodeId> Suspects() const;
@@ -57,7 +66,7 @@ class Placer {
   [[nodiscard]] bool Shunned(NodeId node) const;
   [[nodiscard]] bool Avoided(NodeId node, bool use_shunned) const;
   [[nodiscard]] bool Full(NodeId node) const;
-  [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
+  [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe, NodeId leaving) const;
   // How wide a stripe so many domains can hold.
   [[nodiscard]] std::size_t Columns(std::size_t domains) const;
   [[nodiscard]] Striping Cut(std::uint64_t bytes, std::size_t width,

@@ -269,9 +269,8 @@ class PutTransfer final : public Job, public DivisiblePut {
     }
     const Links& links = context_.links;
     if (silent && links.StandingOf(*silent) == Standing::kSuspect) return silent;
-    const auto domain_of = [&](NodeId node) { return links.DomainOf(node); };
     for (const NodeId node : context_.placer.Suspects()) {
-      if (std::ranges::count(StripeOf(store.index), domain_of(node), domain_of) == 0) return node;
+      if (context_.placer.Fits(node, StripeOf(store.index))) return node;
     }
     return std::nullopt;
   }
@@ -280,7 +279,10 @@ class PutTransfer final : public Job, public DivisiblePut {
     try_->placement.nodes[store.index] = kNoNode;
     std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!node) node = SuspectFor(store, silent);
-    if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
+    if (!node || ++store.nodes_tried > kMaxNodesPerFragment ||
+        context_.placer.IsBetterReplanned(*node, job_, try_->placement.striping)) {
+      return Restart();
+    }
     SendTo(*node, store);
   }
 
@@ -306,7 +308,7 @@ class PutTransfer final : public Job, public DivisiblePut {
   void Move(Store& store) {
     const NodeId from = try_->placement.nodes[store.index];
     if (job_.use_shunned && context_.links.StandingOf(from) < Standing::kSilent) return;
-    const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index));
+    const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index), from);
     if (!to || !context_.links.Prompt(*to)) return;
     if (context_.links.StandingOf(from) == Standing::kGood && !context_.repeats.Spend()) return;
     store.Withdraw();

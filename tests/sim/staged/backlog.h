@@ -28,6 +28,8 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
     plan.flash_bytes = flash_bytes_;
     plan.policy.data = data_fragments_;
     plan.policy.parity = parity_;
+    plan.racks = racks_;
+    plan.policy.survive_rack = survive_rack_;
     plan.catalogs = catalogs_;
     plan.ledger_bytes = ledger_bytes_.value_or(plan.ledger_bytes);
     user_.reset();
@@ -196,6 +198,8 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   std::uint64_t flash_bytes_ = 8 * kMiB;
   std::uint32_t parity_ = 1;
   std::uint32_t nodes_per_host_ = 1;
+  std::vector<std::uint32_t> racks_;
+  bool survive_rack_ = false;
   node::CatalogLimits catalogs_;
   std::optional<std::uint64_t> ledger_bytes_;
   std::uint32_t data_fragments_ = 8;  // At most.

@@ -1,0 +1,91 @@
+# Surviving a rack
+
+**Problem.** Hosts fail together. On twelve hosts in four racks, at 80% of the model's link, 0.5.0 stalled for under 0.6 s at any
+fault that its parity covered. When one rack or two hosts went off for 15 s, it stalled for 11 to 17 s and lost all 16 waiting steps.
+The voters were the first five hosts, so one rack had the quorum. Giving a rack's nodes one `--host` worked, but four racks then
+allowed only 2+1, and two parities needed five.
+
+**Choice.** One count, in [spread.h](../src/base/spread.h): each host counts once, and a rack counts for no more hosts than may be lost.
+
+## Why one count is enough
+
+A covered fault is p hosts or one rack, and that is exactly a set whose count is at most p. So every rule that counted failure domains
+keeps its form and its argument:
+
+| Rule | With the count |
+|---|---|
+| A stripe's fragments stand apart | Its count is its width, so r racks hold p(r-1)+p, and a byte takes r/(r-1) |
+| An entry is on disk, or a catalog's page outlasts a reboot | The disks that have it count for more than p |
+| A salvage may go on | The disks that are missing count for at most p |
+| Room | A rack is p domains, and the reserve is for all of them |
+
+One place needed more. A salvage asks whether the disks that are left could have been passed over. With two racks alive, an entry may be on one
+host's disk, and that host's neighbours would still make its rack count. So each lost host takes one from its rack's part (`Spread::Without`).
+
+| Other design | Why not. None was built |
+|---|---|
+| Racks as the only domain, with no spare | Nothing can be rebuilt after a rack's loss, and two hosts need five racks |
+| As many parities as a rack has fragments, such as 9+3 | The same memory, in three times the messages, and new stored forms for parity above 2 |
+| Full-width puts that crowd a rack while one is down | The ledger would have to take a client's word that a rack is silent, and acknowledge puts that are not covered |
+
+So puts always narrow, which their reservation allows for, and only repair may crowd a rack. It does so only for a fragment that may be missing, never for
+a drain. A crowded fragment counts as misplaced only while the live racks could hold its stripe, or repair would sweep for ever. Those moves come after
+all others. Only a step that has had a move, or is older than a change of racks, can be crowded, so the status walks no other.
+
+A client that found each of a rack's hosts silent in turn would wait 150 ms for each. With two silent hosts it avoids the whole rack, and begins the put
+again in narrower stripes. Nor does it take silence in one rack for a sign of load, which would have made it wait 1 s.
+
+## Faults
+
+Each host is a network namespace with 1 Gbit/s. Eight ranks put 2 MiB each in lockstep, without pause, over 2 Gbit/s. A reader checks every byte, and 16 more steps
+wait. These are single runs, with ranks in Python, on a machine with a load of 80 to 110 on 32 cores.
+
+| Fault | Hosts | Stripes | Worst stall | Hosts covered after | Steps lost |
+|---|--:|---|--:|--:|--:|
+| The leader's rack is off for 15 s | 12; 24 | 3+1 | 0.29; 0.36 s | 5.6 s | 0 |
+| The same, for good | 12; 24 | 3+1 | 0.40; 0.32 s | 5.7 s | 0 |
+| The leader's rack is off for 15 s | 24 | 6+2 | 1.05 s, of a put that was 0.56 s old at the fault | 7.1 s | 0 |
+| The leader's host, for good | 12 | 3+1 | 0.43 s | 5.7 s | 0 |
+| Two hosts are off for 15 s | 24 | 16+2 | 0.24 s | 5.6 s | 0 |
+
+Racks were covered again by the end of each run in which the rack returned, and in the one that lost a single host.
+
+`bench/faults.py` does the same with `sluice bench`, whose reader shares the model's link. It also times a `sluice status` that begins at the fault.
+
+| Fault | Hosts | Stripes | Worst stall | Status | Steps lost |
+|---|--:|---|--:|--:|--:|
+| The leader's rack, for 15 s; for good | 12 | 3+1 | 0.31; 0.37 s | 0.58; 0.49 s | 0 |
+| The leader's rack, for 15 s | 24 | 6+2 | 0.43 s | 0.65 s | 0 |
+| Two hosts, for 15 s | 24 | 16+2 | 0.27 s | 0.65 s | 0 |
+| The same, with default settings | 24 | 8+1 | 0.20 s | 0.52 s | **3 of 16** |
+
+## The calm cost
+
+Median stalls in ms, of three runs on a quiet machine with 32 cores. `ocean`, `lockstep` and `tiny` are the workloads of `sluice bench`, over loopback.
+
+| Twelve nodes, 3+1 | Capped links | `ocean` | `lockstep` | `tiny` |
+|---|--:|--:|--:|--:|
+| No racks | 95.8 | 87.6 | 8.09 | 4.59 |
+| `--survive rack` | 95.7 | 89.6 | 8.02 | 4.60 |
+
+`ocean` was slower in all three pairs, by 0.6, 3.9 and 5.0%, and its runs differ by 9% among themselves. The run with racks always came second.
+
+## 16+2 is not the default
+
+On 19 hosts or more it takes the same memory as 8+1, and survives two hosts. It was to be the default if it cost under 5% of the stall.
+
+| 24 nodes | Capped, 4 MiB | 256 KiB | 16 KiB | `ocean` (p99) | `lockstep` (p99) | `tiny` (p99) | Protected after a host's loss |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 8+1 | 158.5 | 15.7 | 6.2 | 88.5 (96) | 9.58 (12.5) | 8.38 (10.5) | 5.29 s |
+| 16+2 | 158.7 | **17.9** | 6.1 | 91.3 (114) | 9.97 (14.5) | 8.67 (11.2) | 5.28 s |
+| 16+2, `--min-fragment 32KiB` | 159.0 | 16.1 | 6.3 | 91.1 (109) | **11.1** (15.2) | 8.63 (11.2) | |
+
+Large puts and repair cost nothing. But a put of 256 KiB is 4+2 where it was 4+1, which costs 14% on a full link. Half the fragment size mends that, and its
+messages then cost `lockstep` 16%. The slowest steps are 7 to 19% slower either way. The 16 KiB puts did not fill the link, and three copies for two would show if they did.
+So two hosts of 24 still cost steps with default settings. Measure again once small puts share their stripes, which removes the first cause.
+
+## Voters
+
+Named racks break ties between hosts. With no names, the fifths of the list of hosts stand in for racks: 0, 5, 10, 15 and 20 of 24. With `--survive rack` the racks are
+the voters' domains, so the rules for moving a vote hold for them unchanged. With two parities and only two racks alive, hosts are the domains again, since
+four votes would not outlast two hosts.
