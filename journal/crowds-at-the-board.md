@@ -26,3 +26,14 @@ empty seats, up to 64. A waiting client still looks twice a second, in case all 
 **No budget where there is no link.** While every node that a host has asked has answered from that same host, puts and gets have 256 MiB.
 Going by the first answers alone would be wrong where ranks share a host with one node of many, since that one answers first.
 Loopback may also lead into a tunnel, or be shaped. So a standing queue of 0.5 s ends the waiver for ten minutes. Repair and reads from flash keep their budgets.
+
+## What it gained
+
+Both together, in alternate runs of six steps on a virtual machine of 32 cores:
+
+| | GB/s | Median stall, ms | First stall, ms | Core-seconds |
+|---|---|---|---|---|
+| Before | 2.73, 3.02, 3.16 | 662, 623, 574 | 4,223, 3,971, 3,788 | 394, 243, 247 |
+| After | 3.02, 2.90, 3.56 | 606, 635, 525 | 1,212, 1,378, 1,155 | 213, 216, 186 |
+
+The first stall fell from 6.4 times the median to 2.2. The rates overlap, so no gain in rate is shown. The second build also had combined gets, which these readers are too large for.

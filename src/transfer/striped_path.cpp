@@ -1,10 +1,10 @@
+#include "transfer/combining/combined_gets.h"
 #include "transfer/jobs/transfer.h"
 #include "transfer/links/consultation.h"
 #include "transfer/links/second_opinion.h"
 #include "transfer/memory/converted.h"
 #include "transfer/memory/packed_copy.h"
 #include "transfer/stripes/encoder.h"
-#include "transfer/stripes/get.h"
 #include "transfer/stripes/put.h"
 #include "transfer/stripes/recover.h"
 
@@ -55,7 +55,7 @@ class StripedDataPath final : public DataPath {
   }
 
   std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
-    return StartGet(context_, std::move(job), std::move(done));
+    return gets_.Start(std::move(job), std::move(done));
   }
 
   std::unique_ptr<Transfer> Recover(RecoverJob job, Done<SharedBody> done) override {
@@ -64,6 +64,7 @@ class StripedDataPath final : public DataPath {
 
  private:
   Context context_;
+  CombinedGets gets_{context_};
   std::weak_ptr<const EncodedPut> encoded_ahead_;
 };
 

@@ -12,7 +12,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 7;
+constexpr int kLayoutVersion = 8;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -55,6 +55,7 @@ struct alignas(kCacheLineBytes) SharedSeat {
   Word stream;
   Word claimed;
   Word ring_at;
+  Word first;
   SharedInstant alive_at;
   std::array<std::atomic<std::uint32_t>, kMaxCards> on_cards;
 };
@@ -70,6 +71,7 @@ struct SharedQueue {
   alignas(kCacheLineBytes) SharedInstant rest_until;
   SharedDuration usual_wait;
   Word last_ticket;
+  Word moved;
   Word uses_cards;  // Until then there is only the first, and seats' `on_cards` are left alone.
   std::array<SharedCard, kMaxCards> cards;
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
@@ -194,6 +196,7 @@ bool Board::Update(const Seat& seat, const Claim& claim) {
     return false;
   }
   shared.generation.store(seat.generation, kRelaxed);
+  shared.first.store(seat.first ? 1 : 0, kRelaxed);
   shared.claimed.store(claim.bytes, kRelaxed);
   shared.alive_at.store(claim.alive_at, kRelaxed);
   if (queue.uses_cards.load(kRelaxed) == 0 && claim.on_cards != BytesByCard{}) queue.uses_cards = 1;
@@ -224,7 +227,7 @@ void Board::ReadQueue(Traffic traffic) {
       const std::uint64_t claimed = std::min(seat.claimed.load(kRelaxed), kMostBudgetBytes);
       queue_.push_back({seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed),
                         Within(kClaimLapse, alive_at, now) ? claimed : 0, seat.bytes.load(kRelaxed),
-                        seat.stream.load(kRelaxed), index});
+                        seat.stream.load(kRelaxed), index, seat.first.load(kRelaxed) != 0});
       bytes_by_stream_[queue_.back().stream] += queue_.back().bytes;
     }
   }
@@ -271,8 +274,9 @@ void Board::Allot(Traffic traffic) {
   for (Entry& entry : queue_) {
     if (entry.ticket < last_promoted) entry.generation = Generation{};
   }
-  std::ranges::sort(queue_, {},
-                    [](const Entry& entry) { return std::pair(entry.generation, entry.ticket); });
+  std::ranges::sort(queue_, {}, [](const Entry& entry) {
+    return std::tuple(!entry.first, entry.generation, entry.ticket);
+  });
   const Instant now = loop_.Now();
   const Instant rest_until = queue.rest_until;
   const bool resting = now < rest_until && Within(kSeatLapse, rest_until, now);
@@ -380,6 +384,12 @@ Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool sc
   if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
   return rest;
 }
+
+void Board::CountMoved(Traffic traffic, std::uint64_t bytes) {
+  memory_[traffic].moved.fetch_add(bytes, kRelaxed);
+}
+
+std::uint64_t Board::Moved(Traffic traffic) const { return memory_[traffic].moved.load(kRelaxed); }
 
 Duration Board::UsualWait(Traffic traffic) const {
   return std::clamp<Duration>(memory_[traffic].usual_wait.load(kRelaxed), 0s, kLongestUsualWait);

@@ -40,6 +40,7 @@ class Board {
     std::uint64_t stream = 0;  // nor for a stream that has much more in the queue than its own.
     std::uint64_t ticket = 0;
     std::size_t index = 0;
+    bool first = false;  // It has had its turn once, and goes before all that have not.
   };
   struct Claim {
     std::uint64_t bytes = 0;    // Kept from those behind.
@@ -82,6 +83,9 @@ class Board {
   // due.
   Duration Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce,
                  std::uint8_t card = 0);
+  // The host's count of the bytes that have been answered. It wraps.
+  void CountMoved(Traffic traffic, std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t Moved(Traffic traffic) const;
   // How long the slower of the host's last requests took.
   [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 
@@ -103,6 +107,7 @@ class Board {
     std::uint64_t bytes = 0;
     std::uint64_t stream = 0;
     std::uint32_t index = 0;
+    bool first = false;
   };
   // Transfers that are alike in their own bytes and in their streams', to a power of two.
   struct SizeClass {

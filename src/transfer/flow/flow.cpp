@@ -75,6 +75,9 @@ void Flow::Seat(Job& job) {
   job.group_.lacks_seats = !job.seat_;
   if (!job.seat_) return LookForSeatLater();
   RenewLater();
+  job.seat_->first = job.goes_first_;
+  job.seated_at_ = loop_.Now();
+  job.moved_before_ = board_->Moved(job.traffic_);
   ++job.group_.seats;
   Publish(job, false);  // At once, or those who arrive next would pass it.
 }
@@ -276,20 +279,15 @@ void Job::Wake() {
   flow_.Schedule(group_);
 }
 
-void Job::Expect(std::uint64_t bytes) {
-  left_bytes_ = bytes;
-  moved_at_ = flow_.loop_.Now();
-  if (bytes == 0) return Sleep();
-  group_.lacks_seats |= !seat_ && &group_ != &flow_.unseated_;
-  Wake();
+void Job::GoFirst() {
+  goes_first_ = true;
+  if (seat_) seat_->first = true;
 }
 
-std::uint64_t Job::HostBytesIn(Duration span) const {
-  if (!seat_) return 0;
-  const std::uint64_t budget = StepBytes();
-  const Duration round =
-      std::max(TargetFor(budget, group_.path), flow_.board_->UsualWait(traffic_));
-  return budget * (span / 1us) / (round / 1us);
+double Job::HostBytesIn(Duration span) const {
+  const std::chrono::duration<double> waited = flow_.loop_.Now() - seated_at_;
+  if (!seat_ || waited <= 0s) return 0;
+  return static_cast<double>(flow_.board_->Moved(traffic_) - moved_before_) * (span / waited);
 }
 
 Job::InFlight Job::Take(std::uint64_t bytes) {
@@ -318,6 +316,7 @@ void Job::NoteMoved() {
 
 std::optional<Delay> Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
   if (Succeeded(answer)) NoteMoved();
+  if (seat_ && Succeeded(answer)) flow_.board_->CountMoved(traffic_, bytes);
   if (!seat_ || !answer) return std::nullopt;
   if (answer->from_this_host) flow_.board_->NoteOnThisHost(node);
   std::optional<Delay> delay = flow_.board_->NoteAnswered(traffic_, node, *answer);

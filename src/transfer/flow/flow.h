@@ -121,13 +121,14 @@ class Job : public Transfer {
   // About as many as it moves in all.
   [[nodiscard]] std::uint64_t total_bytes() const { return total_bytes_; }
 
-  // It has so many left to move after all. With none it sleeps, and keeps its place in the queue
-  // while this is repeated.
-  void Expect(std::uint64_t bytes);
+  // It has so many left to move after all.
+  void Expect(std::uint64_t bytes) { left_bytes_ = bytes; }
+  // For a new job that takes up one whose turn had come.
+  void GoFirst();
   // The most that one Step should take.
   [[nodiscard]] std::uint64_t StepBytes() const;
-  // About as many as its host moves in that time. 0 if it has no seat.
-  [[nodiscard]] std::uint64_t HostBytesIn(Duration span) const;
+  // As many as its host moves in that time, at the pace kept since it sat down. 0 with no seat.
+  [[nodiscard]] double HostBytesIn(Duration span) const;
 
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
@@ -197,6 +198,9 @@ class Job : public Transfer {
   Instant began_at_;
   Instant moved_at_;
   Deference deference_ = Deference::kNone;
+  Instant seated_at_;
+  std::uint64_t moved_before_ = 0;  // The host's count then.
+  bool goes_first_ = false;
   bool awake_ = false;
   bool prepared_ = false;
   bool shares_ = false;

@@ -9,9 +9,8 @@
 #include "transfer/stripes/rebuild.h"
 
 namespace sluice::transfer {
-namespace {
 
-Status CheckJob(const GetJob& job) {
+Status CheckGet(const GetJob& job) {
   for (const Placement& placement : job.puts) {
     if (Status status = CheckPlacement(placement); !status) return status;
   }
@@ -25,20 +24,22 @@ Status CheckJob(const GetJob& job) {
   return {};
 }
 
-// A get from many puts loads its host's link by its packets, and must queue however small it is.
 std::uint64_t BytesToFetch(const GetJob& job) {
   constexpr std::uint64_t kLeastBytesPerPut = 8 * kKiB;
   return std::max(job.bytes(), job.puts.size() * kLeastBytesPerPut);
 }
 
+namespace {
+
 class GetTransfer final : public Job {
  public:
-  GetTransfer(Context& context, GetJob job, DataPath::Done<void> done)
-      : Job(context.flow, job.on_flash ? Traffic::kFlashGets : Traffic::kGets, job.generation,
-            BytesToFetch(job), job.errand),
+  GetTransfer(Context& context, SharedGetJob job, DataPath::Done<void> done, OnTurn on_turn)
+      : Job(context.flow, job->on_flash ? Traffic::kFlashGets : Traffic::kGets, job->generation,
+            BytesToFetch(*job), job->errand),
         context_(context),
         job_(std::move(job)),
         done_(std::move(done)),
+        on_turn_(std::move(on_turn)),
         random_(context.loop.Random()) {}
 
  private:
@@ -66,8 +67,10 @@ class GetTransfer final : public Job {
 
   void Step() override {
     if (!plan_) {
-      if (Status status = CheckJob(job_); !status) return Finish(std::move(status));
-      plan_.emplace(job_, random_);
+      if (on_turn_) job_ = on_turn_();
+      if (!job_) return Sleep();
+      if (Status status = CheckGet(*job_); !status) return Finish(std::move(status));
+      plan_.emplace(*job_, random_);
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
@@ -105,7 +108,7 @@ class GetTransfer final : public Job {
       std::uint64_t bytes = 0;
       for (const FragmentRead& read : joint->reads) bytes += read.GatheringCost();
       joint->in_flight = Take(bytes);
-      joint->call.emplace(context_, *this, node, JointSelection(job_.generation, joint->reads),
+      joint->call.emplace(context_, *this, node, JointSelection(job_->generation, joint->reads),
                           [this, joint](const Answer& answer, ByteView selection) {
                             if (!Succeeded(answer)) return Unjoin(joint);
                             CopyFromJoint(joint->reads, selection);
@@ -126,7 +129,7 @@ class GetTransfer final : public Job {
   [[nodiscard]] std::optional<std::uint32_t> ChooseCopy(const FragmentRead& wanted) const {
     const std::uint32_t copies = wanted.copies();
     // On flash all readers agree on one, so that only that is fetched.
-    const std::uint64_t first = job_.on_flash ? 0 : random_ % copies;
+    const std::uint64_t first = job_->on_flash ? 0 : random_ % copies;
     for (std::uint32_t i = 0; i < copies; ++i) {
       const std::uint32_t copy = wanted.fragment / copies * copies + (first + i) % copies;
       if (context_.links.StandingOf(wanted.placement->nodes[copy]) == Standing::kGood) return copy;
@@ -140,7 +143,7 @@ class GetTransfer final : public Job {
     wanted.fragment = copy.value_or(wanted.fragment);
     const NodeId node = wanted.placement->nodes[wanted.fragment];
     if (!copy && !WorthTrying(node)) return QueueRebuild(read);
-    const FragmentId id{job_.generation, wanted.placement->put, wanted.fragment};
+    const FragmentId id{job_->generation, wanted.placement->put, wanted.fragment};
     read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
       read->in_flight = Take(wanted.GatheringCost());
@@ -211,8 +214,8 @@ class GetTransfer final : public Job {
 
   // Repair may be over long before a get has its turn.
   bool FollowMove(Read& read) const {
-    if (!job_.whereabouts || read.moved) return false;
-    auto now = job_.whereabouts->Of(read.planned->put);
+    if (!job_->whereabouts || read.moved) return false;
+    auto now = job_->whereabouts->Of(read.planned->put);
     const std::uint32_t fragment = read.wanted.fragment;
     if (!now || now->striping != read.planned->striping || now->lengths != read.planned->lengths ||
         now->nodes[fragment] == read.planned->nodes[fragment]) {
@@ -243,10 +246,10 @@ class GetTransfer final : public Job {
       read->scratch = context_.scratch.Take(wanted.fetched_bytes());
       hull = read->scratch.bytes;
     }
-    read->rebuild = std::make_unique<Rebuild>(context_, *this, job_.generation, *wanted.placement,
+    read->rebuild = std::make_unique<Rebuild>(context_, *this, job_->generation, *wanted.placement,
                                               wanted.fragment, wanted.fetched_offset(), hull);
     read->in_flight = Take(read->rebuild->cost());
-    if (job_.on_absent) read->rebuild->on_absent = [this] { context_.loop.Post(job_.on_absent); };
+    if (job_->on_absent) read->rebuild->on_absent = [this] { context_.loop.Post(job_->on_absent); };
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
       if (!status) return Finish(std::move(status));
@@ -284,8 +287,9 @@ class GetTransfer final : public Job {
   }
 
   Context& context_;
-  GetJob job_;
+  SharedGetJob job_;
   DataPath::Done<void> done_;
+  OnTurn on_turn_;
   std::uint64_t random_;
   std::optional<ReadBundles> plan_;
   Joints joints_;
@@ -298,8 +302,10 @@ class GetTransfer final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Transfer> StartGet(Context& context, GetJob job, DataPath::Done<void> done) {
-  return std::make_unique<GetTransfer>(context, std::move(job), std::move(done));
+std::unique_ptr<Job> StartGet(Context& context, SharedGetJob job, DataPath::Done<void> done,
+                              OnTurn on_turn) {
+  return std::make_unique<GetTransfer>(context, std::move(job), std::move(done),
+                                       std::move(on_turn));
 }
 
 }  // namespace sluice::transfer

@@ -5,7 +5,17 @@
 
 namespace sluice::transfer {
 
-[[nodiscard]] std::unique_ptr<Transfer> StartGet(Context& context, GetJob job,
-                                                 DataPath::Done<void> done);
+using SharedGetJob = std::shared_ptr<const GetJob>;
+// Is asked, when a get's turn has come, which job to run in its place. After null, the get does
+// nothing more. It destroys no transfer.
+using OnTurn = std::function<SharedGetJob()>;
+
+[[nodiscard]] std::unique_ptr<Job> StartGet(Context& context, SharedGetJob job,
+                                            DataPath::Done<void> done, OnTurn on_turn = {});
+
+// A get that fails this does so when its turn comes.
+[[nodiscard]] Status CheckGet(const GetJob& job);
+// A get from many puts loads its host's link by its packets, and must queue however small it is.
+[[nodiscard]] std::uint64_t BytesToFetch(const GetJob& job);
 
 }  // namespace sluice::transfer

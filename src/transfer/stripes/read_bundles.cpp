@@ -10,8 +10,8 @@ namespace {
 
 // A reply of this size fills its packets alone.
 constexpr std::uint64_t kLargeReadBytes = 128 * kKiB;
-// About forty for each node of the arc that neighbouring ranks put to.
-constexpr std::size_t kLookahead = 512;
+// Enough for a request of many thin reads to each of dozens of nodes.
+constexpr std::size_t kLookahead = 2048;
 // So that a large budget still draws on many nodes at once.
 constexpr std::uint64_t kMostBundleBytes = kMiB;
 // Bounds the number of requests in a bundle.

@@ -46,4 +46,13 @@ std::unique_ptr<io::Neighbours> Neighbourhoods::Meet(Site site, std::string_view
   return std::make_unique<Member>(scheduler_, site.strand, std::move(shared), std::move(on_ring));
 }
 
+std::vector<ByteSpan> Neighbourhoods::MemoriesNamed(std::string_view part) const {
+  std::vector<ByteSpan> memories;
+  for (const auto& [key, known] : by_host_and_name_) {
+    const std::shared_ptr<Shared> shared = known.lock();
+    if (shared && key.second.find(part) != std::string::npos) memories.emplace_back(shared->memory);
+  }
+  return memories;
+}
+
 }  // namespace sluice::sim

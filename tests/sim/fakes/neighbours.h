@@ -16,6 +16,9 @@ class Neighbourhoods {
   std::unique_ptr<io::Neighbours> Meet(Site site, std::string_view name, std::size_t bytes,
                                        io::Task on_ring);
 
+  // The memory of each meeting whose name has that in it.
+  [[nodiscard]] std::vector<ByteSpan> MemoriesNamed(std::string_view part) const;
+
  private:
   struct Shared;
   class Member;

@@ -82,6 +82,7 @@ class World : public Scheduler {
   void PowerOff(const std::string& host);
 
   Network& network() { return network_; }
+  Neighbourhoods& neighbourhoods() { return neighbourhoods_; }
 
   // A posted task waits for up to this long, which shuffles the order between loops.
   void SetPostJitter(Duration jitter) { post_jitter_ = jitter; }

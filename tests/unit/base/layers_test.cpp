@@ -42,7 +42,7 @@ TEST(Layers, NoFileOfTheCoreIncludesAHigherOne) {
 }
 
 TEST(Layers, NoFileOfTheDataPathIncludesAHigherOne) {
-  ExpectLayers("transfer", {"jobs", "memory", "flow", "links", "stripes"});
+  ExpectLayers("transfer", {"jobs", "memory", "flow", "links", "stripes", "combining"});
 }
 
 TEST(Layers, NoFileOfTheClientIncludesAHigherOne) {

@@ -1,0 +1,59 @@
+// Gets in a form that another process can carry out, and several of them as one.
+#pragma once
+
+#include "io/aligned_buffer.h"
+#include "transfer/jobs/transfer.h"
+
+namespace sluice::transfer {
+
+// The bytes that a get wants, in the order of its parts. A put's bytes never change, so whoever
+// fetches them gets the same.
+struct Order {
+  struct Run {
+    std::uint32_t put = 0;  // In `puts`.
+    std::uint64_t offset = 0;
+    std::uint32_t bytes = 0;
+  };
+  Generation generation{};
+  std::vector<Placement> puts;
+  std::vector<Run> runs;
+};
+
+// The job's bytes, or more if it has so many runs or fragments that those cost a carrier more.
+// These three are for a job that has been checked.
+[[nodiscard]] std::uint64_t WeightOf(const GetJob& job);
+[[nodiscard]] Order OrderOf(const GetJob& job);
+// Copies the order's bytes to the job's targets.
+void Deliver(ByteView bytes, const GetJob& job);
+
+// Runs that touch or overlap are fetched as one, and the nodes never hear of their pieces.
+class MergedOrders {
+ public:
+  // They are of one generation.
+  explicit MergedOrders(std::vector<Order> orders);
+
+  // It fills this object's memory.
+  [[nodiscard]] GetJob TakeJob() { return std::move(job_); }
+  [[nodiscard]] std::uint64_t BytesOf(std::size_t order) const;
+  // Once the job has succeeded.
+  void Gather(std::size_t order, ByteSpan into) const;
+
+ private:
+  struct Piece {
+    std::uint64_t at = 0;  // In the image.
+    std::uint32_t bytes = 0;
+  };
+  struct Range;
+
+  [[nodiscard]] std::span<const Piece> PiecesOf(std::size_t order) const;
+  // For one put's ranges. Gives each its place in the image.
+  void AddParts(std::uint32_t put, std::span<Range> ranges);
+
+  GetJob job_;
+  std::vector<Piece> pieces_;        // One for each run.
+  std::vector<std::size_t> firsts_;  // Each order's first piece, and then their number.
+  std::uint64_t image_bytes_ = 0;
+  std::optional<io::AlignedBuffer> image_;
+};
+
+}  // namespace sluice::transfer
