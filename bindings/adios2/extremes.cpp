@@ -64,6 +64,15 @@ Range RangeOfStatistics(const ArraySpec& array, DType dtype, const Statistics& f
 }
 
 // The nodes do not know that type.
+Range RangeOfText(const OpenStep& step, const ArraySpec& array, const std::optional<Box>& part,
+                  const Patience& patience) {
+  const Box box = part.value_or(Box{Dims(array.shape.size()), array.shape});
+  Bytes values(ElementsIn(box.count));
+  const std::array all{Target{array.name, box, DType::kText, values.data()}};
+  Must(Patiently(patience, [&](Timeout each) { return step.Get(all, each); }));
+  return RangeOf(adios2::GetType<std::uint8_t>(), values.data(), {.run_bytes = values.size()});
+}
+
 Range RangeOfLongDoubles(const OpenStep& step, const ArraySpec& array,
                          const std::optional<Box>& part, const Patience& patience) {
   const std::string type = adios2::GetType<long double>();
@@ -127,7 +136,8 @@ std::vector<Range> ReadRanges(const OpenStep& step, std::span<const Region> regi
   for (const Variable& variable : variables) known[variable.name].second = DTypeFor(variable.type);
   std::vector<Region> plain;
   const auto is_plain = [&](const Region& region) {
-    return !IsComplex(known[region.array].second);
+    const auto [array, dtype] = known[region.array];
+    return !IsComplex(dtype) && array->dtype != DType::kText;
   };
   std::ranges::copy_if(regions, std::back_inserter(plain), is_plain);
   const std::vector<Statistics> found =
@@ -135,8 +145,9 @@ std::vector<Range> ReadRanges(const OpenStep& step, std::span<const Region> regi
   std::vector<Range> ranges;
   for (auto next = found.begin(); const Region& region : regions) {
     const auto [array, dtype] = known[region.array];
+    const auto by_reading = array->dtype == DType::kText ? RangeOfText : RangeOfLongDoubles;
     ranges.push_back(is_plain(region) ? RangeOfStatistics(*array, dtype, *next++)
-                                      : RangeOfLongDoubles(step, *array, region.box, patience));
+                                      : by_reading(step, *array, region.box, patience));
   }
   return ranges;
 }
