@@ -15,6 +15,7 @@ class DeepBacklog : public FlowTest {
   // Attributes stand in for most of the ranks, whose puts would take long.
   [[nodiscard]] Declaration DeclarationOf(Step step) const {
     Declaration declaration = spec_.declaration();
+    declaration.arrays.push_back({.name = "crs", .shape = {}, .fixed = true});
     declaration.attributes = {Attribute::Of("history", std::vector<std::uint64_t>(8000, step))};
     return declaration;
   }
@@ -30,7 +31,7 @@ class DeepBacklog : public FlowTest {
   }
   void ExpectWhole(Flow& flow, Step step) const {
     const OpenStep open = Must(flow.reader().Open(step, kPatience));
-    EXPECT_TRUE(open.declaration().attributes == DeclarationOf(step).attributes) << step;
+    EXPECT_TRUE(open.declaration() == DeclarationOf(step)) << step;
     EXPECT_TRUE(Ok(flow.Get(open))) << step;
     Must(open.Release(kPatience));
   }

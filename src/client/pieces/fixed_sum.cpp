@@ -18,44 +18,38 @@ constexpr std::uint64_t Mixed(std::uint64_t bits) {
   return bits ^ bits >> 31U;
 }
 
-// The places of a selection's elements in their array, in the selection's order.
-class Places {
- public:
-  explicit Places(const geometry::Selection& selection)
-      : axes_(selection.axes), at_(axes_.size()) {}
-
-  std::uint64_t Next() {
-    if (axes_.empty()) return 0;
-    if (at_.back() == 0) FindRow();
-    const std::uint64_t place = row_ + axes_.back().indices[at_.back()];
-    for (std::size_t axis = axes_.size(); axis-- > 0 && ++at_[axis] == axes_[axis].indices.count;)
-      at_[axis] = 0;
-    return place;
+// The place in its array of index 0 of the selection's row of that number.
+std::uint64_t PlaceOfRow(const geometry::Selection& selection, std::uint64_t row) {
+  const auto& axes = selection.axes;
+  std::uint64_t place = 0;
+  std::uint64_t stride = 1;
+  for (std::size_t axis = axes.size(); axis > 1; --axis) {
+    const geometry::Choice& indices = axes[axis - 2].indices;
+    stride *= axes[axis - 1].extent;
+    place += stride * indices[row % indices.count];
+    row /= indices.count;
   }
+  return place;
+}
 
- private:
-  void FindRow() {
-    row_ = 0;
-    for (std::size_t axis = 0; axis + 1 < axes_.size(); ++axis)
-      row_ = (row_ + axes_[axis].indices[at_[axis]]) * axes_[axis + 1].extent;
-  }
-
-  decltype(geometry::Selection::axes) axes_;
-  std::vector<std::uint64_t> at_;
-  std::uint64_t row_ = 0;
-};
-
+// `values` are those of `columns` from `first` on.
 template <std::size_t kBytes>
-std::uint64_t SumOf(ByteView values, ByteView fill, std::uint64_t key, Places& places) {
+std::uint64_t SumOf(ByteView values, ByteView fill, std::uint64_t key,
+                    const geometry::Choice& columns, std::uint64_t first) {
+  using Words = std::array<std::uint64_t, (kBytes + 7) / 8>;
+  const auto load = [](const std::byte* element) {
+    Words words{};
+    std::memcpy(words.data(), element, kBytes);
+    return words;
+  };
+  const bool has_fill = !fill.empty();
+  const Words hole = has_fill ? load(fill.data()) : Words{};
   std::uint64_t sum = 0;
-  for (std::size_t at = 0; at < values.size(); at += kBytes) {
-    const std::uint64_t place = places.Next();
-    if (!fill.empty() && std::memcmp(&values[at], fill.data(), kBytes) == 0) continue;
-    std::array<std::uint64_t, (kBytes + 7) / 8> words{};
-    std::memcpy(words.data(), &values[at], kBytes);
-    std::uint64_t hash = Mixed(key + place);
+  for (std::size_t at = 0; at < values.size() / kBytes; ++at) {
+    const Words words = load(&values[at * kBytes]);
+    std::uint64_t hash = Mixed(key + columns[first + at]);
     for (const std::uint64_t word : words) hash = Mixed(hash ^ word);
-    sum += hash;
+    sum += has_fill && words.front() == hole.front() && words.back() == hole.back() ? 0 : hash;
   }
   return sum;
 }
@@ -70,13 +64,22 @@ std::uint64_t FixedSumOf(const Source& piece, const ArraySpec& array) {
       StoredPart(piece, array, PatternOf(selection.spreads(), SizeOf(piece.dtype)));
   const std::uint64_t key = DigestOf(std::as_bytes(std::span(array.name))).low;
   const std::uint64_t bytes = selection.elements() * element_bytes;
-  Places places(selection);
+  const geometry::Choice columns =
+      selection.axes.empty() ? geometry::Choice{0, 1} : selection.axes.back().indices;
+  const auto sum_of = kBySize.at(std::countr_zero(element_bytes));
   Bytes chunk;
   std::uint64_t sum = 0;
   for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, bytes - done));
     part.Gather(done, chunk);
-    sum += kBySize.at(std::countr_zero(element_bytes))(chunk, array.fill, key, places);
+    for (std::size_t at = 0; at < chunk.size();) {
+      const std::uint64_t element = (done + at) / element_bytes;
+      const std::uint64_t first = element % columns.count;
+      const std::size_t run = std::min((columns.count - first) * element_bytes, chunk.size() - at);
+      sum += sum_of(ByteView(chunk).subspan(at, run), array.fill,
+                    key + PlaceOfRow(selection, element / columns.count), columns, first);
+      at += run;
+    }
   }
   return sum;
 }

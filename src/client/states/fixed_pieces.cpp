@@ -1,6 +1,7 @@
 #include "client/states/fixed_pieces.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 #include <set>
 
@@ -28,6 +29,12 @@ std::shared_ptr<FixedPieces::Kept> CopyOf(const Source& piece, std::uint64_t sum
                  .axis = piece.axis};
   kept->sum = sum;
   return kept;
+}
+
+// It spares the hash for a model that gives its grid with every step.
+bool HasSameBytes(const Source& piece, const FixedPieces::Kept& kept) {
+  return !piece.list && piece.strides.empty() && piece.dtype == kept.piece.dtype &&
+         std::memcmp(piece.data, kept.values.data(), kept.values.size()) == 0;
 }
 
 bool WasGiven(const FixedPieces::Kept& kept, Step step) {
@@ -59,10 +66,11 @@ Result<FixedPieces::Load> FixedPieces::Complete(const Schema& schema, Step step,
   for (const auto& [number, piece] : *checked) {
     const ArraySpec& array = schema.declaration().arrays[number];
     if (!array.fixed) continue;
-    const std::uint64_t sum = FixedSumOf(*piece, array);
+    std::shared_ptr<Kept> kept = Find(*piece);
+    const bool repeats = kept && kept->declared == schema.digest() && HasSameBytes(*piece, *kept);
+    const std::uint64_t sum = repeats ? kept->sum : FixedSumOf(*piece, array);
     if (!array.shared) load.sum += sum;
     if (!keeps_) continue;
-    std::shared_ptr<Kept> kept = Find(*piece);
     if (kept && kept->sum != sum && kept->saved) {
       return Fail(Code::kConflict,
                   "array {} is fixed, and this writer has put other values in {}: rewind to "
@@ -70,6 +78,7 @@ Result<FixedPieces::Load> FixedPieces::Complete(const Schema& schema, Step step,
                   Quoted(array.name), geometry::Describe(piece->box));
     }
     if (!kept || kept->sum != sum) kept = fresh.emplace_back(CopyOf(*piece, sum));
+    kept->declared = schema.digest();
     load.given.push_back(std::move(kept));
   }
   for (const std::shared_ptr<Kept>& kept : fresh) Keep(step, kept, load);

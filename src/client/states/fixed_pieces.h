@@ -17,6 +17,7 @@ class FixedPieces {
     Source piece;  // It points to `values`.
     Bytes values;
     std::uint64_t sum = 0;
+    Digest declared{};           // With which it was last given.
     bool saved = false;          // A put of it has succeeded.
     std::vector<Step> given_to;  // The last steps that had it in a put before their seal.
   };

@@ -147,7 +147,7 @@ std::uint64_t MaxRequestItems(const Overview& state) {
 
 std::uint64_t MetadataOf(const Declaration& declaration) {
   std::uint64_t heap =
-      Vector(declaration.arrays.size(), 184) + Vector(declaration.consumers.size(), 40);
+      Vector(declaration.arrays.size(), 192) + Vector(declaration.consumers.size(), 40);
   for (const ArraySpec& array : declaration.arrays) {
     heap += HeapOf(array.name) + Vector(array.shape.size(), 8) + Block(array.fill.size()) +
             Vector(array.dims.size(), 32) + HeapOf(array.units) + HeapOf(array.attributes);

@@ -23,6 +23,7 @@ std::optional<FixedArrays> FixedOf(const StagedStep& staged, const Commit& seal,
     out.Write(array.shape);
     out.Write(array.fill);
     out.Write(array.shared);
+    out.Write(array.keep_bits);
     fixed.forms += DigestOf(form).low;
     for (const SharedValues* values : {&staged.contents.shared, &seal.shared}) {
       const auto value = values->find(number);
@@ -53,7 +54,8 @@ Result<std::optional<FixedArrays>> FixedAfter(const Stream& stream, const Staged
   if (own->epoch != known->epoch || own == known) return own;
   if (own->forms != known->forms) {
     return Fail(Code::kConflict,
-                "{} declares other fixed arrays than the stream has, by name, type, shape or fill "
+                "{} declares other fixed arrays than the stream has, by name, type, shape, "
+                "precision or fill "
                 "value: rewind to change them",
                 staged.Name());
   }
