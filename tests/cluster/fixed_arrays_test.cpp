@@ -7,15 +7,15 @@
 namespace sluice::test {
 namespace {
 
-constexpr std::uint64_t kRows = 12;
-constexpr double kLand = -1;
+constexpr std::uint64_t kGridRows = 12;
+constexpr double kDryCell = -1;
 
 // A grid, a fixed number that all ranks put, and a field. Narrow ones travel as parcels.
 Declaration GridStep(Rank ranks, std::uint64_t columns) {
   return {{{.name = "grid",
             .dtype = DType::kFloat64,
-            .shape = {kRows, columns},
-            .fill = FillValue(kLand),
+            .shape = {kGridRows, columns},
+            .fill = FillValue(kDryCell),
             .fixed = true},
            {.name = "depth", .dtype = DType::kFloat64, .shape = {}, .shared = true, .fixed = true},
            {.name = "field", .dtype = DType::kFloat64, .shape = {ranks}}},
@@ -26,7 +26,7 @@ Declaration GridStep(Rank ranks, std::uint64_t columns) {
 
 // Its last row is land.
 std::vector<double> GridOf(double edition, std::uint64_t columns) {
-  std::vector<double> grid(kRows * columns, kLand);
+  std::vector<double> grid(kGridRows * columns, kDryCell);
   std::iota(grid.begin(), grid.end() - static_cast<std::ptrdiff_t>(columns), edition);
   return grid;
 }
@@ -56,14 +56,15 @@ class FixedArrays : public FlowTest {
   // The rank's rows of the grid, as boxes, as a list of rows or as a list of cells.
   std::vector<Source> PartOf(const std::vector<double>& grid, Rank rank, bool leaves_land) {
     std::vector<Source> pieces;
-    std::vector<std::int64_t> listed(way_ == 1 ? kRows : grid.size(), IndexList::kSkip);
-    for (std::uint64_t row = rank; row < kRows - (leaves_land ? 1 : 0); row += writers_.size()) {
+    std::vector<std::int64_t> listed(way_ == 1 ? kGridRows : grid.size(), IndexList::kSkip);
+    for (std::uint64_t row = rank; row < kGridRows - (leaves_land ? 1 : 0);
+         row += writers_.size()) {
       pieces.push_back({"grid", {{row, 0}, {1, columns_}}, DType::kFloat64, &grid[row * columns_]});
-      const std::uint64_t width = listed.size() / kRows;
+      const std::uint64_t width = listed.size() / kGridRows;
       std::iota(&listed[row * width], &listed[row * width] + width, row * width);
     }
     if (way_ == 0) return pieces;
-    const Box box = way_ == 1 ? Box{{0, 0}, {kRows, columns_}} : Box{{0}, {grid.size()}};
+    const Box box = way_ == 1 ? Box{{0, 0}, {kGridRows, columns_}} : Box{{0}, {grid.size()}};
     return {{"grid", box, DType::kFloat64, grid.data(), {}, Must(IndexList::Of(listed, way_))}};
   }
 
@@ -80,12 +81,20 @@ class FixedArrays : public FlowTest {
         pieces = PartOf(grid, rank, /*leaves_land=*/(way_ + columns_) % 2 == 0);
         pieces.push_back({"depth", {}, DType::kFloat64, &depth});
       }
+      const Source field{"field", {{rank}, {1}}, DType::kFloat64, &value};
+      if (drafts_ && Below(2) == 0) {
+        const Draft draft = writer.Begin(step, declaration);
+        pieces.push_back(field);
+        for (const Source& piece : pieces) Must(draft.Add({&piece, 1}));
+        Must(draft.Seal(kPatience));
+        continue;
+      }
       if (Below(2) == 0) {
         Status put = writer.Put(step, declaration, std::exchange(pieces, {}), {false, kPatience});
         if (!put) return put;
         std::ranges::fill(grid, 0);
       }
-      pieces.push_back({"field", {{rank}, {1}}, DType::kFloat64, &value});
+      pieces.push_back(field);
       const PutOptions options{true, kPatience, Below(2) * kMiB};
       const auto seal = [&] {
         return rank > 0 && Below(2) == 0
@@ -93,17 +102,17 @@ class FixedArrays : public FlowTest {
                    : writer.StartPut(step, declaration, pieces, options).Wait();
       };
       if (Status sealed = seal(); !sealed) return sealed;
-      if (Below(3) == 0) EXPECT_TRUE(seal()) << "a repeat";
+      if (Below(3) == 0) Must(seal());
     }
     return {};
   }
 
   void ExpectGrid(Step step, double edition) {
     const OpenStep open = Must(Must(client_->OpenObserver(stream_)).Open(step, kPatience));
-    std::vector<double> grid(kRows * columns_);
+    std::vector<double> grid(kGridRows * columns_);
     double depth = 0;
     const std::vector<Target> pieces{
-        {"grid", {{0, 0}, {kRows, columns_}}, DType::kFloat64, grid.data()},
+        {"grid", {{0, 0}, {kGridRows, columns_}}, DType::kFloat64, grid.data()},
         {"depth", {}, DType::kFloat64, &depth}};
     Must(open.Get(pieces, kPatience));
     EXPECT_TRUE(grid == GridOf(edition, columns_)) << "step " << step;
@@ -122,9 +131,11 @@ class FixedArrays : public FlowTest {
   std::mt19937 random_;
   std::uint64_t columns_ = 0;
   std::uint32_t way_ = 0;
+  bool drafts_ = false;
 };
 
 TEST_F(FixedArrays, EveryStepHasThoseOfItsAttemptHoweverTheyAreCut) {
+  drafts_ = true;
   for (std::uint32_t seed = 0; seed < 6; ++seed) {
     SCOPED_TRACE(seed);
     Begin(seed);
@@ -170,7 +181,7 @@ TEST_F(FixedArrays, ARefusedPutLeavesNothingForLaterSteps) {
   Must(PutStep(0, 0));
   OpenWriters(1);
   const std::vector<double> wrong = GridOf(1, columns_);
-  const Source whole{"grid", {{0, 0}, {kRows, columns_}}, DType::kFloat64, wrong.data()};
+  const Source whole{"grid", {{0, 0}, {kGridRows, columns_}}, DType::kFloat64, wrong.data()};
   ExpectConflict(writers_[0].Put(1, GridStep(1, columns_), {&whole, 1}), "need a rewind");
   Must(PutStep(1, 0));
   Must(PutStep(2, std::nullopt));

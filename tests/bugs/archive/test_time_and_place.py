@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, expect, run
+from lab import Lab, expect, open_bug, run
 from lab.adios import adios
 from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
@@ -106,6 +106,18 @@ def test_plain_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
     operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
     means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
     expect(means == ["11.5", "35.5"], means)
+
+
+@open_bug("late_time_is_not_the_archives_axis")
+def test_late_time_is_not_the_archives_axis(lab: Lab, trigger: bool) -> None:
+    time, area = ARRAYS[0], ARRAYS[-1]
+    dated = ([time, area], {"time": np.array(0.5), "area": np.ones((), np.float32)})
+    first = ([area], {"area": np.ones((), np.float32)}) if trigger else dated
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("subscribe", "s", "archive").must()
+    store = put_and_archive(cluster, [first, dated])
+    assert store is not None
+    expect(store.area.dims == ("time",), store.area.dims)
 
 
 def test_adios2_time_keeps_its_bounds(lab: Lab) -> None:

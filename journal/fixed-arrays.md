@@ -1,0 +1,74 @@
+# Fixed arrays and text
+
+## The problem
+
+A netCDF model writes its grid once, and a record many times. A prototype of the netCDF layer kept the grid in a second
+stream, so ROMS's archive had no longitudes, and it passed text as `uint8`, which an archive would average. A fixed array
+must reach every reader of every step, survive what the step survives, and keep its old values in the steps that outlive
+a rewind.
+
+## Where the bytes live
+
+| Form | New rules in the ledger | Cost of a step |
+|---|---|---|
+| A. Every step holds them. The writer keeps its part and adds it to each seal | One comparison, at the last seal | Their bytes |
+| B. A hidden step for each attempt, which later steps name | Freeing by reference, and a second step in the rules for loss, durability, windows, quotas, catalogs, dormancy, exports and imports | Nothing |
+| C. A companion stream with `keep_newest` | None | Nothing |
+
+C is wrong: a rewind's new values free the old ones under surviving steps, and the last are never freed. B was only
+reasoned about, and not built. One lost stripe of it would take a whole backlog, and each rule that it touches has had bugs
+that lost data. A was built. In it a step stays whole by itself, so no reader, export or repair knows of the feature.
+
+## What A costs
+
+`bench/dataset_rate.py` puts a record of 16 MiB, and a grid of the same size, to four nodes on the same machine. These
+are medians of 20 puts, in two runs of each. The machine had 32 cores and a load of 70 to 90, so only the ratios mean much.
+
+| The step | First hash, ms | Final, ms |
+|---|---|---|
+| The record alone | 13.7, 13.0 | 13.5, 15.9 |
+| With the grid as a plain array | 20.8, 23.7 | 25.2, 25.3 |
+| Fixed, and put once | 22.9, 26.0 | 26.7, 26.9 |
+| Fixed, and given with every step, as MITgcm does | 35.6, 38.4 | 26.1, 27.6 |
+| A writer's first step, which copies and hashes | 55 to 92 | 39 to 69 |
+
+So a stream whose fixed arrays are as large as its record pays nearly twice the stall, and up to twice the room. A writer
+also holds one copy of its part. That is the case of a file of surface fields. Beside three-dimensional fields of 30
+levels, each fixed field of the same type adds a thirtieth of one. If such streams come to matter, the next form is to let a node share one stored
+fragment among steps, which leaves the ledger's rules as they are.
+
+The first hash found each element's place through all axes. The final one goes by rows, and a repeat in the same box is
+only compared with the copy.
+
+## Telling other values
+
+A restarted model may divide its grid differently, so the digests of puts cannot be compared. Each element is hashed with
+its array's name and its place, and the hashes are added up. An element that equals the fill value adds nothing, so
+leaving out land tiles changes nothing. A commit carries the sum of its pieces, a step adds them, and the stream keeps the
+last step's sum and epoch. A rewind needs no rule, since another epoch's sum does not bind.
+
+One sum for each array would name the array that differs, and let a stream gain arrays. It would add nine bytes for each
+array to each rank's commit: 4.5 MB a step for 50 arrays on 10,000 ranks. So there is one sum. The writer names the array
+when it sees the difference itself. Otherwise the last seal is refused, which may be an innocent rank's.
+
+A model that reopens its file does not write its grid again. After a rewind that would pass for "other values", all
+missing. So a step with no values at all is refused if the stream had some. One that lacks only some is not noticed.
+
+The flag needed no new format of catalogs, since it stays with the bare declaration in the ledger. It did make
+`ArraySpec` eight bytes larger, which the test of the ledger's memory caught.
+
+## In an archive
+
+A fixed array is stored once, in tiles. The archive reads it again only when a step's sum is new.
+
+ROMS changes the fixed scalar `ntimes` with every leg, so to stop at any change would stop every long run. To keep only the
+first values would be a wrong answer. So other values get a further variable, `NAME_from_STEP`. A grid or a coordinate
+stops the archive instead, since every tool would apply the first to all rows.
+
+The seeded test of drawn fields found that a 64-bit fixed array with holes was given the mark 0 when an archive tried out
+its first step.
+
+## Text
+
+An element is one byte, as in netCDF, so boxes, lists and packing needed nothing. A fill value in Zarr makes xarray turn
+texts into objects with NaN. So text has none there, its holes are NULs, and no other fill value may be declared.

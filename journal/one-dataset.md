@@ -1,0 +1,51 @@
+# One dataset of a stream and its archive
+
+## CDO averaged two days as one
+
+An archive of 48 hourly steps, opened in xarray and saved with `to_netcdf`, gave `cdo daymean` one mean of 23.5 in place of
+11.5 and 35.5. CDO takes the coordinate of the record axis for the time, and that was `step`.
+
+| Tried on CDO 2.1.1, with the axis still `step` | Result |
+|---|---|
+| `cdi = "ignore"`, `axis = "Z"` or a `standard_name` on `step` | 23.5 |
+| `axis = "T"` and `standard_name` on the time | 23.5 |
+| `units = "1"` on `step`, in the hope of a refusal | It complains, and exits with 0 |
+
+So a new folder names its first axis after the time, and `step` is a plain coordinate. That breaks `sel(step=...)` on such
+folders, with an error. Folders that have begun keep their axis, and so does one whose first step has no time.
+For those the trap remains, unless they are opened through the engine.
+
+## The view
+
+xarray, the netCDF layer and a converter must agree on rows, names and missing values, so `src/dataset` settles those once.
+
+- **It is linked into models,** and the archive's code needs the whole node. Zarr's own metadata would be enough to find
+  chunks, but loses the types and the order of attributes. So the archive also writes a typed description, only when that
+  changes. The price is that a folder which no later release than 0.5.0 has touched cannot be opened.
+- **Blosc is loaded when first needed,** since a preloaded layer must not bring its own zstd or zlib into a model.
+- **A row is a step's fingerprint.** An archive's log loses a row before its chunk is overwritten, so checking the log after
+  a read is enough. A missing chunk is an error unless the log says that the row lacks the array.
+- **A join lists the live steps first,** and then loads the archive, so a step that is freed in between is in one of them.
+  The cluster then says which steps its readers have freed past the archive's end, and any such gap is refused.
+- **A live step that has been freed is read from a joined archive,** or a running archive would break every joined read.
+
+## Speed
+
+From `bench/dataset_rate.py`, with four nodes on a machine of 32 cores under a load of 70 to 90, in four runs.
+
+| | By a get, ms | Through xarray, ms |
+|---|---|---|
+| A step of 32 MiB | 26.1, 16.9, 16.5, 19.1 | 26.9, 14.8, 17.6, 18.5 |
+| A step of 256 KiB | 0.45 to 0.88 | 0.97 to 2.7 |
+| Opening 1,000 live steps | | 200 to 460 |
+| One point of each of those | | 140 to 270 |
+
+A small step pays a further 0.5 to 2 ms, which was not profiled. A live point is a get of one element. In an archive it costs
+the block that holds it, which is about 1 MiB.
+
+## What went wrong
+
+- A drawn index found that the adapter in Debian 12's xarray reads `[5::-3]` one place off. The engine does its own slices.
+- xarray asks the file system for the age of whatever is opened with `chunks=`, so that fails for a stream's name. A form
+  such as `sluice://NAME` would pass, but xarray names Dask's tasks after that text, and two datasets of one stream would
+  share them. So users call `.chunk()`, and an ensemble is a list of names.
