@@ -132,6 +132,15 @@ Plan Plan::Draw(Rng& rng) {
 
   plan.arena_bytes = ArenaFor(plan, rng.OneOf({2, 2, 3, 8}));
   plan.ledger_bytes = rng.OneOf({64 * kKiB, 6 * kMiB, 6 * kMiB});
+  // The smallest must have room for one step, which it may not have past so many puts.
+  constexpr std::size_t kMostPutsInSmallLedger = 24;
+  const auto has_many_puts = [](const StreamPlan& stream) {
+    const Declaration& declared = stream.declaration;
+    return stream.piecewise &&
+           declared.participants * stream.puts_per_rank * declared.arrays.size() >
+               kMostPutsInSmallLedger;
+  };
+  if (std::ranges::any_of(plan.streams, has_many_puts)) plan.ledger_bytes *= 2;
   plan.flash_bytes = plan.arena_bytes * rng.OneOf({0U, 1U, 20U, 20U});
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
   // Even a few nodes then relay for each other, some of them in one long chain.

@@ -81,7 +81,7 @@ class Producer final : public RankProcess {
   io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
   // `call` counts the calls of a piecewise put. Any other put has just call 0.
   io::Coroutine<Status> MakeCall(WriterPtr writer, Step step, std::uint32_t put, std::size_t call);
-  io::Coroutine<Status> TryCall(WriterPtr writer, Step step, std::uint32_t put, std::size_t call,
+  io::Coroutine<Status> TryCall(WriterPtr writer, Step step, std::uint32_t put, std::size_t number,
                                 bool blocking);
   // These two are one try at all of a put's calls, and say whether that saved them.
   io::Coroutine<bool> TryStarted(WriterPtr writer, Step step, std::uint32_t put);
