@@ -10,7 +10,7 @@ namespace fs = std::filesystem;
 
 // A job's folder may hold millions of files, on a file system that lists them slowly.
 constexpr std::size_t kMostEntries = 50'000;
-constexpr std::size_t kMostLines = 20;
+constexpr std::size_t kMostLines = 200;
 
 // The real files that match, nearest first, in those folders and below them.
 std::vector<fs::path> Escapes(const netcdf::Settings& settings, fs::file_time_type began,
@@ -45,8 +45,10 @@ std::vector<fs::path> Escapes(const netcdf::Settings& settings, fs::file_time_ty
 LaunchReport ReportOn(const netcdf::LaunchFolder& folder, const netcdf::Settings& settings,
                       fs::file_time_type began, bool has_succeeded) {
   using Weight = netcdf::Remark::Weight;
-  const Result<std::vector<netcdf::Remark>> remarks = folder.Remarks();
+  Result<std::vector<netcdf::Remark>> remarks = folder.Remarks();
   if (!remarks) return {{remarks.error().message}, true, true};
+
+  std::ranges::stable_sort(*remarks, std::greater(), &netcdf::Remark::weight);
 
   LaunchReport report;
   std::set<std::string> diverted;

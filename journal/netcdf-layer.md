@@ -1,0 +1,97 @@
+# The netCDF layer: a model that knows only netCDF writes to Sluice
+
+## The problem
+
+Ocean and climate models write through netCDF or PnetCDF, and no centre will rewrite that code. A prototype showed that a
+layer underneath carries ROMS, MITgcm, E3SM-IO and CDO bit for bit. It also showed what is hard: no call says that a record
+is complete, a restart overwrites, tiles have no communicator, and `NC_CLOBBER` of a used name must not discard results.
+
+## Where to stand
+
+| Route | Finding |
+|---|---|
+| A user-defined format from `.ncrc` | It serves only readers, since `nc_create` reaches such a format only through a mode bit. It is new in 4.10 |
+| A user-defined format, and a preload of the calls that create and open | **Chosen.** The dispatch table has version 5 from 4.9.0 to 4.10 |
+| An HDF5 connector | Not tried. It misses classic files and PnetCDF, which all three models wrote |
+| A preload of PnetCDF's calls, as in the prototype | It has hundreds that move values, and each that is missed drops some |
+| A driver under PnetCDF's own checks | **Chosen.** Twelve entries see every value. The table is not in the installed headers, and is the same from 1.12 to 1.14. 1.15 changes it, and is refused |
+
+The prototype was linked to netCDF, and so needed a build for each. Ours links to neither netCDF nor MPI, and finds both in
+the program. One build ran on netCDF 4.9.0 and 4.10, on PnetCDF 1.12.3 with Open MPI, and on 1.14.1 with MPICH 5. That also
+reaches a netCDF which Python has loaded for one module, where `RTLD_NEXT` finds nothing. The preloaded library is plain C,
+and loads the rest when first called, so that a shell or a launcher gets no C++ library that it did not ask for.
+
+The real library answers every call about definitions, from a skeleton file in the format that the program asked for. So
+modes, names and errors are its own. Record values never go there: a classic file grows by whole records, and moves them at a
+`redef`. The stub begins with `CDF\001`, since CDO and xarray read those bytes themselves, and is otherwise invalid.
+
+## When a record is complete
+
+"All of its variables are written whole" was not enough by itself.
+
+| Program | Habit | Rule |
+|---|---|---|
+| xarray | Defines and writes one variable after another, and coordinates last. After the first, every record looks complete | A file's first records wait for a later one, a sync or the close, if it has one record variable, was defined after a write, or has an unwritten fixed one |
+| MITgcm | The same within its first record, with a sync after each variable | It is recognised by its attributes, and that record waits for the second |
+| CDO | Never writes its `crs` | So the wait above must end at the second record |
+| A model that leaves a variable out | Its records are never whole | The user says `complete = sync`. Guessing from the last record's pattern, as the prototype did, fails for a variable that comes every tenth time |
+
+Records leave in order, since an archive refuses a lower number, and declaring an open record would make its writer late.
+So a sync fails if a complete record waits behind an incomplete one.
+
+We first sent any file without record variables as one step, at its close. That refused a program which writes its grid,
+closes, and defines its fields later. Now only a file with no unlimited dimension is one step.
+
+## Continuing, and going back
+
+The cluster forgets a step's time when it is freed, and the next job has a new cluster. So each writer keeps notes beside
+its file: a record's step, time and small values. A note is written before its put, and the cluster's rewinds and
+unfinished steps correct the notes when they are read. Without notes, a stream that has steps is refused.
+
+An overwrite is a rewind only if an earlier launch wrote the record, and the new one covers as much. Otherwise a tool that
+mends one variable would replace the others with fill values, and discard every later record. A copied stub cannot be
+changed, or a copy of a run's folder would rewind the original. Among tiles, the first to make a folder decides for all.
+
+`sluice run` ends the streams, since a model may close a file after each record, and a script may run several legs.
+
+## Files that ranks share
+
+| Design | Cost |
+|---|---|
+| Send every write to an owner, as MPI-IO does, and treat owners as tiles | The least code, but every byte crosses the network twice. Not built |
+| Each rank puts its own writes, and the ranks add up counts | **Chosen.** Two reductions at a collective call, and three more when a variable may be whole |
+
+Ranks often all write the time, and read it back, so variables of up to 1 KiB are passed to all. Fixed variables go through the
+real library, once, and each rank reads a block back. That lets a restart have another number of ranks. A rank's scattered runs
+become an index list, which variables and records share by a digest of the runs.
+
+## What ran
+
+Each was compared with the program's own files: values bit for bit, and attributes too except for MITgcm.
+
+| Program | Result |
+|---|---|
+| ROMS's benchmark at 128 x 64 x 30, on 4 ranks | 17 million values. The same after a node was killed, the model was stopped, and its restart rewound the stream. Its archive matched |
+| MITgcm's gyre, 4 tiles | 5.7 million values in six streams. Its state matched through a node's death and a restart. That repeats its checkpoint's time, and so needed the `sluice rewind` that the refusal gave |
+| E3SM-IO's F case, 16 ranks | 4.5 million values, though they are only rank numbers. Also in a run during which a node was killed |
+| PIO 2.6.9, by a small program of ours | Both rearrangers over PnetCDF, and classic netCDF. That package lacks parallel netCDF-4 |
+
+FMS and XIOS were not built. Their tiles are tested only with files that imitate their attributes.
+
+## Speed
+
+`bench/netcdf_output.py` gives a model's stall for a record of 19 MB, in ms: the median and range of three rounds. The four nodes
+shared a machine of 32 cores whose load was over 100, so these are rough. The files went to a local disk, and the steps over
+loopback. No link of a fixed rate was tried.
+
+| | Ocean temperatures, with land | Air temperatures |
+|---|---|---|
+| Sluice's own blocking put | 22 (20 to 28) | 14 (12 to 19) |
+| The layer, with a sync after each record | 20 (20 to 21) | 19 (18 to 21) |
+| The layer, with none | 2.7 (1.4 to 5.0) | 2.0 (1.5 to 2.2) |
+| A classic file, with `fsync` | 48 (38 to 50) | 42 (40 to 47) |
+| netCDF-4, deflated at level 1 | 295 (240 to 340) | 304 (286 to 338) |
+
+Without a sync the stall is one copy of the record. With one it is that copy and then the put, which should be 1.1 to 1.15 of
+the put alone. We saw 0.9 and 1.4, and the noise hides which is right. Sending each variable as it becomes whole would hide the
+copy, but a record may be overwritten until it is complete. A rank that wrote records of 32 MiB grew by 2.2 of them.
