@@ -64,12 +64,14 @@ kind of tiling, for 8% of what is counted, so it was not built.
 
 With arrays of two shapes in random order and 2,048 ranks, one call takes 3 ms, one batch 27 and started puts 69, since each series' layout is sent and opened.
 
-On real nodes, in three runs of `bench/calls.py` on the same busy machine, drafts cost the nodes 1.7 to 1.8 times the CPU of one call, and started puts 2.1 to 2.6 times.
+On real nodes, in six runs of `bench/calls.py` on the same busy machine, drafts cost the nodes 1.6 to 2.0 times the CPU of one call, and started puts 2.0 to 2.6 times.
+So started puts miss the goal of 2.
 A profile gave the ledger's rules about 15 ms of the 105 that started puts add to a step. The rest was messages and polling, which go by the number of batches.
 
 ## Wrong guesses
 
 `Batches.GiveEachPutTheOutcomeThatItHasAlone` gives the same calls to two ledgers, and compares outcomes, runs, cuts and the bytes that plans name.
+It has also passed 10,000 seeds, apart from two in which the gateway was the first to refuse a put of another rank's box.
 
 - *A try that fails changes nothing.* A put takes the step over for its run before its boxes are checked. So a series that was all repeats, but spanned two stored
   ones, took the step from a run that might yet finish it. The test found that. A series now does so only once it is added.

@@ -99,7 +99,8 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
         fmt::format("its {} puts so far take {}, which is more than was foreseen",
                     staged.contents.CountPuts(), FormatSize(staged.contents.stored_bytes));
     constexpr std::string_view kAdvice =
-        "Declare puts_per_rank, so that small puts have their room from the start";
+        "Declare puts_per_rank, so that small puts have their room from the start, or add them to "
+        "a draft";
     if (ahead == 0) {
       return Fail(Code::kTooLarge, "{} can no longer fit: {}. {}", staged.Name(), why, kAdvice);
     }
@@ -110,8 +111,8 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
   }
   return Fail(Code::kTooLarge,
               "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "
-              "has {}; small puts take twice their size or more, so put more in each call, or use "
-              "more memory",
+              "has {}; small puts take twice their size or more, so put more in each call, use a "
+              "draft, or use more memory",
               staged.Name(), FormatSize(staged.contents.written_bytes), staged.contents.CountPuts(),
               FormatSize(staged.contents.stored_bytes), FormatSize(room));
 }

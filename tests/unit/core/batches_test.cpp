@@ -15,7 +15,7 @@
 namespace sluice::test {
 namespace {
 
-const std::string kStream = "ocean";
+constexpr const char* kStream = "ocean";
 
 struct Call {
   Rank rank = 0;
