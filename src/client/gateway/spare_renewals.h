@@ -13,7 +13,7 @@
 namespace sluice::client {
 
 // On a crowded core, a thread that has worked waits seconds for its next turn, and one that has
-// slept hardly waits. So this one does nothing else, and never waits for a lock that a working one
+// slept waits far less. So this one does nothing else, and never waits for a lock that a working one
 // holds.
 class SpareRenewals {
  public:

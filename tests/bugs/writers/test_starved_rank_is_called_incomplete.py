@@ -1,10 +1,14 @@
-"""A live rank is not called late, though it has a 240th of a core and a put under way."""
+"""Readers get `incomplete` for a live rank whose non-blocking put is under way on a crowded core.
+
+Trigger: a fill timeout of a few seconds, and a rank that has a 240th of a core, on a busy machine.
+Cause: even the thread that only renews then waits seconds for the core.
+"""
 
 import os
 import random
 import time
 
-from lab import Lab, error_of, expect
+from lab import Lab, error_of, expect, open_bug
 from sluice.errors import IncompleteError
 
 RANK = """
@@ -21,6 +25,7 @@ RANK = """
 """
 
 
+@open_bug("starved_rank_is_called_incomplete", by_chance=True)
 def test_starved_rank_is_called_incomplete(lab: Lab, trigger: bool) -> None:
     reader = lab.up("--nodes", 3, "--memory", "128MiB").connect().reader("s", "g", timeout=1)
     core = ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))]
