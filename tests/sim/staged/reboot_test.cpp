@@ -422,7 +422,8 @@ TEST_P(RebootTest, NoReaderIsToldThatAStepIsOverUntilThatIsOnDisk) {
                                     std::optional(step), false));
   };
   HangDisks({0, 1});
-  EXPECT_FALSE(user().Wait(StartRelease(Must(Open(released)), 1s)));
+  const User::StepPtr first = Must(user().Wait(user().StartOpen(open->reader, released)));
+  EXPECT_FALSE(user().Wait(StartRelease(first, 1s)));
   EXPECT_FALSE(user().Wait(user().Start(1s, &client::Session::Administer, "s",
                                         wire::StreamCommand::Action(wire::Abort{aborted}))));
   EXPECT_TRUE(FailsWith(Open(released), Code::kUnavailable, "disk"));
