@@ -223,9 +223,21 @@ TEST_P(CatalogsTest, ARebootThatUndoesAnEditionsEndFindsItsPages) {
   ASSERT_TRUE(AllGoAway());
   world().RunFor(5s);
   FillDisks(All());
+  std::map<std::pair<NodeId, std::string>, std::size_t> sizes;
+  for (const NodeId node : All()) {
+    for (const auto& [name, bytes] : machine(node).disk.ledger.files()) {
+      sizes[{node, name}] = bytes.size();
+    }
+  }
   EXPECT_TRUE(
       FailsWith(user().Release(User::OpenReader("s"), *evicted.begin()), Code::kUnavailable));
   CutPower(All());
+  // A refused append leaves some of its bytes, which may be the whole release.
+  for (const NodeId node : All()) {
+    for (auto& [name, bytes] : machine(node).disk.ledger.files()) {
+      bytes.resize(std::min(bytes.size(), sizes[{node, name}]));
+    }
+  }
   MendDisks(All());
   PowerUp();
   ExpectKept(evicted);
