@@ -13,8 +13,8 @@
 namespace sluice::client {
 
 // On a crowded core, a thread that has worked waits seconds for its next turn, and one that has
-// slept waits far less. So this one does nothing else, and never waits for a lock that a working one
-// holds.
+// slept waits far less. So this one does nothing else, and never waits for a lock that a working
+// one holds.
 class SpareRenewals {
  public:
   ~SpareRenewals() { Stop(); }
