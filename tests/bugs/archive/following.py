@@ -118,20 +118,20 @@ class DatedModel(Model):
     """It also has a true time, a text, a grid, and a fixed number that each attempt changes."""
 
     GRID = np.arange(6.0).reshape(2, 3)
-    MORE = (
-        sluice.Array("clock", "float64", units="hours since 2000-01-01"),
-        sluice.Array("label", "text", 12, dims="letters"),
-        sluice.Array("grid", "float64", GRID.shape, dims=("y", "x"), fixed=True),
-        sluice.Array("leg", "int32", fixed=True),
-    )
     gave_grid: sluice.Writer | None = None
 
     def send(self, step: int, arrays: list[sluice.Array], fields: Fields) -> None:
+        described = (
+            sluice.Array("clock", "float64", units="hours since 2000-01-01"),
+            sluice.Array("label", "text", 12, dims="letters"),
+            sluice.Array("grid", "float64", self.GRID.shape, dims=("y", "x"), fixed=True),
+            sluice.Array("leg", "int32", fixed=True),
+        )
         more = {"clock": np.array(float(step)), "label": np.array(f"{step} of {self.attempt}")}
         if self.gave_grid is not self.writer:
             more |= {"grid": self.GRID, "leg": np.array(self.attempt, np.int32)}
             self.gave_grid = self.writer
-        super().send(step, [*arrays, *self.MORE], fields | more)
+        super().send(step, [*arrays, *described], fields | more)
 
     def check_more(self, store: xarray.Dataset) -> None:
         """A row has the text and the fixed values of its first step."""
