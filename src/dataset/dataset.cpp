@@ -32,7 +32,7 @@ class Dataset::Parts {
     std::vector<std::uint8_t> from_archive(rows.size());
     const Result<Archive> before = rows.front() < outline.archived ? ArchiveNow() : Archive();
     if (!before) return Fail(before.error());
-    const Status read = InParallel(rows.size(), [&](std::size_t each) -> Status {
+    Status read = InParallel(rows.size(), [&](std::size_t each) -> Status {
       Result<Archive> archive = before;
       if (rows[each] >= outline.archived) {
         Status got = ReadLive(variable, rows[each], piece_of(each));

@@ -19,8 +19,9 @@ Result<Listing> List(const Sources& sources, const Client& client, const LiveRow
     if (!step.complete || step.step < sources.first_step || step.step > sources.last_step)
       return {};
     Result<OpenStep> found = live.Open(step.step, step.fingerprint);
-    if (found) opened[place] = *std::move(found);
-    return found || IsGone(found.error()) ? Status() : Fail(found.error());
+    if (!found) return IsGone(found.error()) ? Status() : Fail(found.error());
+    opened[place] = *std::move(found);
+    return {};
   };
   return InParallel(opened.size(), open).map([&] {
     for (std::optional<OpenStep>& step : opened) {

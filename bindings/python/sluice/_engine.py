@@ -43,7 +43,7 @@ class Engine(BackendEntrypoint):
     def guess_can_open(self, filename_or_obj: object) -> bool:
         return False
 
-    def open_dataset(
+    def open_dataset(  # type: ignore[override]
         self,
         filename_or_obj: Any,
         *,
@@ -62,7 +62,8 @@ class Engine(BackendEntrypoint):
     ) -> xarray.Dataset:
         is_ensemble = isinstance(filename_or_obj, list | tuple)
         names = [*map(os.fsdecode, filename_or_obj if is_ensemble else [filename_or_obj])]
-        archives = archive if isinstance(archive, list | tuple) else [archive] * len(names)
+        given: Any = archive
+        archives = given if isinstance(given, list | tuple) else [given] * len(names)
         if not names or len(archives) != len(names):
             raise InvalidArgumentError("an ensemble needs members, and an archive for each or none")
         members = []
@@ -88,7 +89,7 @@ class Engine(BackendEntrypoint):
             decode_timedelta=decode_timedelta,
         )
         shown = xarray.Dataset(variables, attrs=attrs)
-        shown = shown.set_coords(sorted({*coordinates, "step"} & variables.keys()))
+        shown = shown.set_coords([name for name in variables if name in {*coordinates, "step"}])
         unmake_missing_dates(shown, {n: each for n, each in raw.items() if each.dtype.kind != "S"})
         shown.encoding["unlimited_dims"] = {dataset.axis}
         return shown
@@ -164,7 +165,7 @@ class _Values(BackendArray):
         return self._outer(key.tuple)
 
     def _outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        terms = [
+        terms: list[Any] = [
             range(length)[term] if isinstance(term, slice) else from_zero(term, axis, self.shape)
             for axis, (term, length) in enumerate(zip(key, self.shape, strict=True))
         ]
@@ -174,7 +175,7 @@ class _Values(BackendArray):
         if not self._stacks:
             return self._read(self._members[0], terms).reshape(shape)
         members = [self._members[each] for each in np.atleast_1d(terms[0])]
-        return np.stack([self._read(each, terms[1:]) for each in members]).reshape(shape)
+        return np.reshape([self._read(each, terms[1:]) for each in members], shape)
 
     def _read(self, dataset: Dataset, terms: Sequence[Any]) -> NDArray[Any]:
         """A list of rows is read row by row. Along another axis, all between its ends is read."""

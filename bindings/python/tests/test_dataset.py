@@ -52,7 +52,7 @@ class Site:
 
     def archive(self, *options: str) -> None:
         words = ["archive", self.stream, "--cluster", self.cluster, "--to", self.folder, *options]
-        subprocess.run(["sluice", *words], check=True, capture_output=True)
+        subprocess.run(["sluice", *map(str, words)], check=True, capture_output=True)
 
     def open(self, **options: Any) -> xarray.Dataset:
         return xarray.open_dataset(self.stream, engine="sluice", cluster=self.cluster, **options)

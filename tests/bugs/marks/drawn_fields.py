@@ -69,7 +69,7 @@ class Dice:
         self._add_marks(recipe)
         if recipe.meant.kind in "iuf":
             self._add_decoding(recipe)
-        options = recipe.options | {"attrs": recipe.attrs, "fixed": True}
+        options: dict[str, Any] = {**recipe.options, "attrs": recipe.attrs, "fixed": True}
         array = sluice.Array(name, recipe.element_type, LENGTH, dims="x", **options)
         return Field(array, [self._row(recipe, self._pick([LENGTH, SHORT]))] * steps)
 
