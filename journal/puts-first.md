@@ -89,6 +89,8 @@ A connection's first requests were never timed, although only they may find the 
 A rebuild reads a whole stripe at once, so even the least budget lets over a megabyte in. But the node knows when puts arrive, and need not infer it. It now starts no
 rebuild while they do, for up to a second or half of the repair's age, and never for over 5 s. A pause makes up for twice its length. After that it shares the link.
 
+On simulated links of 8 MiB/s, 23% of a repair still got through during one long put, against all of it without the rule. A node's gaps of over 25 ms probably let it in.
+
 Two wrong guesses. I left repair's time in line out of its delay, since it has every other turn. Its budget rose to 15 MiB, which then drained through the first 100 ms of each put.
 And I let a node learn its patience from the model's last burst. The benchmark's backlog is one burst of 2.4 s, so a repair of 2.2 s then waited for 3.6, and took 7.3 in all.
 With no pause and the usual deference of six, it took 31 s.
@@ -106,6 +108,8 @@ One run each. The first column's runs were of the tree before this change.
 | With no pause between steps | | 1.18 | 1.08 | 1.18 |
 | A calm stall, ms | 152 to 155 | 154 | 151 | 153 |
 | A calm step's reading, ms | 133 to 137 | 138 | 127 | 137 |
+
+A second run of the first two gave stalls of 1.12 and 1.12, and of 1.49 and 1.34 with a host lost, in an order that was not recorded. That figure is of a single put.
 
 Protection returned 1.9 s after the verdict with idle ranks, and 4.4 s after it while they put and read without pause. The median stall meanwhile was 1.75.
 With a host lost the readers take 2.1 times what seven links would allow. They have six, share them with repair, and rebuild a seventh of what they read from five others.

@@ -8,8 +8,9 @@ is a minute.
 **Cause.** A get that has its turn receives bytes from the sound nodes, which counts as moving. And a client does not see that its neighbours'
 transfers fail.
 
-**Fix.** **Still open.** A timeout that the caller gives does hold. Not tried: count only bytes that an earlier try of the call had not received.
+**Fix.** A get that fails to reach its nodes takes back what it had moved, unless it ran for over 20 s. To count only bytes that no earlier try had
+received was not built: a long get that failed near its end would then time out while its second try was moving.
 
-**Test.** `test_queued_gets_overrun_their_timeout`, which is expected to fail.
+**Test.** `test_queued_gets_overrun_their_timeout`. All 600 gets now end within its 90 s.
 
-**Cost.** None yet.
+**Cost.** After such a failure, a get has up to 20 s less of its minute left for the next try to move. A client still does not see its neighbours' failures, which no test covers.

@@ -21,18 +21,27 @@ Tries::Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
       suspended_before_(suspensions.Total(loop.Now())),
       began_(loop.Now()),
       timeout_(timeout),
-      start_{began_} {}
+      start_{began_},
+      start_before_errand_(start_) {}
 
 void Tries::Follow(std::shared_ptr<const transfer::Errand> errand) {
   if (timeout_ != kDefaultTimeout) return;
   CatchUpWithErrand();
+  if (errand != errand_) start_before_errand_ = start_;
   errand_ = std::move(errand);
 }
 
 // A suspension since the last look may have come after the move, so it still counts.
 void Tries::CatchUpWithErrand() const {
   const Duration suspended = std::exchange(suspended_at_last_look_, Suspended());
-  if (errand_ && errand_->moved_at() > start_.at) start_ = {errand_->moved_at(), suspended};
+  if (!errand_) return;
+  const Instant moved_at = errand_->moved_at();
+  if (moved_at <= start_before_errand_.at) {
+    start_ = start_before_errand_;
+  } else if (moved_at != start_.at) {
+    // A move that is taken back leaves an earlier one, since which any suspension may have come.
+    start_ = {moved_at, moved_at > start_.at ? suspended : start_before_errand_.suspended};
+  }
 }
 
 Duration Tries::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }

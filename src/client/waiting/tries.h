@@ -107,6 +107,7 @@ class Tries {
   Timeout timeout_;
   std::shared_ptr<const transfer::Errand> errand_;
   mutable Start start_;
+  Start start_before_errand_;
   mutable Duration suspended_at_last_look_{};
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;

@@ -257,6 +257,15 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
   Wake();
 }
 
+// A get that fails begins again, so the sound nodes' bytes must not put its timeout off for ever.
+// One that ran for long keeps them, or it would have no time for another try.
+void Job::NoteUnreached() {
+  const Instant now = group_.unreached_at = flow_.loop_.Now();
+  if (traffic_ != Traffic::kPuts && turn_ && turn_->began_at + kFailureMemory > now) {
+    errand_->TakeBackTo(turn_->errand_moved_at);
+  }
+}
+
 void Job::Retire() {
   group_.jobs.erase(place_);
   LeaveSeat();
@@ -292,6 +301,7 @@ double Job::HostBytesIn(Duration span) const {
 
 Job::InFlight Job::Take(std::uint64_t bytes) {
   queueing_.End();
+  if (errand_ && !turn_) turn_ = {flow_.loop_.Now(), errand_->moved_at()};
   left_bytes_ -= std::min(left_bytes_, bytes);
   bytes = std::max(bytes, kLeastShareBytes);
   in_flight_bytes_ += bytes;

@@ -162,7 +162,7 @@ class Job : public Transfer {
     if (result) {
       group_.unreached_at = Instant::min();
     } else if (result.error().code == Code::kUnavailable) {
-      group_.unreached_at = flow_.loop_.Now();
+      NoteUnreached();
     }
     LeaveSeat();
     flow_.Schedule(group_);
@@ -180,6 +180,7 @@ class Job : public Transfer {
   // Called once, shortly before its first Step.
   virtual void Prepare() {}
 
+  void NoteUnreached();
   void Retire();
   void LeaveSeat();
   // Of `bytes` that the queue would let it have.
@@ -197,6 +198,11 @@ class Job : public Transfer {
   io::Span queueing_{"queue"};
   Instant began_at_;
   Instant moved_at_;
+  struct Turn {
+    Instant began_at;
+    Instant errand_moved_at;
+  };
+  std::optional<Turn> turn_;
   Deference deference_ = Deference::kNone;
   Instant seated_at_;
   std::uint64_t moved_before_ = 0;  // The host's count then.

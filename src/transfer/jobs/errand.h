@@ -19,6 +19,8 @@ class Errand {
   void NoteMoved(Instant at) {
     if (at > moved_at()) moved_at_.store(at, std::memory_order_relaxed);
   }
+  // What has moved since then was in vain.
+  void TakeBackTo(Instant at) { moved_at_.store(at, std::memory_order_relaxed); }
 
  private:
   std::uint64_t stream_;

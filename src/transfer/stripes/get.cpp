@@ -248,13 +248,28 @@ class GetTransfer final : public Job {
     }
     read->rebuild = std::make_unique<Rebuild>(context_, *this, job_->generation, *wanted.placement,
                                               wanted.fragment, wanted.fetched_offset(), hull);
+    const bool narrowed = Narrow(*read);
     read->in_flight = Take(read->rebuild->cost());
     if (job_->on_absent) read->rebuild->on_absent = [this] { context_.loop.Post(job_->on_absent); };
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
-    read->rebuild->Start([this, read, hull](Status status) {
+    read->rebuild->Start([this, read, hull, narrowed](Status status) {
       if (!status) return Finish(std::move(status));
-      OnFetched(read, hull);
+      if (!narrowed) return OnFetched(read, hull);
+      read->wanted.CopyFromSelection(read->scratch.bytes);
+      Forget(read);
     });
+  }
+
+  // Parity works byte by byte, so a thin read of raw values needs only as much of the others.
+  bool Narrow(Read& read) {
+    const FragmentRead& wanted = read.wanted;
+    if (!wanted.Thin() || wanted.packed() || wanted.summarized()) return false;
+    wire::ReadSelection selection;
+    wanted.AddTo(selection);
+    Scratch room = context_.scratch.Take(wanted.selected_bytes);
+    if (!read.rebuild->NarrowTo(std::move(selection), room.bytes)) return false;
+    read.scratch = std::move(room);
+    return true;
   }
 
   void OnFetched(Reads::iterator read, ByteView fetched) {

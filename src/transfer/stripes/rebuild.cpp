@@ -46,6 +46,16 @@ Rebuild::Rebuild(Context& context, Job& job, const StripedFragment& fragment, st
   }
 }
 
+bool Rebuild::NarrowTo(wire::ReadSelection selection, ByteSpan out) {
+  const auto ends_within = [this](const Column& column) {
+    return column.length > 0 && column.length < out_.size();
+  };
+  if (std::ranges::any_of(columns_, ends_within)) return false;
+  out_ = out;
+  selection_ = std::move(selection);
+  return true;
+}
+
 void Rebuild::Start(Done done) {
   done_ = std::move(done);
   Advance();
@@ -113,8 +123,10 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
     };
     ++awaited_;
     column.awaited = true;
+    if (selection_) selection_->fragment = request.fragment;
     CheckedRead& read =
-        reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
+        selection_ ? reads_.emplace_back(context_, job_, column.node, *selection_, on_read)
+                   : reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
     read.on_shunned = [this] { ReconsiderLater(); };
     if (StandingOf(sources[i]) != Standing::kGood) ReconsiderLater();
   }

@@ -34,6 +34,10 @@ class Rebuild {
           std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
       : Rebuild(context, job, StripedFragment::Of(generation, placement, fragment), offset, out) {}
 
+  // From then on only the selection is rebuilt, from the same selection of the other fragments,
+  // and into `out`. False, with no effect, if one of them ends within the range.
+  [[nodiscard]] bool NarrowTo(wire::ReadSelection selection, ByteSpan out);
+
   // The bytes that it may have in flight.
   [[nodiscard]] std::uint64_t cost() const { return out_.size() * data_; }
 
@@ -84,6 +88,7 @@ class Rebuild {
   std::uint32_t target_;  // column
   std::uint32_t offset_;
   ByteSpan out_;
+  std::optional<wire::ReadSelection> selection_;
   bool for_repair_ = false;
   Done done_;
 

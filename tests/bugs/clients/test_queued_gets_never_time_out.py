@@ -4,7 +4,7 @@ More nodes are silent than the parity covers, so no get can succeed. A get that 
 from the end of its host's queue, where the wait must not count as moving.
 """
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 
 ANALYSIS = """
     from concurrent.futures import ThreadPoolExecutor, wait
@@ -34,9 +34,8 @@ def test_queued_gets_never_time_out(lab: Lab, trigger: bool) -> None:
     expect(ended > 0, "after 150 s, not one get has ended")
 
 
-@open_bug("queued_gets_overrun_their_timeout", by_chance=True)
 def test_queued_gets_overrun_their_timeout(lab: Lab, trigger: bool) -> None:
-    """Those that have their turn receive bytes from the sound nodes, which counts as moving."""
+    """Those that have their turn receive bytes from the sound nodes, which is no progress."""
     gets = 600 if trigger else 2
     ended = gets_that_end(lab, gets, 90, "ALL_COMPLETED")
     expect(ended == gets, f"after 90 s, {gets - ended} gets go on")

@@ -20,7 +20,7 @@ HOST = 30
 
 
 def expect_columns_to_be_read(
-    lab: Lab, readers: int, shape: list[int], slow_nodes: Sequence[int] = ()
+    lab: Lab, readers: int, shape: list[int], slow_nodes: Sequence[int] = (), packed: bool = False
 ) -> None:
     network = Network()
     cluster = lab.nodes(10, network=network)
@@ -30,7 +30,7 @@ def expect_columns_to_be_read(
 
     workload = {
         "name": "columns",
-        "values": "noise",
+        "values": "sea" if packed else "noise",
         "steps": 1,
         "cluster": {"nodes": 10, "memory": "64MiB"},
         "arrays": [{"name": "field", "dtype": "float32", "shape": shape}],
@@ -49,7 +49,8 @@ def expect_columns_to_be_read(
         "40s",
     ]
     with ThreadPoolExecutor(1) as pool:
-        running = pool.submit(run, *place, SLUICE, "bench", "columns.json", *options)
+        env = {"SLUICE_PACKING": "on"} if packed else {}
+        running = pool.submit(run, *place, SLUICE, "bench", "columns.json", *options, env=env)
         for node in cycle(slow_nodes):
             if running.done():
                 break
@@ -76,7 +77,11 @@ def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 1024 if trigger else 256, [400, 16384])
 
 
-@open_bug("thin_reads_rebuild_around_slow_node", by_chance=True)
 def test_thin_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
     """The nodes pause in turn, though never for long enough to be taken for dead."""
     expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else ())
+
+
+@open_bug("thin_packed_reads_rebuild_around_slow_node", by_chance=True)
+def test_thin_packed_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
+    expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else (), packed=True)

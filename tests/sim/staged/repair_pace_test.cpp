@@ -1,5 +1,6 @@
 // How long a node takes to rebuild a lost disk, and what it reads for that. Times are the
 // simulator's, and so exact.
+#include <cstring>
 #include <ranges>
 
 #include "sim/staged/user.h"
@@ -180,6 +181,50 @@ TEST(RepairPace, AStepThatIsFreedMeanwhileHoldsUpNoOther) {
   user.Release(newer);
   EXPECT_TRUE(users.world.RunUntil(
       [&] { return witness.ledger().state().nodes[victim.id].stored_bytes == 0; }, 1s));
+}
+
+// Idle links would need half a second. The verdict comes early in the second put.
+TEST(RepairPace, ItWaitsForABurstOfPutsButNotForAModelThatNeverPauses) {
+  Plan plan = PlanFor(5, 0);
+  plan.streams.clear();
+  plan.policy = {
+      .data = 2, .parity = 1, .min_fragment_bytes = 32 * kKiB, .max_fragment_bytes = 32 * kKiB};
+  plan.arena_bytes = 64 * kMiB;
+  plan.link = {.bytes_per_s = 8 * kMiB, .port_bytes = 4 * kMiB};
+  Users users(1, plan);
+  users.world.network().SetLink("rank", {.bytes_per_s = 64 * kMiB, .port_bytes = 4 * kMiB});
+  User user = users.Connect("rank");
+  const User::WriterPtr writer = user.OpenWriter("s");
+  Bytes bytes(24 * kMiB);
+  for (std::size_t at = 0; at < bytes.size(); at += sizeof(std::uint64_t)) {
+    const std::uint64_t noise = users.world.rng().Next();
+    std::memcpy(&bytes[at], &noise, sizeof noise);
+  }
+  Step step = 0;
+  const auto put = [&](std::uint64_t size) {
+    const Declaration declaration{.arrays = {{"a", DType::kUint8, {size}}},
+                                  .consumers = {{"g", 1}}};
+    const client::PutCall call{step++,
+                               client::Schema::Of(declaration).value(),
+                               {{"a", {{0}, {size}}, DType::kUint8, bytes.data()}}};
+    test::Must(user.Wait(user.Start(User::kPatience, &client::Session::Put, writer, call)));
+  };
+  put(bytes.size());
+
+  auto& machines = users.cluster.machines();
+  const NodeId gateway = user.Gateway().id;
+  const NodeId victim = gateway == 4 ? 3 : 4;
+  const core::State& state = machines[gateway].node->ledger().state();
+  users.cluster.Kill(machines[victim]);
+  const std::uint64_t lost = state.nodes[victim].stored_bytes;
+  users.world.RunFor(4700ms);
+  ASSERT_FALSE(state.nodes[victim].dead);
+  put(18 * kMiB);
+  ASSERT_TRUE(state.nodes[victim].dead);
+  EXPECT_GT(state.nodes[victim].stored_bytes, lost / 2);
+  put(24 * kMiB);
+  put(24 * kMiB);
+  EXPECT_EQ(state.nodes[victim].stored_bytes, 0);
 }
 
 }  // namespace

@@ -111,6 +111,11 @@ TEST_P(ThinReads, StatisticsMoveNoValuesAndAreTheSameFromParity) {
 class RawThinReads : public ThinReads {};
 INSTANTIATE_TEST_SUITE_P(Raw, RawThinReads, testing::Values(Packing::kNever));
 
+TEST_P(RawThinReads, AreRebuiltFromAsThinAShareOfTheOthers) {
+  rig_.Crash(placement_.nodes[1]);
+  EXPECT_LE(ReadThinly(), 1.25 * placement_.striping.data);
+}
+
 TEST_P(RawThinReads, NoDamagedValueIsSummarized) {
   rig_.Corrupt(placement_.nodes[0], ByteView(bytes_).subspan(10'000, 64));
   EXPECT_GT(Summarize(), placement_.striping.fragment_bytes) << "it has been rebuilt";
