@@ -74,7 +74,7 @@ Loads had eight or nine gets. One first step still took 1,029 ms.
 | After | 1,113 | 1,074 | 133 |
 | After, at 5 Gbit/s and 45,000 packets a second | 319 | 215 | 146 |
 
-At 1 Gbit/s and 9,000 packets a second, neither build finished four steps in a minute.
+At 1 Gbit/s and 9,000 packets a second, neither build finished four steps in a minute. A second run of the new one stopped before any get: with 640 ranks on a host, no step had been put after 30 s.
 
 A carrier was also made to sleep for 600 ms just before it would have answered, which wastes the most. In 18 steps its riders were served 102 to 269 ms later, with a median of 147.
 One was over the aim of 250. In the simulator all are under it, but not on a slow link whose budget has yet to adapt, where any new get takes 300 ms.
