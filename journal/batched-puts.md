@@ -34,8 +34,42 @@ The limits, 512 KiB a put and 4 MiB a batch, were reasoned and not tuned: from 5
 | `getpid` for each use of a Python handle and each freed call, and a lock for each finished wait | A hook on `fork`, and an atomic flag |
 | A writer knew 32 layouts, so with 300 variables no blocking put went as a parcel | It knows 4,096 |
 
-The first linger ended after a pause of 2 ms. On a crowded machine ranks lose their core for longer than that, and the nodes' CPU goes by the number of batches. It is now 5 ms.
-These changes were measured only together.
+The first linger ended after a pause of 2 ms. The guess was that ranks on a crowded machine lose their core for longer, and so send several batches. With 5 ms, which stayed,
+one run of each showed no gain: the nodes took 2.2 times one call's CPU with both. The other changes were measured only together.
 
 ## Figures
 
+These are of `bench/calls.py` as it stands, on 32 cores. Each is over the one call of the same run.
+
+| Way | Before: stall | Nodes' CPU | After: stall | Nodes' CPU | A rank's CPU, after | Goal |
+|---|---|---|---|---|---|---|
+| One call | 5.5 to 6.5 ms | 50 to 58 ms | 16 to 25 ms | 58 to 84 ms | 0.7 to 1.0 ms | |
+| A `start_put` for each | 88 to 109 | 157 to 171 | 3.9 to 6.4 | 2.2 to 2.9 | 5.2 to 7.7 ms | 2 |
+| An `add` for each | | | 1.9 to 2.9 | 1.7 to 1.8 | 2.6 to 3.4 ms | 1.2 |
+
+"Before" is three runs on a quiet machine. **"After" is four runs under a load of 120 to 250**, since two tries at a quiet machine ended in its build. So only the ratios
+can be compared, and those loosely: a crowded machine charges the stall for each rank's CPU several times over.
+
+The rest were run in turn with the code from before, under such a load, twice each:
+
+| Case | Before, ms | After, ms |
+|---|---|---|
+| A blocking put for each variable, 8 ranks and 4 nodes: stall | 1,063; 943 | 823; 626 |
+| The same: a rank's CPU | 93; 92 | 36; 36 |
+| A lone started put of 160 bytes, 2 ranks | 3.6; 3.2 | 2.9; 3.1 |
+| Eight started puts of 2 MB, 2 ranks | 45; 51 | 35; 48 |
+
+## What stands in the way
+
+No goal is met. One call's 300 pieces cost a rank 0.24 ms, and 300 adds cost it 1.2 ms, in a loop with warm caches. So with a stall of about 6 ms for one call on a quiet
+machine, the client alone makes a draft about 1.2 times that, before the ledger has done anything for each member.
+
+A profile of started puts is flat: 35% the client and its binding, 30% Python, 20% the C library, most of it `malloc`, and 11% the kernel. No function of the client has 2%. Each put still has its
+own operation, coroutine, layout and contents. The next steps are to keep those from one step to the next, as `PastPut` does for a large put, and to move `PendingPut` into the extension.
+
+A blocking put gained 1.3 to 1.5 times, not 3. It must still be stored twice and committed on every node before the next can begin. Only combining the commits of different ranks can share that.
+
+## In the simulator
+
+Three streams in ten now put array by array, by started puts, drafts and blocking puts that repeat each other. Of the first 1,000 seeds, two failed with `too_large`: the smallest ledger, of 64 KiB,
+cannot track one step of dozens of puts. Such plans now get twice that. Then 2,500 seeds passed, and 200 with small steps.
