@@ -368,7 +368,7 @@ TEST_F(Arrays, OfEveryTypeShareAStep) {
     declaration.arrays.push_back({name, dtype, {3}});
     sources.push_back({name, {{0}, {3}}, dtype, bytes.data()});
   }
-  ASSERT_EQ(sources.size(), 15);
+  ASSERT_EQ(sources.size(), 16);
   Put(declaration, 0, sources);
   const OpenStep open = Open();
   for (const Source& source : sources) {
