@@ -28,6 +28,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [How it is replicated](ledger-replication.md) | libraft, with a new Raft id for every process, and refounding after restarts |
 | [A thousand nodes](scale.md) | All traffic with the leader goes through the tree |
 | [What a put costs a replica](cost-of-a-put.md) | Flat arrays for a step, and clients kept off the voters |
+| [Batches in the ledger](batches-in-the-ledger.md) | Puts share stripes and a command, and each is judged as if it came alone |
 | [Whether to shard it](spreading-the-ledger.md) | Not sharded, though groups and excerpts were built. Its records are packed, and commits combined |
 | [A backlog's records](catalogs.md) | They leave the ledger as pages on five nodes each, and come back through the log |
 | [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
@@ -88,6 +89,12 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The data path](data-path.md) | Fragments are made again instead of kept, and patience with a node follows its peers |
 | [Where packing sits](packing.md) | Each fragment is packed alone, and the client decides when that pays |
 | [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
+| [Puts that leave together](batched-puts.md) | A writer's waiting small puts go as one batch |
+| [Drafts](drafts.md) | A step is written piece by piece, through a bounded buffer |
+| [Combined gets](combined-gets.md) | One of a host's ranks carries the thin gets of those that queue |
+| [Thousands of ranks at one board](crowds-at-the-board.md) | They are called to their seats, and a host with no link has no budget |
+| [Puts go first](puts-first.md) | Large reads wait in the node, each way has its own delay, and repair waits for a burst |
+| [A budget that heeds loss](heeding-loss.md) | It keeps the share of answers that meet loss under an eighth |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
 | [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |
 | [The missed goals](missed-goals.md) | Each beside its roofline, and why first steps waited for the kernel's table of descriptors |
@@ -141,6 +148,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | Decision | Outcome |
 |---|---|
 | [Slow nodes](sick-nodes.md) | Nodes judge each other, and all work avoids the ones that are shunned |
+| [Surviving a rack](racks.md) | One rule chooses and judges placements, and why 16 + 2 is not the default |
 | [When to report "not protected"](late-reports.md) | A survey waits for a node as long as the leader would |
 | [How fast to repair](repair-pace.md) | Up to 64 fragments at a time, ahead of other reads of flash |
 | [Nodes of real size](full-nodes.md) | Arenas are verified while they serve, repairs are planned with cursors, and all nodes rebuild |
@@ -169,6 +177,9 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | Decision | Outcome |
 |---|---|
 | [Starting and stopping a cluster](starting-a-cluster.md) | Its own address, locks instead of pids, and named runs |
+| [The netCDF layer](netcdf-layer.md) | One core under netCDF and PnetCDF, and when a record is complete |
+| [Fixed arrays and text](fixed-arrays.md) | Every step holds them, so the ledger needs few rules |
+| [One dataset](one-dataset.md) | A stream and its archive, with rows that are fixed when it opens |
 | [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
 | [One check before deleting](one-check-before-deleting.md) | What cannot be seen is a doubt, for every command alike |
 | [An arena that outlives its node, but not its job](arena-and-job.md) | A process of its own holds it for the job |
