@@ -62,7 +62,8 @@ bool Accepts(const Deliveries& deliveries) {
   sim::FakeDirectory directory;
   CountingHost host;
   Instant now(1h);
-  const std::unique_ptr<Member> member = Member::Open(0, directory, host, 1, now).value();
+  const std::unique_ptr<consensus::Member> member =
+      consensus::Member::Open(0, directory, host, 1, now).value();
   for (Delivery delivery : deliveries) {
     TakeSeat(delivery.message, member->seat().id);
     member->Receive(delivery.from, Encode(delivery.message), now);
@@ -72,7 +73,7 @@ bool Accepts(const Deliveries& deliveries) {
     }
   }
   CountingHost restarted;
-  Check(Member::Open(0, directory, restarted, 2, now).has_value(), "its log loads");
+  Check(consensus::Member::Open(0, directory, restarted, 2, now).has_value(), "its log loads");
   return host.Applied() > kGenesisIndex;
 }
 

@@ -59,7 +59,7 @@ bool Accepts(const File& file) {
   IdleHost host;
   LogFile first(directory, host);
   if (!first.Load() || first.log().empty()) return false;
-  Member::Open(0, directory, host, 1, Instant(1h)).value()->Tick(Instant(2h));
+  consensus::Member::Open(0, directory, host, 1, Instant(1h)).value()->Tick(Instant(2h));
 
   if (!ValidTerm(first.term() + kEraSpan)) return false;  // The member may have run out of terms.
   first.Append({first.term(), {}, Bytes(1)});
