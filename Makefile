@@ -29,6 +29,11 @@ $(call configure,test,$(1),-DBUILD_TESTING=ON $(2))
 cmake --build $(1) -- -k 0
 endef
 
+# Simulated tests take twelve times as long under AddressSanitizer. So only the plain build runs
+# their later seeds, and those of many nodes or long times.
+LATER_SEEDS = ^(Seeds|Shard)/.*/([2-9]|[0-9][0-9]+)$$
+LARGE_SIMULATIONS = ^(Seeds/LargeFeed|VanishedMachine|ABreak|Relays)[.]|^VoterCalls[.]N|^Promise[.]ElseItMust
+
 # $(call run_tests,folder)
 run_tests = ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
 
@@ -69,7 +74,7 @@ test: compile releases
 	$(call run_tests,build)
 
 test-asan: compile-asan
-	$(call run_tests,build-asan)
+	$(call run_tests,build-asan) -E '$(LATER_SEEDS)|$(LARGE_SIMULATIONS)'
 
 test-tsan: compile-tsan
 	$(call run_tests,build-tsan)
