@@ -37,7 +37,8 @@ class CombinedGets::Get final : public Transfer {
 
  private:
   void Offer() {
-    if (!CheckGet(*own_)) return;
+    // To carry or be carried counts as moving, and so would put a failing get's timeout off.
+    if (running_->AmongFailures() || !CheckGet(*own_)) return;
     // A placement may name nodes that an older map lacks.
     terms_ = {HashOf(own_->generation, context_.links.map().version), PlaceOfOwn(),
               WeightOf(*own_)};

@@ -94,8 +94,7 @@ void Flow::SeatWaiting(Group& group) {
 
 // A queue does not move while its jobs only fail and join it again.
 void Flow::NoteWaiting(const Job& job, Instant moved_at) const {
-  const bool only_fails = job.group_.unreached_at + kFailureMemory > loop_.Now();
-  if (job.errand_ && !only_fails) job.errand_->NoteMoved(moved_at);
+  if (job.errand_ && !job.AmongFailures()) job.errand_->NoteMoved(moved_at);
 }
 
 void Flow::Schedule(Group& group) {
@@ -265,6 +264,8 @@ void Job::NoteUnreached() {
     errand_->TakeBackTo(turn_->errand_moved_at);
   }
 }
+
+bool Job::AmongFailures() const { return group_.unreached_at + kFailureMemory > flow_.loop_.Now(); }
 
 void Job::Retire() {
   group_.jobs.erase(place_);

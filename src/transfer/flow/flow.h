@@ -130,6 +130,9 @@ class Job : public Transfer {
   // As many as its host moves in that time, at the pace kept since it sat down. 0 with no seat.
   [[nodiscard]] double HostBytesIn(Duration span) const;
 
+  // Whether a job of its kind has lately failed to reach its nodes, and none has succeeded since.
+  [[nodiscard]] bool AmongFailures() const;
+
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
   void NoteMoved();

@@ -21,6 +21,7 @@ class Columns {
     Rig::Client client;
     Bytes got{};
     Bytes expected{};
+    GetJob job{};
     std::unique_ptr<Transfer> transfer{};
     std::optional<Status> outcome{};
     Instant ended_at{};
@@ -50,7 +51,7 @@ class Columns {
     Reader& reader = readers.emplace_back(rig.NewClient(host));
     constexpr std::size_t kShare = kRows * kColumnBytes;
     reader.got.resize((kPuts - first_put) * kShare);
-    GetJob job{kGeneration};
+    GetJob& job = reader.job = {.generation = kGeneration, .errand = std::make_shared<Errand>("s")};
     for (std::size_t put = first_put; put < kPuts; ++put) {
       const geometry::Strided source{
           static_cast<std::int64_t>(column * kColumnBytes), kColumnBytes, {{kRows, kRowBytes}}};
@@ -137,6 +138,28 @@ TEST(CombinedGets, ALostPutFailsOnlyThoseWhoWantIt) {
     if (spared(reader)) continue;
     EXPECT_TRUE(FailsWith(reader.outcome.value(), Code::kDataLost));
   }
+}
+
+// The default timeout begins anew whenever a get's errand moves.
+TEST(CombinedGets, ToCarryOrBeCarriedInVainIsNoProgress) {
+  Columns step;
+  sim::World& world = step.rig.world();
+  step.rig.Crash(4);
+  step.rig.Crash(5);
+  for (std::size_t column = 0; column < 32; ++column) step.Read(column);
+  // As of each failure.
+  std::map<const Columns::Reader*, std::vector<Instant>> moves;
+  const std::function<void(Columns::Reader&)> insist = [&](Columns::Reader& reader) {
+    reader.transfer = reader.client.path->Get(reader.job, [&](const Status& outcome) {
+      EXPECT_TRUE(FailsWith(outcome, Code::kUnavailable));
+      moves[&reader].push_back(reader.job.errand->moved_at());
+      insist(reader);
+    });
+  };
+  for (Columns::Reader& reader : step.readers) insist(reader);
+  const auto has_retried = [&](const auto& reader) { return moves[&reader].size() >= 3; };
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::all_of(step.readers, has_retried); }, 30s));
+  for (const auto& [reader, at] : moves) EXPECT_EQ(at.back(), at.front());
 }
 
 // Those whose gets ended just before several others', each with those others.
