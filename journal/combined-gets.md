@@ -89,3 +89,13 @@ The goals were 1.3 times plain TCP, and 1.4 with capped packets. It is at about 
 - On a fast link the copies cost more than the requests that they save. Gets that would all be through in a few round trips should go alone.
 
 Puts do not combine yet. The line knows requests and replies only as bytes, so they can have one of their own, with a large ring for requests. Work may be done twice there, which the ledger's judging of each member of a batch allows.
+
+## Attacks on real processes
+
+Twelve processes of six threads read columns, strides and index lists of boxes, meshes and drafts through a link of 100 Mbit/s, and compared every value. Some process was
+stopped every 40 ms, for 10 ms to 1.3 s, or killed. Steps were rewound and freed, one process forked, and a seventh of the gets had timeouts of 2 to 150 ms, after which their memory was watched.
+Further runs added packing with a silent and a lost node, a second cluster with the same streams, another user, separate, full and read-only `/dev/shm`, separate IPC namespaces, and a `shmmax` of 8 MiB.
+None of about 11,000 gets was wrong, no memory was touched late, and no shared memory was left behind.
+
+Reading found one bug, which the simulator confirmed. To carry or be carried counted as moving, so gets that failed at every try for want of nodes never reached the default timeout
+while the sound nodes' bytes kept loads going. A client whose gets only fail now combines none.
