@@ -10,6 +10,7 @@ points that changed at each step. What took the ledger past its budget was not t
 
 **Fix.** None. One try on real nodes, with the least `--ledger-memory` of 6 MiB and 8,040 other writers, did not show it.
 
-**Test.** `simulator.full_ledger_shuts_out_late_rank`, which is skipped while its seed fails so.
+**Test.** `simulator.full_ledger_shuts_out_late_rank`, which is skipped while its seed fails so. The seed showed it at aabbf3b2. Later changes have shifted
+its history, even with the same workload (`--whole-puts`), so it now passes. That is no sign of a fix.
 
 **Cost.** None.

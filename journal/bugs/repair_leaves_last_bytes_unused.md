@@ -9,6 +9,7 @@
 
 **Fix.** None.
 
-**Test.** `simulator.repair_leaves_last_bytes_unused`, which is skipped while its seed fails so.
+**Test.** `simulator.repair_leaves_last_bytes_unused`, which is skipped while its seed fails so. The seed showed it at aabbf3b2. Later changes have shifted
+its history, even with the same workload (`--whole-puts`), so it now passes. That is no sign of a fix.
 
 **Cost.** None.

@@ -32,7 +32,7 @@ set_tests_properties(simulator simulator.small_steps simulator.racks PROPERTIES 
 # Expected to fail: each has a page in journal/bugs. Another change may shift a seed's history, so
 # each may also pass.
 function(open_bug_seed name seed failure)
-  add_test(NAME simulator.${name} COMMAND sluice_sim --seed ${seed})
+  add_test(NAME simulator.${name} COMMAND sluice_sim --whole-puts --seed ${seed})
   set_tests_properties(simulator.${name} PROPERTIES
     TIMEOUT 900 LABELS simulated SKIP_REGULAR_EXPRESSION "FAILED: ${failure}")
 endfunction()

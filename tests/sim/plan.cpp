@@ -15,7 +15,7 @@ namespace {
 
 Duration DrawSpan(Rng& rng, std::initializer_list<Duration> choices) { return rng.OneOf(choices); }
 
-StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
+StreamPlan DrawStream(Rng& rng, std::string name, Duration storm, bool whole_puts) {
   StreamPlan stream{.name = std::move(name), .steps = rng.Between(2, 10)};
   stream.puts_per_rank = rng.OneOf({1U, 1U, 2U});
   stream.declare_percent = rng.OneOf({0U, 100U, 100U});
@@ -50,7 +50,7 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   if (stream.workers > 0 && stream.subscribers == 0 && aside.Percent(30)) {
     declaration.consumers.clear();
   }
-  stream.piecewise = aside.Percent(30);
+  stream.piecewise = !whole_puts && aside.Percent(30);
   for (std::uint64_t more = stream.piecewise ? aside.Below(6) : 0; more > 0; --more) {
     ArraySpec array = declaration.arrays.front();
     array.name = fmt::format("b{}", more);
@@ -113,7 +113,7 @@ std::vector<Fault> DrawFaults(Rng& rng) {
 
 }  // namespace
 
-Plan Plan::Draw(Rng& rng) {
+Plan Plan::Draw(Rng& rng, bool whole_puts) {
   Plan plan;
   DrawCluster(rng, plan);
   plan.storm = DrawSpan(rng, {2s, 6s, 15s});
@@ -122,7 +122,7 @@ Plan Plan::Draw(Rng& rng) {
   plan.faults_while_founding = rng.Percent(10);
 
   for (std::uint64_t stream = rng.OneOf({1U, 1U, 2U}); stream > 0; --stream) {
-    plan.streams.push_back(DrawStream(rng, fmt::format("s{}", stream), plan.storm));
+    plan.streams.push_back(DrawStream(rng, fmt::format("s{}", stream), plan.storm, whole_puts));
   }
   plan.call_timeout = rng.OneOf<Timeout>({500ms, 3s, 60s});
   plan.repeat_percent = rng.OneOf({0U, 10U, 50U});

@@ -112,7 +112,7 @@ struct Plan {
   Duration storm{};           // How long faults go on starting.
   bool faults_while_founding = false;
 
-  [[nodiscard]] static Plan Draw(Rng& rng);
+  [[nodiscard]] static Plan Draw(Rng& rng, bool whole_puts = false);
   // Makes the puts parcels, and leaves the room that their short cuts need (docs/coupling.md).
   void ShrinkSteps(Rng& rng);
   // Draws another cluster, which is to survive a rack's loss.

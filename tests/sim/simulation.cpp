@@ -157,9 +157,9 @@ void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
 }  // namespace
 
 Report Simulate(std::uint64_t seed, bool verbose, const Variant& variant) {
-  const auto [cards, small_steps, racks] = variant;
+  const auto [cards, small_steps, racks, whole_puts] = variant;
   Rng rng(seed);
-  Plan plan = Plan::Draw(rng);
+  Plan plan = Plan::Draw(rng, whole_puts);
   plan.cards = cards;
   if (racks) plan.PutInRacks(rng);
   if (small_steps) plan.ShrinkSteps(rng);

@@ -10,6 +10,7 @@ struct Variant {
   std::size_t cards = 1;
   bool small_steps = false;
   bool racks = false;
+  bool whole_puts = false;
 };
 
 // Checks the promises after every event. Once the faults are over, every step must be put, read and

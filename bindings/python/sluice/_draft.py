@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from . import _native
 from ._handle import Handle
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Sources, whole_bytes
+from .errors import InvalidArgumentError
 
 Gather = Callable[[Sources, Start | None, bool, float | None], Sequence["_native.Piece"]]
 
@@ -73,6 +75,6 @@ class Draft:
 
     def drop(self) -> None:
         """Gives up whatever is not saved yet."""
-        if self._handle.is_open:
+        with suppress(InvalidArgumentError):  # It has been dropped, or is the parent process's.
             self._handle.get().drop()
-            self._handle.drop()
+        self._handle.drop()

@@ -94,6 +94,7 @@ class Writer:
         self._participant = participant
         self._pending: deque[PendingPut] = deque()
         self._buffered: weakref.WeakSet[PendingPut] = weakref.WeakSet()
+        self._drafts: weakref.WeakSet[Draft] = weakref.WeakSet()
         self._coordinates = Coordinates()
         self._collecting = threading.RLock()  # A signal handler may call in during a wait.
 
@@ -112,6 +113,9 @@ class Writer:
             if not self._handle.is_open or not any(put._has_failed() for put in self._buffered):
                 for put in list(self._pending):
                     put._handle.drop()  # Cancels it.
+                if raised is not None:
+                    for draft in list(self._drafts):
+                        draft._handle.drop()  # It would keep the writer alive.
                 self._handle.drop()
 
     def put(
@@ -180,7 +184,9 @@ class Writer:
             return self._sources(step, pieces, declaration, start, seal, timeout)
 
         plain = not self._may_be_alone(declaration)
-        return Draft(Handle(native, f"the draft of step {step}"), gather, plain)
+        draft = Draft(Handle(native, f"the draft of step {step}"), gather, plain)
+        self._drafts.add(draft)
+        return draft
 
     def close(self, *, timeout: float | _Unset | None = _Unset.TIMEOUT) -> None:
         """Waits for pending puts, and says that no more steps follow. Does not wait for readers.

@@ -11,7 +11,7 @@ import pytest
 
 import sluice
 from sluice import errors
-from support import MIB, Values, declaration_of, declare, peak_growth, wait_until
+from support import MIB, Values, declaration_of, declare, peak_growth, run_forked, wait_until
 
 
 def fields(count: int = 40, cells: int = 50) -> dict[str, Values]:
@@ -197,6 +197,28 @@ def test_a_seal_repeats_the_large_add_that_its_buffer_holds(
     draft.seal()
     writer.close()
     check(client, stream, arrays, 1)
+
+
+def test_a_draft_does_not_hide_that_its_writer_has_failed(
+    client: sluice.Client, stream: str
+) -> None:
+    arrays = fields(1)
+    layout = declaration_of(arrays, fill_timeout=1)
+    with pytest.raises(ZeroDivisionError), client.writer(stream) as writer:  # noqa: PT012
+        draft = writer.begin(0, layout)
+        draft.add(arrays)
+        draft.seal()
+        raise ZeroDivisionError
+    with pytest.raises(errors.ProducerLostError):
+        client.reader(stream, "analysis").open(1)
+
+
+def test_a_forked_child_leaves_a_draft_alone(client: sluice.Client, stream: str) -> None:
+    arrays = fields(3)
+    with client.writer(stream).begin(0, declaration_of(arrays)) as draft:
+        add_all(draft, arrays)
+        assert run_forked(draft.drop) == 0
+    check(client, stream, arrays)
 
 
 @pytest.mark.parametrize(

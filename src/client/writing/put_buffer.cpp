@@ -53,6 +53,7 @@ io::Coroutine<Status> PutBuffer::Fill(Means means, transfer::Errand& errand, Put
   if (!copy->whole()) uncopied_ = call.contents;
   call.contents = std::make_shared<const PutContents>(ReadingFrom(copy, *call.contents));
   call.buffer = nullptr;
+  call.draft = nullptr;  // It may come to own this.
   filled_ = std::move(call);
   copied_ = copy->whole();
   if (copied_ && on_copied_) on_copied_();

@@ -149,7 +149,7 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Follow(writer->errand);
   Turn turn(loop_, *writer, &call);
   if (call.buffer && !call.buffer->copied()) {
-    NoteBuffer(*writer, call.buffer);
+    if (!call.draft) NoteBuffer(*writer, call.buffer);  // A draft answers for its own.
     const PutBuffer::Means means{loop_, liaison_.data(), packing_};
     const Status filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return NoteFixed(*writer, call, filled);

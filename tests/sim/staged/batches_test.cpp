@@ -1,6 +1,8 @@
 // A writer's waiting puts that leave together, and what becomes of them at any moment of that.
 #include <gtest/gtest.h>
 
+#include "client/writing/draft.h"
+#include "client/writing/put_buffer.h"
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -110,6 +112,59 @@ TEST_F(Batches, TheyOutlastTheirGateway) {
   users_.cluster.Kill(gateway);
   for (const auto& put : puts) test::Must(user_.Wait(put->call));
   ReadAndRelease(0);
+}
+
+TEST_F(Batches, TheySucceedThoughTheirStepIsForgottenBeforeTheAnswerComes) {
+  constexpr Step kLaterSteps = 4;  // More than a stream remembers.
+  Network& network = users_.world.network();
+  User consumer = users_.Connect("analysis");
+  bool was_forgotten = false;
+  Step step = 0;
+  for (int events = 0; !was_forgotten; events += 3, step += 1 + kLaterSteps) {
+    for (Step later = 1; later <= kLaterSteps; ++later) user_.Put(writer_, step + later);
+    const auto puts = StartAll(step);
+    int left = events;
+    users_.world.RunUntil([&] { return left-- == 0; }, 1s);
+    ASSERT_FALSE(puts.front()->call.done());
+    for (const Machine& node : users_.cluster.machines()) network.Cut(node.address, user_.host());
+    const auto free_all = [&] {
+      for (Step later = 0; later <= kLaterSteps; ++later)
+        test::Must(consumer.Release(reader_, step + later));
+    };
+    was_forgotten = consumer.Wait(consumer.StartOpen(reader_, step, 50ms)).has_value();
+    if (was_forgotten) {
+      free_all();
+      network.Reset(user_.host());
+    }
+    network.Heal();
+    for (const auto& put : puts) test::Must(user_.Wait(put->call));
+    if (was_forgotten) {
+      EXPECT_TRUE(test::FailsWith(user_.Wait(Start(step, 0)->call), Code::kAlreadyFreed));
+    } else {
+      free_all();
+    }
+  }
+}
+
+TEST_F(Batches, ADroppedDraftsBufferedAddHoldsNeitherItsWriterNorMemory) {
+  auto draft = std::make_shared<client::DraftState>(0, 0, schema_);
+  const std::vector<std::uint8_t> values(kCells);
+  std::weak_ptr<client::PutBuffer> buffer;
+  users_.world.network().Isolate(user_.host());
+  {
+    client::PutCall add = client::DraftState::CallOf(
+        draft, {{"v0", {{0}, {kCells}}, DType::kUint8, values.data()}}, false);
+    add.notice = std::make_shared<client::UnsavedPuts::Notice>();
+    buffer = add.buffer = std::make_shared<client::PutBuffer>(kMiB);
+    ASSERT_FALSE(user_.Wait(user_.Start(100ms, &client::Session::PutToDraft, writer_, add)));
+  }
+  users_.world.network().Heal();
+  ASSERT_TRUE(draft->HoldsUnawares());
+  draft->Drop();
+  client::Session::Retire(*writer_, *draft);
+  user_.Close(writer_);
+  draft.reset();
+  EXPECT_TRUE(buffer.expired());
 }
 
 }  // namespace
