@@ -39,3 +39,26 @@ An add that has returned is not yet saved, and with a fill value a seal would tu
 | Another seal, once the draft is dropped | What it held counts as started puts that failed |
 
 An add of a fixed array is not buffered, since the writer keeps those pieces on the loop, in the order of its calls.
+
+## What a second look found
+
+A model check on real nodes drew drafts and started puts of boxes, lists, strides, and converted, fixed and shared arrays. It gave them timeouts
+from 0 ms, cancelled and dropped them, and overwrote each array as soon as its call returned. In 523 streams, 316 of them while nodes were killed and paused,
+no seal passed a missing piece and no value was wrong. Threads, Ctrl-C, forks, rewinds, aborts and lists that overlap were tried one by one.
+
+| Found | Cause | Now |
+|---|---|---|
+| Once a buffered add had failed and its draft was dropped, the writer could never close, and the buffer was never freed | The draft held the buffer, whose copy of the call held the draft | The copy does not hold it, and a close asks only the draft |
+| In Python, readers were not told of a writer whose `with` block had raised, while a variable held one of its drafts | The draft kept the writer alive, with its lease | The block drops its drafts, as it does its started puts |
+| `drop` raised in a forked child | It checked the process, as calls do | It only lets go |
+| [A restart that adds its fixed arrays one by one](bugs/restart_adds_fixed_arrays_singly.md) gets `conflict` | | Open |
+
+The simulator's smallest ledger, 64 KiB, refused some steps that are put array by array. That is the workload's fault, and no regression: each such put
+costs up to 2 KiB, and a step may take 36. On three nodes with a ledger of 6 MiB, a step of eight puts a rank was refused at this rank:
+
+| | 0.5.0, blocking | Now, blocking | Now, started |
+|---|---|---|---|
+| Boxes | 744 | 744 | 2,907 |
+| Index lists | 701 | 700 | 958 |
+
+Doubling that ledger past 24 puts a step was a guess, and seed 164 was refused with fewer. Now a plan's ledger grows with each such put, by more than it can cost.

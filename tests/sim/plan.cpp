@@ -97,6 +97,16 @@ std::uint64_t ArenaFor(const Plan& plan, std::int64_t steps) {
   }
 }
 
+// The smallest ledger has room for a step of whole puts. A put of one array adds at most 2 KiB: its
+// record, placement and index entries, a layout, and a list of boxes that no other put shares
+// (core/records/metadata.cpp). A step may take 9/16 of the ledger.
+std::uint64_t LedgerForPieces(const StreamPlan& stream) {
+  constexpr std::uint64_t kForEachPut = 6 * kKiB;
+  if (!stream.piecewise) return 0;
+  const Declaration& declared = stream.declaration;
+  return kForEachPut * declared.arrays.size() * declared.participants * stream.puts_per_rank;
+}
+
 // Each run leaves many kinds out, so that the rest meet more often.
 std::vector<Fault> DrawFaults(Rng& rng) {
   std::vector<Fault> faults;
@@ -132,15 +142,7 @@ Plan Plan::Draw(Rng& rng, bool whole_puts) {
 
   plan.arena_bytes = ArenaFor(plan, rng.OneOf({2, 2, 3, 8}));
   plan.ledger_bytes = rng.OneOf({64 * kKiB, 6 * kMiB, 6 * kMiB});
-  // The smallest must have room for one step, which it may not have past so many puts.
-  constexpr std::size_t kMostPutsInSmallLedger = 24;
-  const auto has_many_puts = [](const StreamPlan& stream) {
-    const Declaration& declared = stream.declaration;
-    return stream.piecewise &&
-           declared.participants * stream.puts_per_rank * declared.arrays.size() >
-               kMostPutsInSmallLedger;
-  };
-  if (std::ranges::any_of(plan.streams, has_many_puts)) plan.ledger_bytes *= 2;
+  for (const StreamPlan& stream : plan.streams) plan.ledger_bytes += LedgerForPieces(stream);
   plan.flash_bytes = plan.arena_bytes * rng.OneOf({0U, 1U, 20U, 20U});
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
   // Even a few nodes then relay for each other, some of them in one long chain.
