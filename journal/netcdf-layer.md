@@ -54,6 +54,35 @@ changed, or a copy of a run's folder would rewind the original. Among tiles, the
 
 `sluice run` ends the streams, since a model may close a file after each record, and a script may run several legs.
 
+## What several tiles have a copy of
+
+A column of tiles all have its longitudes, but a step takes each element from one rank. At first the tiles at the grid's
+edge gave them. If one of those was left out as land, part of the coordinate was missing, and nothing said so. The other
+tiles' copies were dropped unseen, even if they differed.
+
+| Design | Finding |
+|---|---|
+| Shared arrays, which the ledger compares | Each rank must put one whole, and they have 8 KiB in all |
+| Notice the hole at the end of the launch | Readers have had the steps by then, and such a model could never run |
+| The first tile to come claims a box | Rows of tiles may be cut differently, so that boxes overlap in part |
+| It claims what earlier claims leave, and compares the rest | **Chosen.** A claim is a numbered folder of the launch, with the values |
+
+A regular grid makes at most one claim for each row and column, and each tile reads them once. A variable that has records and
+lacks a direction costs as much for every record, and its claims stay on disk until the launch ends. Neither was timed. The
+ledger's hash of fixed arrays does not depend on who gives what, so the next leg may come out differently. MITgcm's gyre
+still matched its own files in all six streams of tiles.
+
+## What a second look found
+
+| Trial | Result |
+|---|---|
+| The only subscriber takes steps with an array that the file lacks | Every record was freed unread, and the launch succeeded. Now only one that takes every step counts |
+| A program ignores the refusal of a group or a string variable | The launch succeeded without those values. Now it fails |
+| A process's next dated tiles leave a fixed variable unwritten | Their steps had the last file's values, which the writer keeps. Now they are refused |
+| A launch's second leg has more tiles | The new tiles took the first leg's decision. Now legs are counted for each number of tiles |
+| An exception in Python, in the middle of a record | The interpreter closes the file, so the record is delivered with holes, as the real file would have it. The manual says so |
+| A node and then the model are killed, around a sync; a full cluster; an export and import between legs; a rewind by hand; a new cluster with and without the notes; two folders with one archive; PnetCDF's independent mode | Right, or refused with nothing discarded |
+
 ## Files that ranks share
 
 | Design | Cost |

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from harness import BUILD
 
 import sluice
 from support import running_cluster
@@ -11,8 +12,11 @@ from support import running_cluster
 
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    with running_cluster(tmp_path_factory.mktemp("cluster"), nodes=4) as cluster_file:
-        yield cluster_file
+    # It is set up before the harness sets a test's path.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PATH", str(BUILD / "bin"), prepend=":")
+        with running_cluster(tmp_path_factory.mktemp("cluster"), nodes=4) as cluster_file:
+            yield cluster_file
 
 
 @pytest.fixture

@@ -35,6 +35,15 @@ def test_someone_must_be_due_to_read(client: sluice.Client) -> None:
     assert read_all(client.reader(stream_of(), "maps"), "time") == [1]
 
 
+@pytest.mark.parametrize("terms", [["--arrays", "other"], ["--from", "1"]])
+def test_a_subscriber_that_would_miss_records_is_not_enough(
+    client: sluice.Client, terms: list[str]
+) -> None:
+    client.subscribe(stream_of(), "monitor", max_lag=1)
+    run("sluice", "subscribe", stream_of(), "maps", *terms)
+    assert "nobody is due to read" in launch(model("leg([1, 2])"), readers=[], exits=1)
+
+
 def test_namesakes_in_two_folders(client: sluice.Client) -> None:
     launch(model("os.mkdir('a'); leg([1, 2]); leg([1], 'a/his.nc')"))
     assert (series(client), series(client, stream=stream_of("a/his.nc"))) == ([1, 2], [1])
@@ -109,6 +118,17 @@ def test_a_refused_write_fails_the_launch_though_ignored(
 )
 def test_what_cannot_be_honoured_says_why(call: str, why: str) -> None:
     assert why in launch(model(f"file = create(format='NETCDF4'); {call}"), exits=1)
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("call", ["createGroup('g')", "createVariable('s', str, 'x')"])
+def test_a_refused_definition_fails_the_launch_though_ignored(call: str) -> None:
+    program = f"""
+    with create(format="NETCDF4") as file:
+        try: file.{call}
+        except RuntimeError: write(file, 0, 1)
+    """
+    assert "refused a call" in launch(model(program), exits=1)
 
 
 def test_the_last_record_can_wait_for_attributes(client: sluice.Client) -> None:
@@ -222,3 +242,12 @@ def test_mistakes_in_the_command() -> None:
     assert "line 2" in launch(["true"], rules="complete = soon", exits=2)
     assert "GROUP:RANKS" in launch(["true"], readers=["--consumers", "maps:many"], exits=2)
     launch(["no-such-model"], exits=127)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the default fill is a second mark")
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+@pytest.mark.usefixtures("client")
+def test_xarray_saves_a_variable_that_has_only_a_missing_value() -> None:
+    program = "f = create(); f['u'].missing_value = np.float32(-1); write(f, 0, 1); f.close()"
+    launch(model(program), readers=ARCHIVE)
+    xarray.open_zarr("out/his.zarr")[["u"]].to_netcdf("copy.nc")

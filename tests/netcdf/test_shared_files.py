@@ -4,6 +4,7 @@ import os
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import run
 from launching import HERE, assert_same, launch, series, steps_of, stream_of
@@ -70,3 +71,18 @@ def test_a_failure_delivers_no_part(client: sluice.Client, calls: str, why: str)
     said = launch(ranks(2, "-c", f"{MODEL}call('sync', program.file); {calls}"), exits=3)
     assert why in said
     assert series(client) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rank knows where the holes are")
+def test_holes_in_long_text_have_its_fill_value(client: sluice.Client) -> None:
+    calls = """
+call("redef", program.file)
+dims, text = np.array([4, 0], "i4"), ctypes.c_int()
+call("def_dim", program.file, b"letters", ctypes.c_int64(2000), dims[1:].ctypes)
+call("def_var", program.file, b"text", 2, 2, dims.ctypes, ctypes.byref(text))
+call("put_att_text", program.file, text, b"_FillValue", ctypes.c_int64(1), b"-")
+call("enddef", program.file)
+call("close", program.file)
+"""
+    launch(ranks(2, "-c", MODEL + calls))
+    assert np.asarray(steps_of(client, stream_of())[0]["text"][...]).tobytes() == b"-" * 2000

@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pytest
-from launching import launch, model, steps_of, stream_of
+from launching import launch, model, series, steps_of, stream_of
 
 import sluice
 
@@ -118,3 +119,86 @@ def test_a_missing_tile_is_reported() -> None:
 def test_tiles_that_disagree_on_the_time() -> None:
     program = model(f"{TILES}for n in range(4): tile('fms', n, [n])")
     assert "'T'" in launch(program, pattern="his*", exits=1)
+
+
+# Tiles of any shape, given as (top, bottom, left, right). `x` and `wind` lack one direction, and
+# `levels` both, though it is too large for a shared array.
+PATCHES = """
+def patch(number, boxes, times, changed=None, unwritten=None, prefix="his"):
+    top, bottom, left, right = boxes[number]
+    y, x = np.arange(top, bottom), np.arange(left, right)
+    with netCDF4.Dataset(f"{prefix}_{number}.nc", "w") as file:
+        file.setncatts(dict(me=number, tiles=len(boxes), top=top, left=left))
+        for name, length in ("time", None), ("y", len(y)), ("x", len(x)), ("z", 1100):
+            file.createDimension(name, length)
+        for name, dims in dict(
+            x="x", y="y", levels="z", time="time", wind="time y", t="time y x"
+        ).items():
+            file.createVariable(name, "f8", dims.split())
+        for name, values in ("x", x), ("y", y), ("levels", np.arange(1100)):
+            if name != unwritten:
+                file[name][:] = values + (name == changed)
+        for record, time in enumerate(times):
+            file["time"][record] = time
+            file["wind"][record] = time + y + (changed == "wind" and record > 0)
+            file["t"][record] = time + 10 * y[:, None] + x
+
+def patches(boxes, times):
+    for number in range(len(boxes)):
+        if os.fork() == 0:
+            patch(number, boxes, times)
+            sys.exit()
+    assert not any([os.wait()[1] for _ in boxes])
+"""
+PATCH_RULES = "tile = me\ntiles = tiles\nsplit x = left 8\nsplit y = top 6\nleave_out = tiles"
+QUARTERS = [(0, 3, 0, 4), (0, 3, 4, 8), (3, 6, 0, 4), (3, 6, 4, 8)]
+BRICKS = [(0, 2, 3, 8), (2, 4, 0, 2), (2, 4, 2, 7), (4, 6, 1, 5), (4, 6, 5, 6)]
+
+
+@pytest.mark.parametrize(
+    "legs", [[QUARTERS[1:]], [QUARTERS[1:3]], [BRICKS], [QUARTERS[1:], BRICKS, QUARTERS]]
+)
+def test_tiles_of_land_are_left_out(
+    client: sluice.Client, legs: list[list[tuple[int, int, int, int]]]
+) -> None:
+    calls = "\n".join(f"patches({boxes}, [{2 * n}, {2 * n + 1}])" for n, boxes in enumerate(legs))
+    launch(model(PATCHES + calls), rules=PATCH_RULES)
+    steps = steps_of(client, stream_of())
+    assert len(steps) == 2 * len(legs)
+    y, x = np.arange(6), np.arange(8)
+    for time, step in enumerate(steps):
+        field = np.full((6, 8), netCDF4.default_fillvals["f8"])
+        for top, bottom, left, right in legs[time // 2]:
+            field[top:bottom, left:right] = time + 10 * y[top:bottom, None] + x[left:right]
+        wanted = {"x": x, "y": y, "levels": np.arange(1100), "wind": time + y, "t": field}
+        for name, values in wanted.items():
+            np.testing.assert_array_equal(step[name], values, name)
+
+
+@pytest.mark.parametrize(("name", "saved"), [("x", []), ("levels", []), ("wind", [1])])
+def test_tiles_whose_copies_differ(client: sluice.Client, name: str, saved: list[int]) -> None:
+    calls = f"for n in range(4): patch(n, {QUARTERS}, [1, 2], {name!r} if n == 3 else None)"
+    said = launch(model(PATCHES + calls), rules=PATCH_RULES, exits=1)
+    assert f"different values of '{name}'" in said
+    assert series(client) == saved
+
+
+@pytest.mark.parametrize("change", ["changed", "unwritten"])
+def test_dated_tiles_get_no_fixed_values_of_the_last_file(
+    client: sluice.Client, change: str
+) -> None:
+    calls = [
+        f"for n in range(4): patch(n, {QUARTERS}, [{day}], prefix='his_{day}', {more})"
+        for day, more in [(1, ""), (2, ""), (3, f"{change}='x'")]
+    ]
+    rules = f"{PATCH_RULES}\nstream = {stream_of()}"
+    said = launch(model(PATCHES + "\n".join(calls)), rules=rules, exits=1)
+    assert "variables without records differ" in said
+    assert series(client) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later tile owns the edges")
+def test_the_edges_beside_a_tile_of_land(client: sluice.Client) -> None:
+    three = TILES.replace("NumFilesInSet=4", "NumFilesInSet=3")
+    launch(model(f"{three}for n in range(3): tile('fms', n, [1])"), pattern="his*")
+    assert steps_of(client, stream_of())[0]["u"][3, 4] == 134

@@ -15,9 +15,11 @@ struct Diverted {
   [[nodiscard]] int Answer(const Status& status) const {
     return status ? NC_NOERR : Failed(file.place().stub().path, status.error());
   }
+  [[nodiscard]] int Refuse(const Error& error) const { return Refused(file.place(), error); }
   [[nodiscard]] int Refuse(std::string_view what) const {
-    return Answer(Fail(Code::kInvalidArgument,
-                       "Sluice cannot carry {}. Give a pattern that leaves this file out", what));
+    return Refuse(Error{
+        Code::kInvalidArgument,
+        fmt::format("Sluice cannot carry {}. Give a pattern that leaves this file out", what)});
   }
 
   RealFile real;
@@ -106,7 +108,7 @@ int DefineVariable(int id, const char* name, nc_type type, int axes, const int* 
     if (name != nullptr && axes >= 0 && (axes == 0 || dimensions != nullptr)) {
       const Status fits = CheckVariable(name, type, {dimensions, static_cast<std::size_t>(axes)},
                                         RecordDimensionOf(open.real));
-      if (!fits) return open.Answer(fits);
+      if (!fits) return open.Refuse(fits.error());
     }
     return Forward<&NC_Dispatch::def_var, Effect::kDefines>::Call(id, name, type, axes, dimensions,
                                                                   variable);

@@ -19,4 +19,9 @@ int Failed(const Place& place, const Error& error) {
   return Failed(place.stub().path, error);
 }
 
+int Refused(const Place& place, const Error& error) {
+  place.Tell("refusal", Remark::Weight::kFailure, "refused a call: " + error.message);
+  return Failed(place.stub().path, error);
+}
+
 }  // namespace sluice::netcdf

@@ -23,5 +23,7 @@ struct Opening {
 [[nodiscard]] int Failed(const std::string& path, const Error& error);
 // The same for an opening that fails before it has a File.
 [[nodiscard]] int Failed(const Place& place, const Error& error);
+// For a call on an open file. It also fails the launch, since a program may ignore it.
+[[nodiscard]] int Refused(const Place& place, const Error& error);
 
 }  // namespace sluice::netcdf

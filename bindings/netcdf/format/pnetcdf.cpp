@@ -215,9 +215,8 @@ int ServeSlabs(void* file, int variable, int slabs, Offset* const* starts, Offse
 }
 
 int Refuse(Diverted& open, std::string_view what) {
-  const std::string why = fmt::format("Sluice cannot carry {}", what);
-  open.file.place().Tell("refusal", Remark::Weight::kFailure, "refused a call: " + why);
-  return open.Answer(Fail({Code::kInvalidArgument, why}));
+  return Refused(open.file.place(),
+                 {Code::kInvalidArgument, fmt::format("Sluice cannot carry {}", what)});
 }
 
 // Such a call may reach into any variable.

@@ -365,23 +365,37 @@ Status File::Send(Record& record) {
     if (!open_.empty()) records_ = open_.rbegin()->first + 1;
     if (open_.empty() && !IsOneStep()) records_ = next_ + 1;
   }
+  note.step = first_step_.value_or(0) + next_;
   std::vector<Source> pieces;
-  for (std::size_t id = 0; id < record.size(); ++id) {
-    const Variable& variable = header_.variables[id];
-    Values& values = variable.has_records ? record[id] : fixed_[id];
-    const std::optional<Layout::Part>& part = layout_->parts[id];
-    const bool is_hole = !values.touched() && !layout_->declaration.arrays[id].fill.empty();
-    if (!part || is_hole || (!variable.has_records && id < given_)) continue;
-    pieces.emplace_back(part->piece).data = values.All(variable).data() + part->offset_bytes;
-  }
+  if (Status added = AddPieces(record, note.step, pieces); !added) return added;
   if (Status added = shares_ ? shares_->AddPieces(header_, next_, given_, pieces) : Status();
       !added) {
     return added;
   }
   frozen_ = given_ = record.size();
-  note.step = first_step_.value_or(0) + next_++;
+  ++next_;
   return outlet_->Put(std::move(note), layout_->declaration, pieces).map([&] {
     if (shares_) shares_->Retire(next_ - 1);
+  });
+}
+
+Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {
+  std::vector<Source> fixed_copies;
+  std::vector<Source> other_copies;
+  for (std::size_t id = 0; id < record.size(); ++id) {
+    const Variable& variable = header_.variables[id];
+    Values& values = variable.has_records ? record[id] : fixed_[id];
+    const std::optional<Layout::Part>& part = layout_->parts[id];
+    const ArraySpec& array = layout_->declaration.arrays[id];
+    const bool is_hole = !values.touched() && !array.fill.empty();
+    if (!part || is_hole || (!variable.has_records && id < given_)) continue;
+    std::vector<Source>& copies = array.fixed ? fixed_copies : other_copies;
+    (part->has_copies ? copies : pieces).emplace_back(part->piece).data =
+        values.All(variable).data() + part->offset_bytes;
+  }
+  return outlet_->fixed_claims().Add(fixed_copies, pieces).and_then([&] {
+    return other_copies.empty() ? Status()
+                                : outlet_->ClaimsOf("record", step).Add(other_copies, pieces);
   });
 }
 

@@ -14,8 +14,7 @@ namespace sluice::netcdf {
 class File {
  public:
   // With a team, Begin, Settle, Sync and Close are collective, and all ranks get the same answer.
-  // The
-  // caller then writes and reads the fixed variables in the skeleton itself.
+  // The caller then writes and reads the fixed variables in the skeleton itself.
   File(Place place, Skeleton& skeleton, std::unique_ptr<Team> team);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
@@ -74,6 +73,7 @@ class File {
   [[nodiscard]] std::string LackOf(std::uint64_t index) const;
   [[nodiscard]] Status Advance(Occasion occasion);
   [[nodiscard]] Status Send(Record& record);
+  [[nodiscard]] Status AddPieces(Record& record, Step step, std::vector<Source>& pieces);
   [[nodiscard]] Note NoteFor(Record& record);
   [[nodiscard]] Digest FixedValues();
   [[nodiscard]] Status KeepFixed();

@@ -40,15 +40,14 @@ ArraySpec ArrayOf(const Variable& variable, const Header& header, const Tile& ti
 Layout::Part PartOf(const Variable& variable, const Tile& tile) {
   const std::size_t axes = variable.shape.size();
   Layout::Part part{{variable.name, {Dims(axes), variable.shape}, variable.dtype}, 0};
-  part.piece.strides.resize(axes);
-  std::uint64_t stride = SizeOf(variable.dtype);
-  for (std::size_t axis = axes; axis-- > 0; stride *= variable.shape[axis]) {
-    part.piece.strides[axis] = static_cast<std::int64_t>(stride);
+  part.piece.strides = StridesOf(variable.shape, variable.dtype);
+  for (std::size_t axis = 0; axis < axes; ++axis) {
     const auto split = tile.splits.find(variable.dimensions[axis]);
     if (split == tile.splits.end()) continue;
     part.piece.box.start[axis] = split->second.start;
     part.piece.box.count[axis] = split->second.owned;
-    part.offset_bytes += split->second.skipped * stride;
+    part.offset_bytes +=
+        split->second.skipped * static_cast<std::uint64_t>(part.piece.strides[axis]);
   }
   return part;
 }
@@ -83,12 +82,12 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
     array.shared =
         tile.count > 1 && directions.empty() && shared_bytes + variable.bytes() <= kMaxSharedBytes;
     if (array.shared) shared_bytes += variable.bytes();
-    // Along a direction that the variable lacks, the first tile speaks for all.
-    const bool is_first = std::ranges::all_of(std::views::values(tile.splits), [&](const Split& s) {
-      return s.start == 0 || directions.contains(s.direction);
-    });
-    const bool gives = directions.empty() ? array.shared || tile.number == 0 : is_first;
-    layout.parts.push_back(gives ? std::optional(PartOf(variable, tile)) : std::nullopt);
+    Layout::Part part = PartOf(variable, tile);
+    part.has_copies = tile.count > 1 && !array.shared &&
+                      std::ranges::any_of(std::views::values(tile.splits), [&](const Split& split) {
+                        return !directions.contains(split.direction);
+                      });
+    layout.parts.emplace_back(std::move(part));
   }
   return layout;
 }

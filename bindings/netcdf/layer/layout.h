@@ -14,6 +14,7 @@ struct Layout {
   struct Part {
     Source piece;                // Without its data,
     std::uint64_t offset_bytes;  // which is so far into the variable's.
+    bool has_copies = false;     // Other tiles may have the same elements.
   };
 
   // It has an array for each variable, in their order. A file with no record dimension is one step,
@@ -24,7 +25,8 @@ struct Layout {
   static Layout Of(const Header& header, const Tile& tile, const Team& team);
 
   Declaration declaration;
-  std::vector<std::optional<Part>> parts;  // None if another tile gives the same.
+  std::vector<std::optional<Part>>
+      parts;  // Of a shared file, only those that this rank gives whole.
 };
 
 }  // namespace sluice::netcdf

@@ -20,6 +20,7 @@ struct Note {
   std::string file{};  // As Stub::id.
   Digest path{};
   std::string launch{};
+  std::uint32_t tiles = 1;
   core::Epoch epoch = 0;
   bool is_saved = false;  // So is any that another follows.
   std::optional<Time> time{};

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <thread>
 
 #include "client/archive_calls.h"
 
@@ -96,7 +95,12 @@ Result<Step> Outlet::Begin(const Start& start) {
   if (start.team != nullptr) return BeginTogether(start);
   if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
   // Other tiles may still be putting earlier steps, which a rewind would cut off.
-  if (has_opened_ && (HasFixed(start.note.fixed_values) || tiles_ > 1)) {
+  if (has_opened_ && tiles_ > 1 && !HasFixed(start.note.fixed_values)) {
+    return Fail(Code::kConflict,
+                "its variables without records differ from those of this tile's last step. Start "
+                "the model again for this file, or give each file a stream of its own");
+  }
+  if (has_opened_ && HasFixed(start.note.fixed_values)) {
     return Choose(start, notes_, 0).and_then([&](Step step) {
       return (writer_ ? Status() : Open(step, start.archive)).map([&] { return step; });
     });
@@ -122,39 +126,26 @@ Result<Step> Outlet::Decide(const Start& start, const Notes& notes) {
   return rewound.map([&] { return *step; });
 }
 
-// Tiles share no communicator, and one must rewind before any opens its writer. So the first to
-// come decides for all.
+// One tile must rewind before any opens its writer, so the first to come decides for all.
 Result<Step> Outlet::DecideOnce(const Start& start) {
-  const auto put_by_launch =
-      std::ranges::count(notes_.all(), process_.settings().launch, &Note::launch);
-  const fs::path folder =
-      process_.folder().path() / fmt::format("start-{}-{}", FileNameFor(stream_), put_by_launch);
-  const fs::path path = folder / "decision";
-  if (std::error_code error; fs::create_directory(folder, error)) {
-    // An earlier leg may have had fewer tiles, but it had the first.
-    Result<Step> step =
+  // It tells this leg from the launch's earlier ones, of which those with fewer tiles lacked some.
+  const auto put_before = std::ranges::count_if(notes_.all(), [&](const Note& note) {
+    return note.launch == process_.settings().launch && note.tiles == tiles_;
+  });
+  const Result<Bytes> word = WordOfFirstTile(PathInLaunch("start", put_before), patience_, [&] {
+    // Every leg had the first tile.
+    const Result<Step> step =
         NotesOfFirstRank().and_then([&](const Notes& notes) { return Decide(start, notes); });
-    const Decision decision{step.value_or(0), step ? "" : step.error().message};
-    return WriteItems(path, std::vector{decision}, Writing::kReplace).and_then([&] {
-      return step;
-    });
-  }
-  for (Timeout waited{}, pause = 1ms; waited < patience_; pause = std::min(2 * pause, 100ms)) {
-    const auto read = ReadItems<Decision>(path);
-    if (!read) return Fail(read.error());
-    if (read->empty()) {
-      std::this_thread::sleep_for(pause);
-      waited += pause;
-      continue;
-    }
-    const auto& [step, refusal] = read->front();
-    if (!refusal.empty()) return Fail(Code::kConflict, "{}", refusal);
-    if (start.step.value_or(step) == step) return step;
-    return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
-                start.step.value_or(step), step);
-  }
-  return Fail(Code::kUnavailable, "the first tile to come has not written {}",
-              Quoted(path.native()));
+    return Encode(Decision{step.value_or(0), step ? "" : step.error().message});
+  });
+  const Result<Decision> decision =
+      word.and_then([](const Bytes& bytes) { return Decode<Decision>(bytes); });
+  if (!decision) return Fail(decision.error());
+  const auto& [step, refusal] = *decision;
+  if (!refusal.empty()) return Fail(Code::kConflict, "{}", refusal);
+  if (start.step.value_or(step) == step) return step;
+  return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
+              start.step.value_or(step), step);
 }
 
 Result<Step> Outlet::Choose(const Start& start, const Notes& notes, Step cluster_end) const {
@@ -206,6 +197,7 @@ Status Outlet::Open(Step step, const std::string& archive) {
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   has_opened_ = true;
+  if (!fixed_claims_) fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
   notes_.DropFrom(step);
   if (follows_) return {};
   return Image()
@@ -216,6 +208,15 @@ Status Outlet::Open(Step step, const std::string& archive) {
       });
 }
 
+Claims Outlet::ClaimsOf(std::string_view kind, Step step) const {
+  return {PathInLaunch(kind, step), tile_, patience_};
+}
+
+fs::path Outlet::PathInLaunch(std::string_view kind, std::uint64_t number) const {
+  return process_.folder().path() /
+         fmt::format("{}-{}-{}-{}", kind, FileNameFor(stream_), tiles_, number);
+}
+
 Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> pieces) {
   if (Status saved = AwaitPut(); !saved) return saved;
   const Step step = note.step;
@@ -223,6 +224,7 @@ Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> p
     return Fail(Code::kConflict, "another file has gone on with its stream, {}", Quoted(stream_));
   }
   note.epoch = epoch_;
+  note.tiles = tiles_;
   if (health_ = notes_.Append(std::move(note)); !health_) return health_;
   declaration.consumers = process_.settings().consumers;
   put_ = writer_->StartPut(step, declaration, pieces, {.timeout = patience_});

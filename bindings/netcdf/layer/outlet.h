@@ -1,6 +1,7 @@
 // One writer's way into one stream, which may outlast many files.
 #pragma once
 
+#include "layer/claims.h"
 #include "layer/notes.h"
 #include "layer/process.h"
 #include "layer/team.h"
@@ -35,6 +36,9 @@ class Outlet {
   [[nodiscard]] Status FollowFirstRank();
   // Gives that record's step, and rewinds the stream to it if it overwrites.
   [[nodiscard]] Result<Step> Begin(const Start& start);
+  // For a tile that has begun. Those of a fixed array hold for as long as its writer does.
+  [[nodiscard]] Claims& fixed_claims() { return *fixed_claims_; }
+  [[nodiscard]] Claims ClaimsOf(std::string_view kind, Step step) const;
   // Waits for the last put, and starts this one. The pieces must stay until the next call returns.
   [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces);
   // Waits for the last put. Once one has failed, so does every call.
@@ -59,6 +63,7 @@ class Outlet {
   [[nodiscard]] Result<wire::StreamImage> Image() const;
   [[nodiscard]] Status Open(Step step, const std::string& archive);
   [[nodiscard]] Status AwaitPut();
+  [[nodiscard]] fs::path PathInLaunch(std::string_view kind, std::uint64_t number) const;
 
   Process& process_;
   const Client& client_;
@@ -72,6 +77,7 @@ class Outlet {
   bool has_opened_ = false;
   core::Epoch epoch_ = 0;
   std::optional<Writer> writer_;
+  std::unique_ptr<Claims> fixed_claims_;
   std::optional<Pending<void>> put_;
   Status health_;
 };

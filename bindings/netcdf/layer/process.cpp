@@ -61,12 +61,14 @@ Status Process::CheckSomeoneReads(std::span<const std::string> streams) {
     const Result<core::Stream> record = core::OpenRecord(image->record);
     if (!record) return Fail(record.error());
     for (const auto& group : std::views::values(record->subscriptions.groups)) {
-      if (!group.terms.max_lag && group.terms.every == 1) return {};
+      const Subscription& terms = group.terms;
+      const bool takes_all = !terms.max_lag && terms.every == 1 && terms.arrays.empty();
+      if (takes_all && group.first <= image->end) return {};
     }
   }
   return Fail(Code::kInvalidArgument,
               "nobody is due to read all of its records. Give `sluice run` --archive DIR or "
-              "--consumers GROUP, or first run: sluice subscribe {} GROUP",
+              "--consumers GROUP, or first run, with no options: sluice subscribe {} GROUP",
               ShellWord(streams.front()));
 }
 

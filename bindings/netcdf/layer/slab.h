@@ -27,6 +27,17 @@ struct Slab {
   }
 };
 
+// In bytes, of packed elements.
+[[nodiscard]] inline std::vector<std::int64_t> StridesOf(std::span<const std::uint64_t> shape,
+                                                         DType dtype) {
+  std::vector<std::int64_t> strides(shape.size());
+  std::uint64_t stride = SizeOf(dtype);
+  for (std::size_t axis = shape.size(); axis-- > 0; stride *= shape[axis]) {
+    strides[axis] = static_cast<std::int64_t>(stride);
+  }
+  return strides;
+}
+
 // Calls visit(first element of the variable, first element of the slab, how many) for each run of
 // elements that are neighbours in both.
 template <class Visit>
