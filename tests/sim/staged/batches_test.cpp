@@ -84,7 +84,7 @@ TEST_F(Batches, AnyPutMayBeCancelledAtAnyMomentAndNoSealLeavesAHole) {
     for (int events = 0; !ended_first; events += 3, ++step) {
       auto puts = StartAll(step);
       int left = events;
-      users_.world.RunUntil([&] { return left-- == 0; }, 1s);
+      std::ignore = users_.world.RunUntil([&] { return left-- == 0; }, 1s);
       ended_first = puts[victim]->call.done();
       puts[victim].reset();
       for (std::size_t array = 0; array + 1 < kArrays; ++array) {
@@ -107,7 +107,7 @@ TEST_F(Batches, TheyOutlastTheirGateway) {
   Machine& gateway = user_.Gateway();
   const auto puts = StartAll(0);
   int left = 40;
-  users_.world.RunUntil([&] { return left-- == 0; }, 1s);
+  std::ignore = users_.world.RunUntil([&] { return left-- == 0; }, 1s);
   ASSERT_FALSE(puts.back()->call.done());
   users_.cluster.Kill(gateway);
   for (const auto& put : puts) test::Must(user_.Wait(put->call));
@@ -124,7 +124,7 @@ TEST_F(Batches, TheySucceedThoughTheirStepIsForgottenBeforeTheAnswerComes) {
     for (Step later = 1; later <= kLaterSteps; ++later) user_.Put(writer_, step + later);
     const auto puts = StartAll(step);
     int left = events;
-    users_.world.RunUntil([&] { return left-- == 0; }, 1s);
+    std::ignore = users_.world.RunUntil([&] { return left-- == 0; }, 1s);
     ASSERT_FALSE(puts.front()->call.done());
     for (const Machine& node : users_.cluster.machines()) network.Cut(node.address, user_.host());
     const auto free_all = [&] {
