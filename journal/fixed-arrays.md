@@ -57,6 +57,14 @@ missing. So a step with no values at all is refused if the stream had some. One 
 The flag needed no new format of catalogs, since it stays with the bare declaration in the ledger. It did make
 `ArraySpec` eight bytes larger, which the test of the ledger's memory caught.
 
+A writer used to forget the pieces of any put that was refused for good. If the first step was aborted before one rank came
+to it, all later steps then had holes in that rank's part, and nothing said so. The end of a step no longer counts against them.
+
+Two refusals remain. A restarted rank that repeats a sealed step cannot give its grid in a put of its own, since the first
+had it in the seal. To hold all fixed pieces back for the seal would cure that, but an acknowledged put would then not be saved.
+And a started put without a declaration learns late which of its pieces are fixed, so a later one with a declaration can
+overtake it, and lacks them.
+
 ## In an archive
 
 A fixed array is stored once, in tiles. The archive reads it again only when a step's sum is new.

@@ -49,3 +49,21 @@ the block that holds it, which is about 1 MiB.
 - xarray asks the file system for the age of whatever is opened with `chunks=`, so that fails for a stream's name. A form
   such as `sluice://NAME` would pass, but xarray names Dask's tasks after that text, and two datasets of one stream would
   share them. So users call `.chunk()`, and an ensemble is a list of names.
+
+## What an independent test found
+
+| Wrong answer | Cause | Now |
+|---|---|---|
+| A live 255 was shown as missing in a join | The archive had chosen 255 as the mark, by its own rows | A read that meets the number is a `conflict` |
+| With `first_step`, an archive's `leg` had a value of no shown row | Every edition was shown under its stored name | Editions that end before the first row are left out, and the next takes the name, as in live steps |
+| A changed integer mask with holes passed for the old one | A get that met a hole counted as the checksum 0 | What was put is compared |
+| Two opens of one ensemble with `chunks={}` differed by 0, though they had other steps | xarray names Dask's tasks after the arguments | A subclass of `Variable` adds a random suffix. An engine is never told of `chunks`, so it could not refuse |
+
+A grid was read only from the newest row, so a rewind took it from the rows that survived. The oldest row is now tried too.
+Beside a running archive, 2 of 91 joins failed as they opened, since a step was freed before its grid had been compared.
+Such a row can only come from the archive, which has compared it. For other fixed arrays the open is repeated.
+A folder of 0.5.0 changed its axis to the time after a rewind to its first step, and now keeps `step`.
+
+These held: reads of freed, aborted, rewound and rewritten steps, also of their holes and after pickling; masked and short
+periods; tiles that are all holes; 300 steps on flash after a node's death, joined while the archive drained them; and Dask
+2026.8 with xarray 2026.9.

@@ -16,8 +16,10 @@ class Dataset::Parts {
  public:
   using Archive = std::shared_ptr<const ArchivedRows>;
 
-  [[nodiscard]] Status Read(std::size_t variable, const Target& piece) const {
-    std::vector<std::uint64_t> rows{outline.origins[variable].row};
+  // A fixed variable is read from `fixed_row`.
+  [[nodiscard]] Status Read(std::size_t variable, std::uint64_t fixed_row,
+                            const Target& piece) const {
+    std::vector<std::uint64_t> rows{fixed_row};
     const bool has_rows = !outline.variables[variable].fixed;
     if (has_rows) rows.resize(piece.box.count[0]);
     for (std::size_t each = 0; has_rows && each < rows.size(); ++each)
@@ -65,6 +67,10 @@ class Dataset::Parts {
   std::optional<LiveRows> live;
 
  private:
+  static bool HidesMark(const ArraySpec& variable) {
+    return FindAttribute(variable.attributes, "sluice_missing_value") != nullptr;
+  }
+
   static Target RowOf(Target piece, std::size_t each) {
     const auto rest = [](const auto& all) { return std::vector(all.begin() + 1, all.end()); };
     piece.data =
@@ -127,7 +133,8 @@ class Dataset::Parts {
       // Floats that are stored once have no mark unless they have holes.
       if (stored != nullptr && stored->stored.dtype == variable.dtype &&
           stored->stored.fixed == variable.fixed &&
-          (stored->stored.fill == variable.fill || stored->stored.fill.empty())) {
+          (stored->stored.fill == variable.fill || stored->stored.fill.empty()) &&
+          (!HidesMark(stored->stored) || HidesMark(variable) || !variable.fill.empty())) {
         return archive.Read(*stored, place, piece);
       }
       return Fail(Code::kConflict,
@@ -172,35 +179,46 @@ Status CheckPiece(const Target& piece, const ArraySpec& variable) {
               Quoted(variable.name), DTypeName(variable.dtype), fmt::join(variable.shape, ", "));
 }
 
-}  // namespace
-
-Result<Dataset> Dataset::Open(const Sources& sources, std::optional<Client> client,
-                              Timeout timeout) {
+Result<std::shared_ptr<Dataset::Parts>> OpenOnce(const Sources& sources,
+                                                 const std::optional<Client>& client,
+                                                 Timeout timeout) {
   const auto parts = PartsFor({sources, timeout}, client);
   if (!parts) return Fail(parts.error());
   const LiveRows* const live = (*parts)->live ? &*(*parts)->live : nullptr;
   Result<Listing> listing =
       live != nullptr ? List(sources, client.value(), *live, timeout) : Listing();
   if (!listing) return Fail(listing.error());
-  const Result<Parts::Archive> archive =
-      sources.archive.empty() ? Parts::Archive() : (*parts)->ArchiveNow();
+  const Result<Dataset::Parts::Archive> archive =
+      sources.archive.empty() ? Dataset::Parts::Archive() : (*parts)->ArchiveNow();
   if (!archive) return Fail(archive.error());
   const Status joined = live != nullptr && *archive
                             ? Join(sources, **archive, client.value(), timeout, *listing)
                             : Status();
   return joined.and_then([&] { return OutlineOf(sources, archive->get(), live, listing->steps); })
-      .and_then([&](Outline outline) -> Result<Dataset> {
+      .and_then([&](Outline outline) -> Result<std::shared_ptr<Dataset::Parts>> {
         if (outline.rows.empty()) {
           return Fail(
               Code::kNotYet, "{} has no complete step{}",
               live != nullptr ? "stream " + Quoted(sources.stream) : Quoted(sources.archive),
               *archive ? " in that range"
-                       : " to show. Those that were freed are only in its archive");
+                       : " to show: check its name. Those that were freed are only in its archive");
         }
         outline.timeout = timeout;
         (*parts)->outline = std::move(outline);
-        return Dataset(*parts);
+        return *parts;
       });
+}
+
+}  // namespace
+
+Result<Dataset> Dataset::Open(const Sources& sources, const std::optional<Client>& client,
+                              Timeout timeout) {
+  // A running archive may free a step whose fixed values are yet to be compared.
+  constexpr int kTries = 8;
+  Result<std::shared_ptr<Parts>> parts = OpenOnce(sources, client, timeout);
+  for (int each = 1; each < kTries && !parts && IsGone(parts.error()); ++each)
+    parts = OpenOnce(sources, client, timeout);
+  return parts.map([](std::shared_ptr<Parts> opened) { return Dataset(std::move(opened)); });
 }
 
 Bytes Dataset::Save() const { return Encode(parts_->outline); }
@@ -223,7 +241,11 @@ Status Dataset::Read(const Target& piece) const {
   const Target spelt = Spelt(piece);
   if (Status valid = CheckPiece(spelt, *variable); !valid) return valid;
   if (geometry::Elements(piece.box.count) == 0) return {};
-  return parts_->Read(variable - variables().begin(), spelt);
+  const std::size_t number = variable - variables().begin();
+  const Origin& origin = parts_->outline.origins[number];
+  Status read = parts_->Read(number, origin.row, spelt);
+  if (read || !IsGone(read.error()) || origin.oldest_row == origin.row) return read;
+  return parts_->Read(number, origin.oldest_row, spelt);
 }
 
 }  // namespace sluice::dataset

@@ -26,7 +26,8 @@ class Dataset {
  public:
   // It needs the client only for a stream. It joins the two only if the archive has every step
   // unreduced. kConflict if an array changes its form from one step to another.
-  [[nodiscard]] static Result<Dataset> Open(const Sources& sources, std::optional<Client> client,
+  [[nodiscard]] static Result<Dataset> Open(const Sources& sources,
+                                            const std::optional<Client>& client,
                                             Timeout timeout = kDefaultTimeout);
   // The very same rows, in another process of this release.
   [[nodiscard]] Bytes Save() const;

@@ -1,8 +1,10 @@
 #include "dataset/live_rows.h"
 
+#include "base/text.h"
 #include "client/archive_calls.h"
 #include "dataset/region.h"
 #include "geometry/box.h"
+#include "packing/marks.h"
 #include "protocol/declaration.h"
 
 namespace sluice::dataset {
@@ -44,12 +46,28 @@ Result<OpenStep> LiveRows::Open(Step step, std::uint64_t fingerprint) const {
 Status LiveRows::Get(const OpenStep& step, const Target& piece, const ArraySpec& array,
                      ByteView mark) const {
   const bool marks_itself = mark.empty() || std::ranges::equal(mark, array.fill);
+  const auto check = [&](std::span<const Target> got) -> Status {
+    // An archive has then chosen the number, which only its own rows are sure to lack.
+    const bool is_chosen = IsInteger(array.dtype) && packing::StoredMarks(array).empty();
+    const auto holds_mark = [&](const Target& part) { return Holds(part, mark); };
+    if (marks_itself || !is_chosen || std::ranges::none_of(got, holds_mark)) return {};
+    return Fail(Code::kConflict,
+                "in {}, array {} holds the number that marks it as missing in the archive: open "
+                "the stream by itself",
+                core::NameOf(stream_, step.step()), Quoted(array.name));
+  };
   if (marks_itself || array.fill.empty()) {
     Status got = step.Get({&piece, 1}, timeout_);
-    if (got || marks_itself || got.error().code != Code::kHole) return got;
+    if (got) return check({&piece, 1});
+    if (marks_itself || got.error().code != Code::kHole) return got;
   }
+  return GetAroundHoles(step, piece, mark).and_then(check);
+}
+
+Result<std::vector<Target>> LiveRows::GetAroundHoles(const OpenStep& step, const Target& piece,
+                                                     ByteView mark) const {
   const Box bounds = BoundsOf(piece);
-  return step.HolesWithin(array.name, bounds, timeout_)
+  return step.HolesWithin(piece.array, bounds, timeout_)
       .and_then([&](const std::vector<Box>& holes) {
         for (const Box& hole : holes) {
           if (const std::optional<Target> part = Within(piece, hole)) FillPiece(*part, mark);
@@ -64,7 +82,7 @@ Status LiveRows::Get(const OpenStep& step, const Target& piece, const ArraySpec&
           got = step.Get(left.first(now), timeout_);
           left = left.subspan(now);
         }
-        return got;
+        return got.map([&] { return std::move(parts); });
       });
 }
 

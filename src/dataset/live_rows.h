@@ -19,6 +19,10 @@ class LiveRows {
   // What nobody put becomes `mark`. With none, holes are as in a get.
   [[nodiscard]] Status Get(const OpenStep& step, const Target& piece, const ArraySpec& array,
                            ByteView mark) const;
+  // Holes become `mark`, whatever the array declares. Gives the other parts of the piece.
+  [[nodiscard]] Result<std::vector<Target>> GetAroundHoles(const OpenStep& step,
+                                                           const Target& piece,
+                                                           ByteView mark) const;
 
  private:
   const Client client_;

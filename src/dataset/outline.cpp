@@ -53,14 +53,28 @@ class Outliner {
     outline_.archived = outline_.rows.size();
     if (outline_.rows.empty()) return;
     outline_.attributes = archive_->shown.attributes;
+    std::map<std::string, std::string> vacated;  // Names of values that no shown row has, by array.
     for (const ShownVariable& each : archive_->shown.variables) {
       const bool counts_only = !each.array;
       if (counts_only ? live_ != nullptr : each.since > LastArchived()) continue;
+      const Step replaced = ReplacedFrom(each);
+      ArraySpec variable = each.stored;
+      if (replaced <= outline_.rows.front().step) {
+        vacated.try_emplace(each.array->name, variable.name);
+        continue;
+      }
+      if (!counts_only && vacated.contains(each.array->name))
+        variable.name = std::move(vacated.extract(each.array->name).mapped());
+      if (replaced > LastArchived()) {
+        std::erase_if(variable.attributes,
+                      [](const Attribute& one) { return one.name == kReplacedAttribute; });
+      }
       if (!counts_only) arrays_[each.array->name] = {*each.array, outline_.variables.size(), &each};
       const auto since = std::ranges::lower_bound(outline_.rows, each.since, {}, &Row::step);
       const std::size_t row =
           std::min<std::size_t>(since - outline_.rows.begin(), outline_.archived - 1);
-      AddVariable(each.stored, {counts_only ? "" : each.array->name, each.stored.name, row});
+      AddVariable(std::move(variable),
+                  {counts_only ? "" : each.array->name, each.stored.name, row});
     }
   }
 
@@ -117,6 +131,17 @@ class Outliner {
         ->last;
   }
 
+  // The step from which a fixed array has other values than this variable's.
+  [[nodiscard]] Step ReplacedFrom(const ShownVariable& variable) const {
+    if (!variable.array || !variable.array->fixed) return UINT64_MAX;
+    const std::vector<ShownVariable>& all = archive_->shown.variables;
+    const auto next = std::ranges::find_if(all, [&](const ShownVariable& other) {
+      return other.since > variable.since && other.array &&
+             other.array->name == variable.array->name;
+    });
+    return next != all.end() ? next->since : UINT64_MAX;
+  }
+
   // In a dataset an axis has one length, and a name stands for one variable.
   void AddVariable(ArraySpec variable, Origin origin) {
     const bool is_axis = variable.fixed && IsNamedAfterItsAxis(variable);
@@ -133,6 +158,7 @@ class Outliner {
     while ((!is_axis && lengths_.contains(variable.name)) || !names_.insert(variable.name).second)
       variable.name += '_';
     outline_.variables.push_back(std::move(variable));
+    origin.oldest_row = origin.row;
     outline_.origins.push_back(std::move(origin));
   }
 
@@ -166,8 +192,11 @@ class Outliner {
     if (values.empty()) return Checksum{};
     const Status read = step != nullptr ? live_->Get(*step, whole, known.declared, variable.fill)
                                         : archive_->Read(*known.stored, 0, whole);
-    if (!read && read.error().code == Code::kHole) return Checksum{};
-    return read.map([&] { return ChecksumOf(values); });
+    if (read || step == nullptr || read.error().code != Code::kHole)
+      return read.map([&] { return ChecksumOf(values); });
+    // Its holes must not pass for zeros that were put.
+    return live_->GetAroundHoles(*step, whole, Bytes(SizeOf(variable.dtype)))
+        .map([&](const std::vector<Target>& /*parts*/) { return HashOf(ChecksumOf(values)); });
   }
 
   // As in an archive, a fixed array that is no grid or coordinate gets a further variable.
@@ -183,6 +212,11 @@ class Outliner {
         known.values = *before;
       }
       const Result<Checksum> now = ValuesOf(known, &step);
+      // Its row can now come only from the archive, which takes no step with another grid.
+      if (!now && IsGone(now.error()) && known.stored != nullptr &&
+          !MayHaveEditions(array, step.declaration())) {
+        return {};
+      }
       if (!now) return Fail(now.error());
       if (known.values.value_or(*now) != *now) {
         if (!MayHaveEditions(array, step.declaration()))
@@ -196,7 +230,6 @@ class Outliner {
       known.values = *now;
       known.fixed_sum = sum;
     }
-    // The newest step is the last to be freed.
     if (known.stored == nullptr) outline_.origins[known.variable].row = outline_.rows.size() - 1;
     return {};
   }

@@ -14,9 +14,12 @@ struct Row {
 
 // Where a variable's values are.
 struct Origin {
-  std::string array{};    // In live steps. Empty for one that is not in those.
-  std::string stored{};   // In the archive.
-  std::uint64_t row = 0;  // For a fixed one: a row that has it.
+  std::string array{};   // In live steps. Empty for one that is not in those.
+  std::string stored{};  // In the archive.
+  // For a fixed one, two rows that have it. The newest is the last to be freed, and the oldest the
+  // last to be rewound.
+  std::uint64_t row = 0;
+  std::uint64_t oldest_row = 0;
 };
 
 struct Outline {

@@ -1,5 +1,6 @@
 #include "dataset/region.h"
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 
@@ -54,6 +55,19 @@ void FillPiece(const Target& piece, ByteView element) {
   client::Fill(static_cast<std::byte*>(piece.data),
                geometry::Strided::Of(piece.box.count, piece.strides, element.size()), element,
                geometry::Scatterer(0));
+}
+
+bool Holds(const Target& piece, ByteView element) {
+  const auto pattern = geometry::Strided::Of(piece.box.count, piece.strides, element.size());
+  Bytes run;
+  for (std::uint64_t done = 0; done < pattern.bytes(); done += run.size()) {
+    run.resize(std::min<std::uint64_t>(64 * kKiB, pattern.bytes() - done));
+    geometry::Gather(static_cast<const std::byte*>(piece.data), pattern, done, run);
+    for (std::size_t at = 0; at < run.size(); at += element.size()) {
+      if (std::ranges::equal(ByteView(run).subspan(at, element.size()), element)) return true;
+    }
+  }
+  return false;
 }
 
 Status InParallel(std::size_t count, const std::function<Status(std::size_t)>& run) {

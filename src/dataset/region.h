@@ -17,6 +17,7 @@ namespace sluice::dataset {
 // `values` are those of `box` from its byte `first_byte` on, and `piece` lies among them.
 void CopyFrom(ByteView values, const Box& box, std::uint64_t first_byte, const Target& piece);
 void FillPiece(const Target& piece, ByteView element);
+[[nodiscard]] bool Holds(const Target& piece, ByteView element);
 
 // Runs each number below `count`, on a few threads, until one fails.
 [[nodiscard]] Status InParallel(std::size_t count, const std::function<Status(std::size_t)>& run);

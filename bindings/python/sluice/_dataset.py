@@ -35,7 +35,7 @@ class Dataset:
         named = os.fsdecode(cluster) if cluster else os.environ.get("SLUICE_CLUSTER", "")
         file = os.fsencode(named and Path(named).absolute()) if stream else None
         client = None if file is None else _native.Client(file, timeout)
-        folder = os.fsencode(Path(archive).absolute()) if archive else b""
+        folder = os.fsencode(Path(archive).expanduser().absolute()) if archive else b""
         native = _native.Dataset(stream, folder, *steps, client, timeout)
         self.axis = native.axis()
         self.declaration = native.declaration(decode_array, Declaration)

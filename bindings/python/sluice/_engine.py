@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import uuid
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -61,14 +62,16 @@ class Engine(BackendEntrypoint):
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> xarray.Dataset:
         is_ensemble = isinstance(filename_or_obj, list | tuple)
-        names = [*map(os.fsdecode, filename_or_obj if is_ensemble else [filename_or_obj])]
+        named = filename_or_obj if is_ensemble else [filename_or_obj]
+        names = [*map(os.fsdecode, named)]
         given: Any = archive
         archives = given if isinstance(given, list | tuple) else [given] * len(names)
         if not names or len(archives) != len(names):
             raise InvalidArgumentError("an ensemble needs members, and an archive for each or none")
         members = []
-        for name, folder in zip(names, archives, strict=True):
-            is_folder = folder is None and Path(name, ".sluice", "log").is_dir()
+        for each, name, folder in zip(named, names, archives, strict=True):
+            is_path = isinstance(each, os.PathLike) or name.startswith("~/")
+            is_folder = folder is None and (is_path or Path(name, ".sluice", "log").is_dir())
             sources = ("", name) if is_folder else (name, folder)
             members.append(Dataset(*sources, cluster, (first_step, last_step), timeout))
         dataset = members[0]
@@ -91,8 +94,26 @@ class Engine(BackendEntrypoint):
         shown = xarray.Dataset(variables, attrs=attrs)
         shown = shown.set_coords([name for name in variables if name in {*coordinates, "step"}])
         unmake_missing_dates(shown, {n: each for n, each in raw.items() if each.dtype.kind != "S"})
+        lazy = {
+            name: _OfOneOpen(each.dims, each._data, each.attrs, each.encoding)
+            for name, each in shown.variables.items()
+            if name not in shown.xindexes
+        }
+        shown = shown._replace(variables=dict(shown.variables) | lazy)
         shown.encoding["unlimited_dims"] = {dataset.axis}
         return shown
+
+
+class _OfOneOpen(xarray.Variable):
+    """xarray names Dask's tasks after the arguments of an open, which may give other rows later."""
+
+    __slots__ = ()
+
+    def chunk(self, *args: Any, **options: Any) -> Any:
+        for of_dask in options, options.get("from_array_kwargs") or {}:
+            if of_dask.get("name"):
+                of_dask["name"] += f"-{uuid.uuid4().hex}"
+        return self.to_base_variable().chunk(*args, **options)
 
 
 def _ensemble(

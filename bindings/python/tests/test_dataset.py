@@ -13,7 +13,13 @@ import pytest
 import xarray
 
 import sluice
-from sluice.errors import AlreadyFreedError, ConflictError, NotYetError, RewoundError
+from sluice.errors import (
+    AlreadyFreedError,
+    ConflictError,
+    InvalidArgumentError,
+    NotYetError,
+    RewoundError,
+)
 
 SHAPE = (5, 70)
 DEPTH = np.arange(350.0).reshape(SHAPE)
@@ -147,6 +153,73 @@ def test_surviving_steps_keep_their_fixed_values(site: Site) -> None:
     with pytest.raises(ConflictError, match=r"step 3 does not fit.*'depth' has changed its values"):
         site.open()
     np.testing.assert_array_equal(site.open(first_step=3).depth, DEPTH + 1)
+
+
+def test_a_mask_with_holes_is_compared_too(site: Site) -> None:
+    layout = sluice.Declaration([sluice.Array("mask", "int8", (2, 2), fixed=True)])
+    for step, wet in enumerate([1, 1, 2]):
+        site.client.rewind(site.stream, step)
+        with site.client.writer(site.stream) as writer:
+            writer.put(step, {"mask": np.full((1, 2), wet, np.int8)}, layout)
+    assert site.open(last_step=1).mask[0].values.tolist() == [1, 1]
+    with pytest.raises(ConflictError, match="'mask' has changed its values"):
+        site.open()
+
+
+def test_a_range_of_archived_rows_has_their_own_fixed_values(site: Site) -> None:
+    for leg in range(4):
+        site.client.rewind(site.stream, 2 * leg)
+        site.put(range(2 * leg, 2 * leg + 2), leg)
+    steps = {"first_step": 3, "last_step": 4}
+    live = site.open(**steps).load()
+    assert (live.leg.item(), live.leg_from_4.item()) == (1, 2)
+    site.archive()
+    xarray.testing.assert_identical(site.open(archive=site.folder, **steps), live)
+
+
+def test_rows_that_survive_a_rewind_keep_their_grid(site: Site) -> None:
+    site.put(range(3))
+    live = site.open()
+    site.client.rewind(site.stream, 2)
+    np.testing.assert_array_equal(live.isel(time=slice(2)).load().depth, DEPTH)
+
+
+@pytest.mark.parametrize("fill", [None, 0])
+def test_a_live_number_does_not_pass_for_the_archives_mark(site: Site, fill: int | None) -> None:
+    layout = sluice.Declaration(
+        [sluice.Array("n", "uint8", 2, fill=fill)], consumers={"archive": 1}
+    )
+    with site.client.writer(site.stream) as writer:
+        writer.put(0, {"n": np.array([1, 2], np.uint8)}, layout)
+        writer.put(1, {}, layout)
+    site.archive()
+    mark = site.open(archive=site.folder).n.encoding["_FillValue"]
+    with site.client.writer(site.stream) as writer:
+        writer.put(2, {"n": np.array([3], np.uint8)}, layout)
+        writer.put(3, {"n": np.array([4, mark], np.uint8)}, layout)
+    joined = site.open(archive=site.folder)
+    np.testing.assert_array_equal(joined.n[:3], [[1.0, 2.0], [np.nan, np.nan], [3.0, np.nan]])
+    with pytest.raises(ConflictError, match="step 3, array 'n' holds the number"):
+        joined.n.load()
+
+
+def test_dask_tells_two_opens_apart(site: Site) -> None:
+    options: dict[str, Any] = {"engine": "sluice", "cluster": site.cluster, "chunks": {}}
+    members: Any = [site.stream]
+    site.put(range(1))
+    first = xarray.open_dataset(members, **options)
+    site.put(range(1, 2))
+    site.client.reader(site.stream, "archive").release(0)
+    second = xarray.open_dataset(members, **options)
+    np.testing.assert_array_equal(second.sst[0], sst([1]))
+    for one, other in (first, second), (second, first):
+        with pytest.raises(AlreadyFreedError):
+            (one.sst.data - other.sst.data).compute()
+
+
+def test_a_mistyped_folder_is_not_taken_for_a_stream(site: Site) -> None:
+    with pytest.raises(InvalidArgumentError, match="is no archive"):
+        xarray.open_dataset(site.folder, engine="sluice")
 
 
 def test_an_ensemble_is_computed_by_other_processes(site: Site) -> None:

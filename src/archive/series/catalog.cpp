@@ -222,22 +222,24 @@ Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
                      json.at("period_start"), json.at("mark"),
                      Each(json.at("attributes"), AttributeFrom),
                      Each(json.at("series"), series_from), json.value("id", std::uint64_t{}),
-                     json.value("has_begun", json.at("mark") != 0), json.value("axis", kStepAxis)});
+                     json.value("has_begun", json.at("mark") != 0), json.value("axis", kStepAxis),
+                     json.contains("axis")});
   });
 }
 
 Status Catalog::Write(const std::filesystem::path& archive) {
   version = launch::RandomId();
-  return WriteRecord(OwnFolder(archive), {{"recipe", RecipeJson(recipe)},
-                                          {"version", version},
-                                          {"first_step", first_step},
-                                          {"period_start", period_start},
-                                          {"mark", mark},
-                                          {"attributes", Each(attributes, AttributeJson)},
-                                          {"series", Each(series, SeriesJson)},
-                                          {"id", id},
-                                          {"has_begun", has_begun},
-                                          {"axis", axis}});
+  Json json{{"recipe", RecipeJson(recipe)},
+            {"version", version},
+            {"first_step", first_step},
+            {"period_start", period_start},
+            {"mark", mark},
+            {"attributes", Each(attributes, AttributeJson)},
+            {"series", Each(series, SeriesJson)},
+            {"id", id},
+            {"has_begun", has_begun}};
+  if (names_axis) json["axis"] = axis;
+  return WriteRecord(OwnFolder(archive), json);
 }
 
 }  // namespace sluice::archive

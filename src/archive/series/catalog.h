@@ -62,6 +62,7 @@ struct Catalog {
   bool has_begun = false;        // It has had a step, though that may have been taken back.
   // Of the rows. It is named after the first step's time, if that has one.
   std::string axis = kStepAxis;
+  bool names_axis = true;  // Not if release 0.5.0 or an earlier one began the folder.
 
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);

@@ -197,7 +197,8 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
                    spec.shape.back() == 2 && series.tile.back() == 2;
     series.descends = HasNegativeScale(spec);
   }
-  if (catalog.series.empty()) catalog.axis = AxisFor(manifest.declaration, met);
+  if (catalog.series.empty() && catalog.names_axis)
+    catalog.axis = AxisFor(manifest.declaration, met);
   catalog.Add(std::move(met));
   return {};
 }

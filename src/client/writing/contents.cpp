@@ -44,7 +44,10 @@ Status LoadFixed(const WriterState& writer, PutCall& call) {
 
 Status NoteFixed(const WriterState& writer, const PutCall& call, Status outcome) {
   if (call.fixed && outcome) writer.fixed->NoteSaved(*call.fixed);
-  if (call.fixed && !outcome && IsRefusalForGood(outcome.error()))
+  if (!call.fixed || outcome || !IsRefusalForGood(outcome.error())) return outcome;
+  // A step's end says nothing against the pieces, which the later steps need.
+  const Code code = outcome.error().code;
+  if (code != Code::kAborted && code != Code::kAlreadyFreed)
     writer.fixed->NoteRefused(call.step, *call.fixed);
   return outcome;
 }

@@ -1,9 +1,12 @@
-"""Fixed arrays and texts in archives and exports."""
+"""Fixed arrays and texts through restarts, and in archives and exports."""
+
+from contextlib import suppress
 
 import numpy as np
+import pytest
 
 import sluice
-from lab import Lab
+from lab import Lab, expect, open_bug
 from lab.archives import archive, opened
 
 # Two tiles, which stick out.
@@ -59,3 +62,59 @@ def test_imported_steps_keep_their_own_and_bind_the_next(lab: Lab) -> None:
         with np.testing.assert_raises_regex(sluice.errors.ConflictError, "need a rewind"):
             writer.put(3, {"h": GRID}, LAYOUT)
         writer.put(3, {"h": GRID + 1}, LAYOUT)
+
+
+DEPTHS = np.array([10.0, 20.0])
+
+
+def bay(ranks: int = 1) -> sluice.Declaration:
+    depth = sluice.Array("depth", "float64", 2, fill=-1, fixed=True)
+    return sluice.Declaration([depth, sluice.Array("tide", "float64")], participants=ranks)
+
+
+def test_aborted_first_step_takes_a_ranks_grid_along(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    early, late = (client.writer("s", rank) for rank in range(2))
+    early.put(0, [sluice.Piece("depth", DEPTHS[:1])], bay(2))
+    cluster.sluice("abort", "s", 0).must()
+    with pytest.raises(sluice.errors.AbortedError):
+        late.put(0, [sluice.Piece("depth", DEPTHS[1:], (1,))], bay(2))
+    for writer in early, late:
+        writer.put(1, {}, bay(2))
+    np.testing.assert_array_equal(client.observer("s").open(1)["depth"][...], DEPTHS)
+
+
+@open_bug("repeat_with_grid_in_its_own_put_conflicts")
+def test_repeat_with_grid_in_its_own_put_conflicts(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    writer = client.writer("s")
+    writer.put(0, {"depth": DEPTHS, "tide": 0.0}, bay())
+    writer.put(1, {"tide": 1.0}, bay())
+    writer.detach()
+    writer = client.writer("s")
+    repeated = False
+    with suppress(sluice.errors.ConflictError):
+        if trigger:
+            writer.put(1, {"depth": DEPTHS}, bay(), seal=False)
+        writer.put(1, {"tide": 1.0} if trigger else {"depth": DEPTHS, "tide": 1.0}, bay())
+        repeated = True
+    expect(repeated, "an equal repeat was refused")
+
+
+@open_bug("declared_put_overtakes_undeclared_grid")
+def test_declared_put_overtakes_undeclared_grid(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    first, second = (client.writer("s", rank) for rank in range(2))
+    started = [
+        second.start_put(0, [sluice.Piece("depth", DEPTHS[1:], (1,))]),
+        second.start_put(1, {}, bay(2) if trigger else None),
+    ]
+    first.put(0, [sluice.Piece("depth", DEPTHS[:1])], bay(2))
+    started[0].wait()
+    sealed = False
+    with suppress(sluice.errors.ConflictError):
+        first.put(1, {}, bay(2))
+        started[1].wait()
+        sealed = True
+    expect(sealed, "step 1 lacks a rank's part of the grid")

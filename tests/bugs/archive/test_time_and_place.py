@@ -13,6 +13,7 @@ from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
 from lab.commands import ROOT
 from lab.models import put_stream
+from lab.releases import program_of
 
 NAMES = {"coordinates": "time height", "grid_mapping": "crs", "cell_measures": "area: cells"}
 ARRAYS = [
@@ -118,6 +119,21 @@ def test_late_time_is_not_the_archives_axis(lab: Lab, trigger: bool) -> None:
     store = put_and_archive(cluster, [first, dated])
     assert store is not None
     expect(store.area.dims == ("time",), store.area.dims)
+
+
+def test_old_folder_changes_its_axis_at_a_rewind(lab: Lab) -> None:
+    def put(cluster: Cluster) -> None:
+        put_stream(cluster, ARRAYS[:1], [{"time": np.array(0.5)}])
+
+    old = lab.up("--nodes", 3, name="old", program=program_of("0.5.0"))
+    old.call(put)
+    archive(old).must()
+    cluster = lab.up("--nodes", 3)
+    for _ in range(2):
+        put(cluster)
+        archive(cluster, "--replace").must()
+        expect(opened().time.dims == ("step",), opened())
+        cluster.sluice("rewind", "s", 0).must()
 
 
 def test_adios2_time_keeps_its_bounds(lab: Lab) -> None:
