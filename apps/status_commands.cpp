@@ -25,11 +25,16 @@ class ShowStatus {
   void Define(CLI::App& app) {
     app.add_flag("--json", json_, "Print one line of JSON");
     connection_.Define(app);
+    wait_ = app.get_option("--wait");
   }
 
   Status Run() {
-    return connection_.ConnectPastSilentNodes()
-        .and_then([&](const Client& client) { return client.GetStatus(connection_.Rest()); })
+    const bool hasty = wait_->count() == 0;
+    return (hasty ? connection_.ConnectPastSilentNodes() : connection_.Connect())
+        .and_then([&](const Client& client) {
+          return hasty ? client::ArchiveCalls(client).Glance(connection_.Rest())
+                       : client.GetStatus(connection_.Rest());
+        })
         .map([&](const ClusterStatus& status) {
           fmt::print("{}", json_ ? wire::StatusJson(status) + "\n" : StatusText(status));
         });
@@ -37,6 +42,7 @@ class ShowStatus {
 
  private:
   Connection connection_{10s};
+  const CLI::Option* wait_ = nullptr;
   bool json_ = false;
 };
 

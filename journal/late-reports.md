@@ -45,6 +45,10 @@ since the verdict outlasts it, so a node that has answered gets 0.6 s more. With
 
 The command gives its first node 0.2 s, not the second that a job's ranks need, and is patient only if that fails.
 
+At first every survey was so hasty, and the test of a node that is cut off for 3.5 s was dropped. That brought the first problem back for programs: a stall of
+half a second cleared `protected`, `up` and every step's `durable`, on which scripts, exports and many tests act. Now the request says whether it is hasty, only
+`sluice status` without `--wait` does, and that test is back unchanged. Haste cannot claim too much, since protection needs a report from every node that is not dead.
+
 ## What is left
 
 The barrier still has 2 s, and in that run one took 2,020 ms. A client that hears "no quorum" asks up to two more nodes,

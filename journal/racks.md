@@ -89,3 +89,22 @@ So two hosts of 24 still cost steps with default settings. Measure again once sm
 Named racks break ties between hosts. With no names, the fifths of the list of hosts stand in for racks: 0, 5, 10, 15 and 20 of 24. With `--survive rack` the racks are
 the voters' domains, so the rules for moving a vote hold for them unchanged. With two parities and only two racks alive, hosts are the domains again, since
 four votes would not outlast two hosts.
+
+## Trying to break it
+
+Real processes, on up to ten hosts in three or four racks, with both parities, drafts, mirrored puts of about 100 bytes, flash and catalogs. Between faults, nodes joined, drained, were
+wiped or replaced, or changed racks. As soon as `status` claimed a rack, a rack with a voter lost its memory and disks, and steps were read and compared. With a rack away, a claim for hosts
+cost a voter. Runs with flash ended in a reboot of all, without one rack's disks. Six runs lost nothing, nor did four clusters that were filled first, nor an upgraded 0.5.0.
+
+Reading the rules found three ways to lose steps with one rack. Each has a case in `racks_test.cpp`, which failed.
+
+| Cause | Now |
+|---|---|
+| A node that drains or is dead did not count in its rack. So a second drain moved sound fragments into that rack, which then had two of a stripe | It counts until its fragment has moved. That cannot deadlock: if its rack has a place for the other's fragment, it has one for its own |
+| Two nodes of one host named different racks. The first was believed, even if dead, and `status` claimed protection | It says which two names differ, and claims none |
+| `R1` and `r1` were two racks | Names are compared without case |
+
+A hosts file also took `a rack=x rack=y` for a heading, and gave the last host of `a rack=x b` an earlier heading's rack. Both are refused.
+
+Two limits showed. On racks of 4, 2 and 1 hosts, the loss of the largest leaves hosts uncovered although repair has ended, since no rack may have most of the votes. And nothing is
+reserved on flash, so with that full, repair after a rack's loss waits for releases.

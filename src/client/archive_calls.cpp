@@ -62,6 +62,11 @@ Result<wire::StreamHistory> ArchiveCalls::History(wire::ReadHistory request,
   });
 }
 
+Result<ClusterStatus> ArchiveCalls::Glance(Timeout timeout) const {
+  return driver_->Run<ClusterStatus>(
+      timeout, [](Session& session, Tries& tries) { return session.Glance(tries); });
+}
+
 Result<wire::StreamListing> ArchiveCalls::List(wire::ListStreams request, Timeout timeout) const {
   return driver_->Run<wire::StreamListing>(timeout, [&](Session& session, Tries& tries) {
     return session.ListStreams(tries, std::move(request));

@@ -26,6 +26,8 @@ class ArchiveCalls {
                                                                    Timeout timeout);
   [[nodiscard]] Result<wire::StreamHistory> History(wire::ReadHistory request,
                                                     Timeout timeout) const;
+  // As Client::GetStatus, but hasty: see wire::Survey.
+  [[nodiscard]] Result<ClusterStatus> Glance(Timeout timeout) const;
   [[nodiscard]] Result<wire::StreamListing> List(wire::ListStreams request, Timeout timeout) const;
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
   // A hash of the values of its fixed arrays, but for the shared ones.

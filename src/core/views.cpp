@@ -113,10 +113,7 @@ ClusterStatus StatusOf(const State& state) {
   }
   status.host_exposure = WhyHostsAreExposed(state);
   status.survives_rack = state.policy.survive_rack;
-  if (status.survives_rack && LiveRacks(state) < kMinRacks) {
-    status.rack_exposure =
-        "fewer than three racks have a node that takes puts; start one in another";
-  }
+  status.rack_exposure = WhyRacksAreExposed(state);
   status.uneven_rack_bytes = RoomThatRacksLeave(state);
   if (state.flash_spread != 0) status.not_durable = WhyNoDiskIsSpare(state);
   status.ledger_full = WhyLedgerIsFull(state);

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/rack_names.h"
 #include "base/text.h"
 #include "wire/cluster_file.h"
 
@@ -45,7 +46,7 @@ Result<HostList> CheckRacks(HostList list) {
                   Quoted(host));
     }
     if (const auto first = by_host.try_emplace(host, list.racks[node]).first->second;
-        first != list.racks[node]) {
+        RackKey(std::string(first)) != RackKey(list.racks[node])) {
       return Fail(Code::kInvalidArgument, "{} is in two racks, {} and {}", Quoted(host),
                   Quoted(first), Quoted(list.racks[node]));
     }
@@ -62,13 +63,20 @@ Result<HostList> ParseHostList(const std::string& text, std::uint16_t default_po
   for (const std::string& line : Split(text, "\r\n")) {
     std::size_t unnamed_from = list.addresses.size();
     bool is_headed = false;
+    bool is_trailed = false;  // Then a later host of the line needs a rack of its own.
     for (const std::string& word : Split(line.substr(0, line.find('#')), " \t,;\"'")) {
       if (boost::istarts_with(word, kRack)) {
         const std::string rack = word.substr(kRack.size());
         if (rack.empty())
           return Fail(Code::kInvalidArgument, "write rack=NAME, with no blank or quote");
         if (Status named = wire::CheckRackName(rack); !named) return Fail(named.error());
-        is_headed = is_headed || unnamed_from == list.addresses.size();
+        const bool has_hosts = unnamed_from < list.addresses.size();
+        if (is_trailed && !has_hosts) {
+          return Fail(Code::kInvalidArgument, "{} is in two racks, {} and {}",
+                      Quoted(list.addresses.back().host), Quoted(list.racks.back()), Quoted(rack));
+        }
+        is_headed = is_headed || !has_hosts;
+        is_trailed = !is_headed;
         if (is_headed) heading = rack;
         for (; !is_headed && unnamed_from < list.racks.size(); ++unnamed_from)
           list.racks[unnamed_from] = rack;
@@ -77,7 +85,7 @@ Result<HostList> ParseHostList(const std::string& text, std::uint16_t default_po
       auto address = ParseHost(word, default_port);
       if (!address) return Fail(address.error());
       list.addresses.push_back(std::move(*address));
-      list.racks.push_back(heading);
+      list.racks.push_back(is_trailed ? "" : heading);
     }
   }
   return CheckRacks(std::move(list));

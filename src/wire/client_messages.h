@@ -47,7 +47,9 @@ struct Pong {
 struct Cancel {};
 
 // Answered by a ClusterStatus.
-struct Survey {};
+struct Survey {
+  bool hasty = false;  // For a person's eyes: it may take a pause of half a second for a fault.
+};
 // Likewise. The cluster is to go on without these nodes or their folders, if it waits for no
 // others, and that costs no more than `at_most`.
 struct AcceptLoss {

@@ -10,6 +10,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "base/rack_names.h"
 #include "base/text.h"
 #include "sluice/cluster_status.h"
 #include "wire/settings_file.h"
@@ -292,7 +293,8 @@ Status CheckRackName(std::string_view name) {
 }
 
 Status CheckRacks(std::span<const std::string> racks, const StripePolicy& policy) {
-  const std::set<std::string_view> names(racks.begin(), racks.end());
+  std::set<std::string> names;
+  for (const std::string& rack : racks) names.insert(RackKey(rack));
   if (!policy.survive_rack || names.size() >= kMinRacks) return {};
   return Fail(Code::kInvalidArgument, "--survive rack needs hosts in three racks, not {}",
               names.size());

@@ -26,6 +26,7 @@ class Administration {
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Tries& tries) { return liaison_.GetStatus(tries); }
+  Steps<ClusterStatus> Glance(Tries& tries) { return liaison_.GetStatus(tries, {.hasty = true}); }
 
   // accepting_loss.cpp
   Steps<void> AcceptLoss(Tries& tries);

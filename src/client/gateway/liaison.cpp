@@ -115,8 +115,8 @@ Steps<wire::Outcome> Liaison::Decide(Tries& tries, wire::Request::What look, Dec
   }
 }
 
-Steps<ClusterStatus> Liaison::GetStatus(Tries& tries) {
-  auto first = Insist<ClusterStatus>(tries, wire::Survey{});
+Steps<ClusterStatus> Liaison::GetStatus(Tries& tries, wire::Survey survey) {
+  auto first = Insist<ClusterStatus>(tries, survey);
   Result<ClusterStatus> status = co_await first;
   // It may be this one node that is cut off. Another is asked only while its silence would show in
   // time to return this answer.
@@ -125,7 +125,7 @@ Steps<ClusterStatus> Liaison::GetStatus(Tries& tries) {
        ++surveys) {
     if (has_time()) gateway_.MoveOn("has no leader");
     while (has_time()) {
-      auto asked = Ask<ClusterStatus>(tries.Left(), wire::Survey{});
+      auto asked = Ask<ClusterStatus>(tries.Left(), survey);
       Result<ClusterStatus> other = co_await asked;
       if (other) {
         status = std::move(other);

@@ -70,7 +70,7 @@ class Liaison {
   // or the ledger has no room for it.
   using Decision = std::function<Result<wire::Request::What>(const wire::Outcome& now)>;
   Steps<wire::Outcome> Decide(Tries& tries, wire::Request::What look, Decision decision);
-  Steps<ClusterStatus> GetStatus(Tries& tries);
+  Steps<ClusterStatus> GetStatus(Tries& tries, wire::Survey survey = {});
   // Tells the nodes, without waiting, that they may drop what a try of a put has stored.
   void Disown(Generation generation, PutId put);
 

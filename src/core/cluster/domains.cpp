@@ -1,5 +1,7 @@
 #include "core/cluster/domains.h"
 
+#include <utility>
+
 #include "base/coverage.h"
 
 namespace sluice::core {
@@ -9,6 +11,21 @@ bool IsMember(const Node& node) { return !node.removed; }
 
 bool MayLackFragments(const Node& node) {
   return node.dead || node.removed || node.recovering || node.repair.lacking;
+}
+
+// Whether moving a sound fragment to `node` would let its rack's loss cost more than it does now. A
+// node that is draining or dead keeps its part of the stripe until that has moved too.
+bool OvertakesALeaver(const Overview& state, const Stripe& stripe, std::size_t column,
+                      const Node& node) {
+  const Node& holder = state.nodes[stripe[column]];
+  if (MayLackFragments(holder) || holder.rack == node.rack ||
+      CompanyOf(state, stripe, column) == Company::kSharesDomain) {
+    return false;
+  }
+  const auto in_its_rack = [&](NodeId id) {
+    return id != kNoNode && !state.nodes[id].removed && state.nodes[id].rack == node.rack;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(stripe, in_its_rack), state.policy.parity);
 }
 
 }  // namespace
@@ -82,9 +99,11 @@ bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t
               NodeId node) {
   if (!TakesPuts(state.nodes[node].state())) return false;
   const Company company = CompanyOf(state, placement, fragment, node);
-  if (company != Company::kCrowdsRack) return company == Company::kApart;
+  if (company == Company::kSharesDomain || !state.by_racks) return company == Company::kApart;
   const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
   const std::size_t column = fragment % stripe.size();
+  if (company == Company::kApart)
+    return !OvertakesALeaver(state, stripe, column, state.nodes[node]);
   const Node& holder = state.nodes[stripe[column]];
   const Company present = CompanyOf(state, stripe, column);
   const bool can_hold = RacksCanHold(state, WidthOf(stripe));

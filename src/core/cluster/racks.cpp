@@ -1,6 +1,11 @@
 #include "core/cluster/racks.h"
 
+#include <fmt/format.h>
+
 #include <map>
+
+#include "base/rack_names.h"
+#include "base/text.h"
 
 namespace sluice::core {
 namespace {
@@ -11,11 +16,11 @@ bool IsLive(const Node& node) { return TakesPuts(node.state()); }
 
 // A rack has the number of the first node that names it.
 void ReviewRacks(Overview& state) {
-  std::map<std::string_view, NodeId> numbers;
+  std::map<std::string, NodeId> numbers;
   std::map<NodeId, NodeId> by_domain;
   for (const Node& node : state.nodes) {
     if (node.info.rack.empty()) continue;
-    const NodeId number = numbers.try_emplace(node.info.rack, node.info.id).first->second;
+    const NodeId number = numbers.try_emplace(RackKey(node.info.rack), node.info.id).first->second;
     if (!node.removed) by_domain.try_emplace(node.domain, number);
   }
   bool changed = false;
@@ -37,6 +42,20 @@ void ReviewRacks(Overview& state) {
 
 std::string RackNameOf(const Overview& state, const Node& node) {
   return node.rack == kNoNode || node.removed ? node.info.rack : state.nodes[node.rack].info.rack;
+}
+
+std::string WhyRacksAreExposed(const Overview& state) {
+  if (!state.policy.survive_rack) return "";
+  for (const Node& node : state.nodes) {
+    const std::string taken_for = RackNameOf(state, node);
+    if (node.dead || RackKey(taken_for) == RackKey(node.info.rack)) continue;
+    return fmt::format(
+        "node {} names rack {}, but another node on {} names {}; restart or remove the one whose "
+        "--rack is wrong",
+        node.info.id, Quoted(node.info.rack), Quoted(node.host()), Quoted(taken_for));
+  }
+  if (LiveRacks(state) >= kMinRacks) return "";
+  return "fewer than three racks have a node that takes puts; start one in another";
 }
 
 std::size_t LiveRacks(const Overview& state) { return CountRacks(state, IsLive); }

@@ -27,6 +27,8 @@ void ReviewRacks(Overview& state);
   return racks.size();
 }
 [[nodiscard]] std::size_t LiveRacks(const Overview& state);
+// In words, if a rack's loss is to be survived, and the nodes' racks rule that out.
+[[nodiscard]] std::string WhyRacksAreExposed(const Overview& state);
 
 // For stripes.
 [[nodiscard]] inline Site SiteOf(const Overview& state, const Node& node) {

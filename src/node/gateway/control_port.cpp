@@ -196,13 +196,13 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { End(id); }
 
-  void Serve(std::uint64_t id, wire::Survey /*survey*/, Instant deadline) {
-    Start(id, parts_.surveyor.Serve(deadline));
+  void Serve(std::uint64_t id, wire::Survey survey, Instant deadline) {
+    Start(id, parts_.surveyor.Serve(deadline, survey));
   }
 
   void Serve(std::uint64_t id, wire::AcceptLoss loss, Instant deadline) {
     parts_.replica_checker.PassOnConsent();
-    Start(id, parts_.surveyor.Serve(deadline, std::move(loss)));
+    Start(id, parts_.surveyor.Serve(deadline, {}, std::move(loss)));
   }
 
   template <class What>

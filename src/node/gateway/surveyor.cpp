@@ -50,7 +50,7 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
                    Proposer& proposer)
     : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
-io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
+io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, wire::Survey request,
                                                  std::optional<wire::AcceptLoss> accepted) {
   const Timeouts timeouts(state_);
   io::Signal<bool> synced;
@@ -66,7 +66,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline,
 
   const auto reports = std::make_shared<Reports>();
   std::erase_if(surveys_, [](const auto& survey) { return survey.second.expired(); });
-  Silences silences;
+  Silences silences{.end_the_wait = request.hasty};
   const std::uint64_t survey = ++serial_;
   surveys_[survey] = reports;
   if (has_quorum && !feed_.tree().flat()) {
@@ -139,10 +139,11 @@ io::Coroutine<bool> Surveyor::Await(const Reports& reports, Silences& silences, 
 }
 
 void Surveyor::NoteSilences(Silences& silences) const {
-  std::erase_if(silences, [&](const auto& entry) { return !feed_.shunning().Silent(entry.first); });
+  std::erase_if(silences.since,
+                [&](const auto& entry) { return !feed_.shunning().Silent(entry.first); });
   for (const wire::Verdict& verdict : feed_.shunning().verdicts) {
     if (verdict.ailment == Ailment::kSilent)
-      silences.try_emplace(verdict.node.node, self_.loop.Now());
+      silences.since.try_emplace(verdict.node.node, self_.loop.Now());
   }
 }
 
@@ -151,12 +152,14 @@ bool Surveyor::AllIn(const Reports& reports, const Silences& silences, Instant a
   const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
   for (NodeId node = 0; node < nodes; ++node) {
     const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
-    const auto silence = silences.find(node);
-    const bool silent = silence != silences.end();
+    const auto silence = silences.since.find(node);
+    const bool silent = silence != silences.since.end();
     const bool may_answer = reports.contains(node) ? silent : !peers_.BrokeSince(node, asked_at);
     // The verdict outlasts a short silence, so one that has answered is given time to lose it.
     const Duration limit = patience + (reports.contains(node) ? kComplaintLasts : 0s);
-    const bool unsettled = may_answer && !(silent && self_.loop.Now() - silence->second >= limit);
+    const bool given_up =
+        silences.end_the_wait && silent && self_.loop.Now() - silence->second >= limit;
+    const bool unsettled = may_answer && !given_up;
     if (!gone && unsettled) return false;
     // With no leader nobody can rejoin, so one that is listed as dead may coordinate a salvage.
     const bool may_be_back = gone && !state_.nodes[node].removed && !feed_.InTouch();

@@ -16,17 +16,20 @@ class Surveyor {
   Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
            Proposer& proposer);
 
-  // A node that is late is waited for as long as the leader would wait, or until `deadline`, unless
-  // its watchers find it silent too. Every other node gets one full round, however early that is. A
-  // node that waits for nothing but what is `accepted` is told to go on.
-  io::Coroutine<wire::Reply::What> Serve(Instant deadline,
+  // A node that is late is waited for as long as the leader would wait, or until `deadline`, and
+  // for one full round however early that is. A hasty request does without one that its watchers
+  // find silent too. A node that waits for nothing but what is `accepted` is told to go on.
+  io::Coroutine<wire::Reply::What> Serve(Instant deadline, wire::Survey request,
                                          std::optional<wire::AcceptLoss> accepted = {});
   void Receive(wire::Report report);
 
  private:
   using Reports = std::map<NodeId, wire::Report>;
-  // Since when a survey has known that the node's watchers find it silent.
-  using Silences = std::map<NodeId, Instant>;
+  struct Silences {
+    bool end_the_wait = false;
+    // Since when the survey has known that the node's watchers find it silent.
+    std::map<NodeId, Instant> since{};
+  };
 
   // On a node with no ledger: the others, beyond the founders, that have called it.
   [[nodiscard]] std::set<NodeId> Unlisted() const;

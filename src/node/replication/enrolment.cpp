@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/rack_names.h"
 #include "base/text.h"
 #include "core/cluster/voter_sites.h"
 #include "core/ledger.h"
@@ -255,7 +256,7 @@ std::string Enrolment::WhyTooFewRacks() const {
   if (!self_.cluster.policy.survive_rack || !Absent().empty()) return "";
   std::set<std::string> names;
   for (const NodeId id : contacts_) {
-    names.insert(Quoted(seekers_.at(id).seek.node.rack));
+    names.insert(Quoted(RackKey(seekers_.at(id).seek.node.rack)));
     if (names.size() == kMinRacks) return "";
   }
   return fmt::format(

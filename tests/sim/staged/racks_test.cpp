@@ -174,6 +174,48 @@ TEST_P(RacksTest, RemovingTheThirdRackLeavesAClusterOfHosts) {
   ExpectSteps();
 }
 
+// The rack of the one that is slow to leave must not take the other's fragments meanwhile.
+TEST_P(RacksTest, DrainsInTwoRacksCrowdNeither) {
+  StartOn({3, 3, 3});
+  PutSteps();
+  ASSERT_TRUE(AfterRepair().is_rack_protected);
+  const NodeId slow = Rack(1).back();
+  machine(slow).process->Pause();
+  world().RunFor(1s);
+  for (const NodeId node : {slow, Rack(0).back()}) {
+    Must(user().Wait(
+        user().Start(User::kPatience, &client::Session::Dismiss, std::uint32_t{node}, true)));
+  }
+  world().RunFor(1s);
+  SwitchOff(Rack(1));
+  ExpectSteps();
+}
+
+TEST_P(RacksTest, AHostThatIsNamedInTwoRacksIsNotCovered) {
+  StartOn({3, 3, 3});
+  PutSteps();
+  Machine& moved = machine(Rack(0).back());
+  cluster().Kill(moved);
+  moved.host = machine(Rack(1).front()).host;
+  cluster().Start(moved);
+  const ClusterStatus status = AfterRepair();
+  EXPECT_TRUE(status.is_protected && !status.is_rack_protected);
+  EXPECT_THAT(status.rack_exposure, testing::HasSubstr("--rack"));
+}
+
+TEST_P(RacksTest, ANameInCapitalsIsTheSameRack) {
+  StartOn({3, 3, 3});
+  const Nodes rack = Rack(0);
+  Machine& retyped = machine(rack.back());
+  cluster().Kill(retyped);
+  retyped.rack.replace(0, 4, "RACK");
+  cluster().Start(retyped);
+  ASSERT_TRUE(AfterRepair().is_rack_protected);
+  PutSteps();
+  SwitchOff(rack);
+  ExpectSteps();
+}
+
 TEST_P(RacksTest, UnequalRacksNarrowTheStripesAndSayWhatIsUnused) {
   StartOn({8, 3, 3, 1});
   const ClusterStatus status = AfterRepair();
@@ -193,7 +235,7 @@ TEST_P(RacksTest, TheStatusWaitsForASilentNodeForUnderASecond) {
   const NodeId silent = GetParam() < 2 ? Voters().front() : All().back();
   machine(silent).process->Pause();
   const Instant asked = world().Now();
-  const ClusterStatus status = user().GetStatus();
+  const ClusterStatus status = user().Glance();
   EXPECT_LT(world().Now() - asked, 1s);
   EXPECT_TRUE(status.has_quorum && !status.is_protected && !status.nodes[silent].up);
 }

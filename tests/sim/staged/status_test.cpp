@@ -59,28 +59,41 @@ TEST_F(StatusTest, ProtectedMeansTwoLossesUntilTheOperatorSettlesForOne) {
   EXPECT_EQ(Ask().losses_covered, 1);
 }
 
-// As when a crowded link loses one packet several times over. Its watchers hear it meanwhile.
-TEST_F(StatusTest, ANodeWhoseAnswerIsHeldUpStillProtects) {
+// As when a crowded link loses one packet several times over.
+TEST_F(StatusTest, ANodeThatIsHeldUpButNotDeclaredDeadStillProtects) {
   ASSERT_NE(rig_.Leader().id, 4);
-  // The operator then has node 1 for its gateway.
-  for (const NodeId node : {0, 2, 3, 4})
-    rig_.world.network().Cut("operator", machine(node).address);
   ASSERT_TRUE(Ask().is_protected);
+  rig_.world.network().Isolate(machine(4).address);
+  rig_.world.Spawn("switch").loop().After(3500ms, [this] { rig_.world.network().Heal(); });
+  const ClusterStatus status = Ask();
+  EXPECT_TRUE(status.is_protected);
+  EXPECT_TRUE(status.nodes[4].up);
+  EXPECT_EQ(status.nodes[4].times_declared_dead, 0);
+}
+
+// Its watchers hear it meanwhile.
+TEST_F(StatusTest, AGlanceWaitsForAnAnswerThatIsOnlyHeldUp) {
+  ASSERT_NE(rig_.Leader().id, 4);
+  // The user then has node 1 for its gateway.
+  for (const NodeId node : {0, 2, 3, 4}) rig_.world.network().Cut("user", machine(node).address);
+  User user(rig_.world, rig_.cluster, "user");
+  ASSERT_TRUE(user.Glance().is_protected);
   rig_.world.network().Cut(machine(4).address, machine(1).address);
   rig_.world.Spawn("switch").loop().After(3500ms, [this] { rig_.world.network().Heal(); });
   const Instant asked_at = rig_.world.Now();
-  const ClusterStatus status = Ask();
+  const ClusterStatus status = user.Glance();
   EXPECT_TRUE(status.is_protected);
   EXPECT_TRUE(status.nodes[4].up);
   EXPECT_EQ(status.nodes[4].times_declared_dead, 0);
   EXPECT_GE(rig_.world.Now() - asked_at, 3s);
 }
 
-TEST_F(StatusTest, ANodeThatIsSilentForAMomentStillProtects) {
-  ASSERT_TRUE(Ask().is_protected);
+TEST_F(StatusTest, AGlanceWaitsForANodeThatIsSilentForAMoment) {
+  User user(rig_.world, rig_.cluster, "user");
+  ASSERT_TRUE(user.Glance().is_protected);
   rig_.world.network().Isolate(machine(4).address);
   rig_.world.Spawn("switch").loop().After(100ms, [this] { rig_.world.network().Heal(); });
-  EXPECT_TRUE(Ask().is_protected);
+  EXPECT_TRUE(user.Glance().is_protected);
 }
 
 TEST_F(StatusTest, ANodeThatStaysSilentDoesNot) {

@@ -112,6 +112,7 @@ class User {
   ClusterStatus GetStatus() {
     return test::Must(Wait(Start(kPatience, &client::Session::GetStatus)));
   }
+  ClusterStatus Glance() { return test::Must(Wait(Start(kPatience, &client::Session::Glance))); }
 
   // The node that its calls go to.
   Machine& Gateway() {

@@ -35,6 +35,8 @@ TEST(HostList, NamesRacksAfterHostsOrAboveThem) {
   EXPECT_TRUE(Must(ParseHostList("a b", 9)).racks.empty());
   for (const auto& [text, words] : {std::pair("a rack=x\nb", "'b' has no rack"),
                                     {"a:1 rack=x\na:2 rack=y", "two racks"},
+                                    {"a rack=x rack=y\nb", "two racks"},
+                                    {"rack=x a\nb rack=y c", "'c' has no rack"},
                                     {"a rack= x", "rack=NAME"},
                                     {"a rack = x", "rack=NAME"},
                                     {"a slots=4", "rack=NAME"}}) {
