@@ -79,6 +79,19 @@ At 1 Gbit/s and 9,000 packets a second, neither build finished four steps in a m
 A carrier was also made to sleep for 600 ms just before it would have answered, which wastes the most. In 18 steps its riders were served 102 to 269 ms later, with a median of 147.
 One was over the aim of 250. In the simulator all are under it, but not on a slow link whose budget has yet to adapt, where any new get takes 300 ms.
 
+### Looking for the slow runs
+
+`bench/hosts.sh` ran three times for each cell on a quiet machine, with the budget that heeds loss, and with a note of each load, standstill and stranding. Each figure is the median of a run's steps after the first.
+
+| Get, ms | Alone | Combined | First step, alone | First step, combined |
+|---|---|---|---|---|
+| 5 Gbit/s | 271, 272, 293 | 288, 282, 286 | 566 to 598 | 371 to 420 |
+| 45,000 packets a second | 433, 552, 425 | 339, 326, 307 | 752 to 805 | 432 to 466 |
+| 5 Gbit/s, on 8 of the 32 cores | 492, 589, 639 | 474, 682, 528 | 1,055 to 1,436 | 744 to 1,111 |
+
+So where packets are not scarce, only the first step gains. The slow runs did not come back: with all cores, no combined step of 72 took over 466 ms, and no load stood still or was stranded.
+(24 of those steps allowed a standstill of 5 s, to no effect.) On 8 cores about ten gets a run were stranded, and loads took up to 470 ms, but gets alone were as slow. The cause of the earlier runs is still unknown.
+
 ## What stands in the way
 
 The goals were 1.3 times plain TCP, and 1.4 with capped packets. It is at about 1.4 and 1.6 to 1.8, and about 13% slower than before where a whole step takes 30 ms.
@@ -96,6 +109,7 @@ Twelve processes of six threads read columns, strides and index lists of boxes, 
 stopped every 40 ms, for 10 ms to 1.3 s, or killed. Steps were rewound and freed, one process forked, and a seventh of the gets had timeouts of 2 to 150 ms, after which their memory was watched.
 Further runs added packing with a silent and a lost node, a second cluster with the same streams, another user, separate, full and read-only `/dev/shm`, separate IPC namespaces, and a `shmmax` of 8 MiB.
 None of about 11,000 gets was wrong, no memory was touched late, and no shared memory was left behind.
+The sanitizers reported nothing for 32 ranks that combined their gets.
 
 Reading found one bug, which the simulator confirmed. To carry or be carried counted as moving, so gets that failed at every try for want of nodes never reached the default timeout
 while the sound nodes' bytes kept loads going. A client whose gets only fail now combines none.
