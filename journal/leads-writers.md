@@ -16,7 +16,7 @@ What became of each suspicion about seals, runs and fill timeouts.
 | `NewAttemptIfRead` discards a monitor's steps | Meant, and its header now says so | [A monitor must not stop a model](bugs/monitor_makes_adios_writer_throw.md) |
 | An open that fails stops the running writer | A limit | [Handing ranks back bred three bugs](one-owner-and-one-run.md#opens-that-fail) |
 | `producer_lost` comes late among 131,072 clients | A limit | [Renewals are spread out](renewing-through-voters.md) |
-| A rank that cannot run for a lease's length is called late | Open | The leader hears the same from one that is stopped, which it must report. [A thread that only renews](bugs/starved_rank_is_called_incomplete.md) helps in part |
+| A rank that cannot run for a lease's length is called late | Open | The leader hears the same from one that is stopped, which it must report. [A thread that only renews](bugs/starved_rank_is_called_incomplete.md) helped only in part, and was taken out |
 | Ranks get `conflict` while those of a clash are being started again | Open | [Its page](bugs/ranks_conflict_while_clash_is_restarted.md) |
 | A put that full nodes refuse after its grant lets no earlier put pass | Not tried | |
 | At a crowded gateway, a second call after `incomplete` does not wait | Not tried | |

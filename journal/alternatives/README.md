@@ -51,6 +51,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [speed/flush-order-and-early-open.patch](speed/flush-order-and-early-open.patch) | `b00cfc9` | [speed](../speed.md) |
 | [speed/keep-clients-off-the-leader.patch](speed/keep-clients-off-the-leader.patch) | `0a5fc0b` | [speed](../speed.md) |
 | [speed/lending-huge-pages-and-scheduling.patch](speed/lending-huge-pages-and-scheduling.patch) | `95155be` | [speed](../speed.md) |
+| [spare-renewals-thread.patch](spare-renewals-thread.patch) | `4540f9d` | [starved_rank_is_called_incomplete](../bugs/starved_rank_is_called_incomplete.md) |
 | [spare-renewals-variants.patch](spare-renewals-variants.patch) | `3289d95` | [starved_rank_is_called_incomplete](../bugs/starved_rank_is_called_incomplete.md) |
 | [spill-only-when-full.patch](spill-only-when-full.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
 | [spreading/1-combined-and-checked-once.patch](spreading/1-combined-and-checked-once.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |

@@ -15,23 +15,23 @@ It ran the test's load six times for 40 s, beside a process that had the rank's 
 went a second without waking. So the rank could have been heard. One of its threads used 100 to 131 ms, three quarters of its share, and a thread that works waits far longer
 for its next turn than one that sleeps. By `Driver::KeepLeases`, the keeper takes over a starved thread's work, and nothing else sends spare renewals.
 
-**A thread that only renews** was then built. It helps, and does not end the bug. It also covers a keeper that is itself held in a turn, which nothing did before.
+**A thread that only renews** was then built, and [taken out again](../alternatives/spare-renewals-thread.patch). It helps, and does not end the bug. It also covers a keeper that is itself held in a turn, which nothing else does.
 The test passed 6 runs of 6 on the old code, so the trial was harsher: four of its ranks on one core, at nice 9, for 40 s, beside busy loops. The machine was overloaded too.
 These are the ranks that were called late, in one run with 32 loops, two with 64 and one with 128:
 
 | Design | 32 loops, of 4 | 64, of 8 | 128, of 4 |
 |---|---|---|---|
-| The keeper renews. Two rounds | 0 and 1 | 6 and 8 | 4 and 4 |
-| **A thread of its own** | 1 | 2 | 3 |
+| **The keeper renews.** Two rounds | 0 and 1 | 6 and 8 | 4 and 4 |
+| A thread of its own | 1 | 2 | 3 |
 | That, and it goes on until the loop has had three answers | 0 | 2 | 3 |
 | Both, and it calls one voter at a time | 0 | 6 | 1 |
 
-The last two are [kept as a patch](../alternatives/spare-renewals-variants.patch). So few runs cannot tell them from the second.
+The last two are [kept as a patch](../alternatives/spare-renewals-variants.patch) on top of that one. So few runs cannot tell them from the second.
 
 The guess was that a thread which only renews never waits for the core. But a renewal dials each voter and shakes hands. In the third row the thread used 28 to 50 ms in a run, where a thread's whole share beside 128 loops is about 43 ms.
 It waited for the core for 8, 20 to 26 and 34 s. Calling one voter cut that time to 18 to 29 ms, and did not end the reports. Ranks were often called late in the same second, which was not explained.
 A connection that stays open would be cheaper still, but a voter has places for only some thousands of clients.
 
-**Cost.** One more thread in each client, which wakes four times a second. The review holds for a process that is stopped, swapped out or throttled as a whole.
+**Why not.** It is one more thread in each client, which wakes four times a second, and a client then had six where five are promised (`test_more_threads_than_promised`). That is too much for half a fix. The review holds for a process that is stopped, swapped out or throttled as a whole.
 
 **Tests.** `HeldThread.CostsAProducerNoLease`, and `test_starved_rank_is_called_incomplete`, which may fail.

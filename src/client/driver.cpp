@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "client/gateway/cluster_source.h"
+#include "client/gateway/spare_renewals.h"
 #include "client/packing_setting.h"
 #include "io/threads.h"
 #include "transfer/parallel_path.h"
@@ -31,6 +32,8 @@ constexpr int kBackgroundNiceness = 10;
 // would lapse. The keeper then does its work for a while.
 constexpr Duration kStarvedAfter = 2 * kIdlePeriod;
 constexpr Duration kStarvedFor = 10s;
+// A turn in which so many of the keeper's periods end has lasted for half a second or more.
+constexpr int kPeriodsOfLongTurn = 3;
 
 std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
@@ -88,9 +91,6 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
     if (!started) return Fail(started.error());
     *thread = std::move(*started);
   }
-  if (Status spare = driver->spare_renewals_.Start(driver->session_->id()); !spare) {
-    return Fail(spare.error());
-  }
 
   Result<std::string> id = driver->Run<std::string>(timeout, Connect);
   if (!id)
@@ -126,7 +126,6 @@ Driver::~Driver() {
   loop_->Wake();
   background_.Join();
   keeper_.Join();
-  spare_renewals_.Stop();
   // The handles' last words: one turn to say them, and one to send them.
   if (Turn({})) Turn({});
   const io::Shortage::Scope scope(&shortage_);
@@ -263,12 +262,13 @@ void Driver::Drive(Lock& lock, Duration limit) {
   lock.unlock();
   const bool sound = Turn(limit);
   const bool awaiting_pong = session_->AwaitingPong();
-  sound ? spare_renewals_.NoteTurn(session_->way_to_voters()) : spare_renewals_.GiveUp();
   lock.lock();
   driving_ = false;
   broken_ = !sound;
   awaiting_pong_ = awaiting_pong;
   turned_at_ = loop_->Now();
+  periods_in_turn_ = 0;
+  way_to_voters_ = session_->way_to_voters();
   progress_.notify_all();
 }
 
@@ -319,9 +319,22 @@ void Driver::KeepLeases() {
       if (unattended && now - turned_at_ > kStarvedAfter) starved_until_ = now + kStarvedFor;
       starved_ = now < starved_until_;
       if (!driving_ && (!unattended || starved_)) Drive(lock, {});
+      if (driving_ && ++periods_in_turn_ >= kPeriodsOfLongTurn) RenewUntilTurnEnds(lock);
       HandOver();
     }
   }
+}
+
+void Driver::RenewUntilTurnEnds(Lock& lock) {
+  const std::shared_ptr<const WayToVoters> way = way_to_voters_;
+  if (!way) return;
+  const auto same_turn = [this] {
+    const Lock again(mutex_);
+    return periods_in_turn_ > 0;
+  };
+  lock.unlock();
+  RenewWhile(same_turn, session_->id(), *way);
+  lock.lock();
 }
 
 bool Driver::Forked() const { return getpid() != pid_; }

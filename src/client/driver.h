@@ -12,7 +12,6 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "client/gateway/spare_renewals.h"
 #include "client/session.h"
 #include "client/subscribed_ranks.h"
 #include "io/event_loop.h"
@@ -135,6 +134,8 @@ class Driver {
   // that an idle client must do on time, at the program's own.
   void RunInBackground();
   void KeepLeases();
+  // The keeper cannot take the loop from a thread that is held in the middle of a turn.
+  void RenewUntilTurnEnds(Lock& lock);
 
   std::string cluster_file_;
   io::Shortage shortage_;
@@ -164,12 +165,12 @@ class Driver {
   Instant first_lingered_at_;
   Instant last_lingered_at_;
   Instant turned_at_;
+  int periods_in_turn_ = 0;  // The keeper's that have ended, so a suspension counts as one.
+  std::shared_ptr<const WayToVoters> way_to_voters_;
   bool starved_ = false;
   Instant starved_until_;
   io::Thread background_;
   io::Thread keeper_;
-  // The keeper cannot take the loop from a thread that is held in a turn, and may be held itself.
-  SpareRenewals spare_renewals_;
 };
 
 }  // namespace sluice::client

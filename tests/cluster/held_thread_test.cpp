@@ -7,11 +7,9 @@
 namespace sluice::test {
 namespace {
 
-// Whether it is the keeper, which takes over the work of a thread that is starved.
-class HeldThread : public FlowTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IsKeeper, HeldThread, testing::Bool());
+using HeldThread = FlowTest;
 
-TEST_P(HeldThread, CostsAProducerNoLease) {
+TEST_F(HeldThread, CostsAProducerNoLease) {
   Start();
   Flow model = NewFlow({.fill_timeout = 4s});
   Flow analysis = NewFlow(model.spec());
@@ -26,17 +24,15 @@ TEST_P(HeldThread, CostsAProducerNoLease) {
       }));
 
   std::promise<void> let_go;
-  const std::shared_future<void> freed = let_go.get_future().share();
-  if (GetParam()) driver->Tell([freed](client::Session& /*session*/) { freed.wait(); });
-  const auto hold = [freed](client::Session& session, client::Tries& tries) {
-    freed.wait();
-    return session.Connect(tries);
-  };
-  const auto held =
-      GetParam() ? nullptr : driver->Start<void>(client::Mode::kBackground, kPatience, hold);
+  const auto held = driver->Start<void>(
+      client::Mode::kBackground, kPatience,
+      [freed = let_go.get_future().share()](client::Session& session, client::Tries& tries) {
+        freed.wait();
+        return session.Connect(tries);
+      });
   const Result<OpenStep> next = analysis.reader().Open(1, 2 * model.spec().fill_timeout);
   let_go.set_value();
-  if (held) driver->Wait(held);
+  driver->Wait(held);
   EXPECT_TRUE(FailsWith(next, Code::kNotYet));
 }
 

@@ -1,7 +1,7 @@
 """Readers get `incomplete` for a live rank whose non-blocking put is under way on a crowded core.
 
 Trigger: a fill timeout of a few seconds, and a rank that has a 240th of a core, on a busy machine.
-Cause: even the thread that only renews then waits seconds for the core.
+Cause: the keeper then waits seconds for the core, and so did a thread that only renewed.
 """
 
 import os
