@@ -7,6 +7,8 @@
 **Cause.** A vote names only its nearest source, [for a reason](../copies-as-witnesses.md#when-it-ends), and B's vote was the link.
 
 **Fix.** A witness whose chain of sources leads to a silent node or a plain copy may be kin to any other. It stands for its state, but adds no second witness to it.
+That does not hold where all voters but the silent source agree, since nobody else can then be outvoted. Without that exception, two of three voters no longer mended each other from their disks
+(`CopyOfOne.IsStillAWitnessOfLaterDamage`).
 Naming all sources would be exact, but needs a new head in the copy on disk for a state that lasts only until the next full verdict.
 
 **Cost.** Such a witness and one sound voter now tie with a damaged one, until another voter returns or the copies on disk settle it.

@@ -35,11 +35,16 @@ void AddWitness(const core::StateHash& vote, std::vector<Kin>& kins) {
 }
 
 // A vote names only its nearest source. If that is silent, it may have been a copy of any other.
+// That does not matter where all but that one agree, since nobody else can be outvoted.
 bool HasKnownSource(const core::StateHash& vote, std::span<const core::StateHash> votes) {
   const core::StateHash* link = &vote;
   for (std::size_t left = votes.size(); left > 0 && link->shares_with != kNoNode; --left) {
     const auto source = std::ranges::find(votes, link->shares_with, &core::StateHash::node);
-    if (source == votes.end() || !IsWitness(*source)) return false;
+    if (source == votes.end()) {
+      const auto agrees = [&](const core::StateHash& other) { return other.hash == vote.hash; };
+      return votes.size() + 1 >= vote.voters && std::ranges::all_of(votes, agrees);
+    }
+    if (!IsWitness(*source)) return false;
     link = &*source;
   }
   return true;
