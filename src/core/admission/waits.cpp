@@ -92,11 +92,19 @@ std::string AdviceOnOpenSteps(const State& state, const Stream& stream, Step ste
       open + 1);
 }
 
+// Whether a backlog stops there, or at the declaration of the next, is a matter of a few bytes.
+bool NewestStepAwaitsMetadata(const State& state, const Stream& stream) {
+  if (stream.steps.live.size() < 2) return false;
+  const StagedStep& newest = state.steps.at(stream.steps.live.rbegin()->second);
+  return PutsWait(newest) && (newest.metadata.short_of || !HasMetadataRoomToFill(state, newest));
+}
+
 }  // namespace
 
 std::string WhyLedgerIsFull(const State& state) {
   const auto held = [&](const auto& stream) {
-    return NextStepAwaitsMetadata(state, stream.first, stream.second);
+    return NextStepAwaitsMetadata(state, stream.first, stream.second) ||
+           NewestStepAwaitsMetadata(state, stream.second);
   };
   const bool has_refused = state.refused != Refused::kNothing && !state.steps.empty();
   if (!has_refused && !NewStreamsAwaitMetadata(state) && std::ranges::none_of(state.streams, held))
