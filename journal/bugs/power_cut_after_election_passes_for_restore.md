@@ -7,7 +7,7 @@ that ended between the two lacked that reign, and passed for one that was put ba
 
 **Fix.** A reign records its first entry. Until the disks have that, the note names the end of the reign before, after which nothing was decided.
 
-**Left.** The first reign after a salvage has none before it in its era, and is named as before. The note beside the spill files already waits for that reign. The note of a node whose disk is new does not,
-so a second power cut in that second may make its folder pass for another history's. That would make a salvage wait. It was not shown.
+The first reign after a salvage was at first left out, since it has none before it in its era. It now names the last reign before the salvage, as it did anyway until the disks had that one's end.
+For that moment the note does not show the salvage. A node that waits to note its new disk goes on until the disks have that entry, which is in the new reign.
 
-**Test.** `Lineage.APowerCutAfterAnElectionIsNoRestore`.
+**Tests.** `Lineage.APowerCutAfterAnElectionIsNoRestore` and `Lineage.APowerCutAfterASalvageIsNoRestore`.

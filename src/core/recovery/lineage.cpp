@@ -91,10 +91,12 @@ Landmark LandmarkOnDisk(const Overview& state) {
   // The first that is kept may have begun after that entry.
   const bool forgotten = state.reigns.size() == kKeptReigns && reign == state.reigns.begin();
   if (reign == state.reigns.end() || forgotten) return {};
-  // An election leaves empty entries between two reigns. A disk that ends there lacks the later.
-  if (state.on_disk < reign->first && reign != state.reigns.begin()) {
-    const Reign& before = *std::prev(reign);
-    if (!before.cut_short) return {state.era, before.id, before.last, before.last};
+  // An election or a salvage leaves entries between two reigns. A disk that ends there lacks the
+  // later one.
+  if (state.on_disk < reign->first) {
+    const auto before = std::find_if(std::reverse_iterator(reign), state.reigns.rend(),
+                                     [](const Reign& one) { return !one.cut_short; });
+    if (before != state.reigns.rend()) return {state.era, before->id, before->last, before->last};
   }
   return {state.era, reign->id, state.on_disk, state.on_disk};
 }
