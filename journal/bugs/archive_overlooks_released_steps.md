@@ -19,4 +19,8 @@ The record survives restarts, and goes into exports. The archive no longer asks 
 
 **Left.** Releases from before an upgrade to 0.6.0 are not recorded, so the old inference stays beside it.
 
+**Found by running its neighbours on 0.5.0 too.** A folder that took over, and stopped before its first row, failed in its next run for the steps of the folder before. 0.5.0 exited with 0.
+A gap that `--accept-missed-before` had accepted came back likewise, since each run looks again at all that follows the last row. The log now keeps how far gaps were accepted, until a rewind or another stream.
+It keeps the gap's end and not the option's number, so that a large number hides no later gap. Moved folders, imports, aborts and steps with no row gave the same in both releases.
+
 **Tests.** `test_archive_overlooks_released_steps.py`.

@@ -1,6 +1,7 @@
 #include "archive/series/feed.h"
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "archive/records.h"
@@ -61,11 +62,10 @@ Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   if (!recipe_.arrays.empty() && catalog.id != 0) {
     passed_before_ = std::min(reached_, view.image.end);
   }
-  // Whoever had the group has had those.
   const bool follows_other_folder = catalog.id == 0 && view.ClaimOn(group_).beat != 0;
   if ((choices_.take_over || follows_other_folder) && catalog.series.empty() &&
       reached_ <= kMaxStep) {
-    accepted_before_ = std::max(accepted_before_, reached_);
+    taken_over_at_ = reached_;
   }
   const bool was_provisional = groups.contains(group_) && groups.at(group_).is_provisional;
   may_meet_backlog_ = was_provisional || (!catalog.has_begun && !groups.contains(group_));
@@ -214,10 +214,15 @@ void Feed::AccountFrom(Step first, const StepLog& log) {
   if (log.CountBelow(first) < log.steps().size() || first < accounted_to_) accounted_to_ = first;
 }
 
-void Feed::NoteMissed(StepLog::Source& source) const {
+void Feed::NoteMissed(StepLog::Source& source) {
   source.is_named_by_model = source.is_named_by_model || is_named_;
   for (const auto& [first, end] : missed_.intervals) source.missed[first] = end - 1;
-  std::erase_if(source.missed, [&](const auto& steps) { return steps.second < accepted_before_; });
+  Step& accepted = source.accepted_before;
+  accepted = std::max(accepted, std::exchange(taken_over_at_, 0));
+  for (const Step last : std::views::values(source.missed)) {
+    if (last < choices_.accept_missed_before) accepted = std::max(accepted, last + 1);
+  }
+  std::erase_if(source.missed, [&](const auto& steps) { return steps.second < accepted; });
 }
 
 Result<Feed::News> Feed::Await(std::size_t most) {

@@ -56,7 +56,7 @@ class Feed {
   // The steps from there on are due again, if the log has had them or they were missed.
   void AccountFrom(Step first, const StepLog& log);
   // Adds those that have been missed, but for the ones that the user accepts.
-  void NoteMissed(StepLog::Source& source) const;
+  void NoteMissed(StepLog::Source& source);
 
  private:
   [[nodiscard]] Status Subscribe(std::uint64_t every);
@@ -98,7 +98,7 @@ class Feed {
   Step reached_ = 0;       // By the group, before this process.
   // An earlier process may have released these with no row, for lack of the arrays.
   Step passed_before_ = 0;
-  Step accepted_before_ = choices_.accept_missed_before;
+  Step taken_over_at_ = 0;  // Whoever had the group before a new folder has had the earlier steps.
   std::string last_told_;
 };
 

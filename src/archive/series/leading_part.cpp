@@ -102,6 +102,10 @@ class LeadingPart {
       feed_.AccountFrom(cut, store_.log());
       if (due_to && ruling.in_order) feed_.TellOfMissed(view, store_.log(), *due_to);
       feed_.NoteMissed(ruling.source);
+      // A folder with no rows has none that could be taken for this stream's.
+      if (store_.log().steps().empty() && ruling.source.accepted_before > 0) {
+        ruling.is_settled = true;
+      }
       return store_.Obey(ruling).map([&] { return std::move(ruling); });
     });
   }

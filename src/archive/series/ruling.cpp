@@ -57,6 +57,7 @@ class Court {
   }
 
   core::Attempt EnterStream() {
+    source_.accepted_before = 0;
     const std::optional<core::Attempt> left_in = LeaveStream();
     source_.unproven = standing_;
     source_.export_void_from = kNoStep;
@@ -119,7 +120,9 @@ class Court {
 
   void DisagreeFromRewindsSince(core::Attempt seen) {
     if (seen >= view_.record.epochs.attempt) return;
-    source_.agrees_to = std::min(source_.agrees_to, core::FirstDiscardedSince(view_.record, seen));
+    const Step first = core::FirstDiscardedSince(view_.record, seen);
+    source_.agrees_to = std::min(source_.agrees_to, first);
+    source_.accepted_before = std::min(source_.accepted_before, first);
   }
 
   Status FollowRewindsSince(core::Attempt seen) {
@@ -224,6 +227,7 @@ class Court {
       stay.agrees_to = std::min(stay.agrees_to, first);
       stay.end = std::min(stay.end, standing_);
     }
+    source_.accepted_before = std::min(source_.accepted_before, first);
     source_.missed.erase(source_.missed.lower_bound(first), source_.missed.end());
     for (Step& last : std::views::values(source_.missed)) last = std::min(last, first - 1);
     for (Step& void_from : std::views::values(source_.exports)) {

@@ -68,6 +68,7 @@ Status StepLog::Load() {
     source_.stays = Each(json.value("stays", Json::array()), StayFrom);
     source_.missed = json.value("missed", decltype(Source::missed){});
     source_.is_named_by_model = json.value("is_named_by_model", false);
+    source_.accepted_before = json.value("accepted_before", Step{});
     unsummed_ = json.value("unsummed", std::set<Step>());
     masked_ = json.value("masked", std::set<std::uint64_t>());
     if (json.contains("former")) former = StayFrom(json["former"]);
@@ -234,6 +235,7 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"stays", Each(source_.stays, StayJson)},
                                {"missed", source_.missed},
                                {"is_named_by_model", source_.is_named_by_model},
+                               {"accepted_before", source_.accepted_before},
                                {"unsummed", unsummed_},
                                {"masked", masked_}});
 }

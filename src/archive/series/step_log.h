@@ -85,6 +85,7 @@ class StepLog {
     // The steps that never came to it, though the recipe takes them, until the user accepts that.
     std::map<Step, Step> missed{};   // From each of these, it lacks such steps up to that one.
     bool is_named_by_model = false;  // So a step that does not name its group is not meant for it.
+    Step accepted_before = 0;        // A gap that no row follows yet is found again by each run.
 
     bool operator==(const Source&) const = default;
   };

@@ -56,3 +56,29 @@ def test_archive_overlooks_steps_released_long_ago(lab: Lab, trigger: bool, sinc
     done = archive(cluster)
     assert steps_in() == [step for step in range(end) if step != 1 or not trigger], done
     expect(done.code == int(trigger) and ("1 to step 1" in done.err) == trigger, done)
+
+
+@pytest.mark.parametrize("by", ["--take-over", "--accept-missed-before=9"])
+def test_archive_forgets_accepted_gap_that_no_row_follows(lab: Lab, by: str) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+
+    def put_one(step: int, *, for_another: bool = False) -> None:
+        with client.writer("s") as model:
+            put(model, step)
+        if for_another:
+            client.reader("s", "archive").release(step)
+
+    put_one(0)
+    archive(cluster, to="first" if by == "--take-over" else "out").must()
+    put_one(1, for_another=by != "--take-over")
+    if by == "--take-over":
+        archive(cluster, to="first").must()
+    archive(cluster, by)
+    put_one(2)
+    done = archive(cluster)
+    expect(done.code == 0 and steps_in()[-1] == 2, done)
+    put_one(3, for_another=True)
+    put_one(4)
+    done = archive(cluster)
+    expect(done.code == 1 and "from step 3 to step 3" in done.err, done)
